@@ -1,0 +1,1 @@
+"""The script's own process: it snapshots arguments, renames writes and syncs."""

@@ -1,0 +1,269 @@
+"""The script's line to its master, which is a child process.
+
+Calls are batched. A batch leaves when it is large, when the script waits for anything, or, through
+a background thread, soon after the script goes on to other work. A second thread takes the master's
+messages. Nothing here knows what a value means: see `tessel.wire.work` for versions and tickets.
+"""
+
+import itertools
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from tessel.store.parts import Buffer, make_part, read_private
+from tessel.wire import script as wire
+from tessel.wire.framing import Channel, Message
+from tessel.wire.script import INPUT_BYTES, Region, Report, Summary
+from tessel.wire.work import Define, Kind, Setup
+
+DEFAULT_WINDOW_BYTES = 768 * 10**6
+MAX_ARGUMENT_BYTES = 64 * 2**20
+_BATCH_BYTES = 128 * 1024
+_LINGER_SECONDS = 0.0005
+_IDLE_FLUSH_SECONDS = 0.1
+_FIXED_COST = wire.window_cost(0, 0, 0)
+_OUTPUT_COST = wire.window_cost(0, 0, 1) - _FIXED_COST
+
+Value = bytes | memoryview | Report
+
+
+class JobStopped(BaseException):
+    """The job cannot go on. A script's `except Exception` must not take this for a task's error."""
+
+
+class Link:
+    """One run of one job. `submit`, `define`, `site` and `put` are for one thread at a time."""
+
+    def __init__(
+        self,
+        cluster: Path,
+        job: str,
+        setup: Setup,
+        on_progress: Callable[[int, list[Report]], None],
+        before_blocking: Callable[[], None],
+        *,
+        fresh: bool = False,
+        window: int = DEFAULT_WINDOW_BYTES,
+    ) -> None:
+        """Start the master, without waiting for it.
+
+        `on_progress(settled, reports)` is called on a background thread, with the fields of
+        `Progress`. `before_blocking()` is called when the window is full, and may drop versions.
+        """
+        self.submitted = 0  #: Tasks.
+        self.next_ticket = 1
+        self.settled = 1  #: Every task with a lower ticket has been through `on_progress`.
+        self._on_progress, self._before_blocking = on_progress, before_blocking
+        self._calls: list[tuple[int, int, bytes, list[int], int]] = []
+        self._dropped: deque[int] = deque()
+        #: The script can no longer name this version or blob. Once each, never for a ticket, and
+        #: only after the last `submit` that reads it. Safe in `__del__` and on any thread.
+        self.drop: Callable[[int], None] = self._dropped.append
+        self._kinds, self._sites = itertools.count(), itertools.count()
+        self._blobs, self._requests = itertools.count(-1, -1), itertools.count()
+        self._window, self._taken, self._released = window, 0, 0
+        self._flush_at = 0  # The value of `_taken` at which the batch must leave.
+        self._ready: wire.Ready | None = None
+        self._summary: Summary | None = None
+        self._stopped: str | None = None
+        self._values: dict[int, list[bytes | Region | Report]] = {}
+        self._answered: set[int] = set()
+        self._changed = threading.Condition()
+        self._sending = threading.RLock()
+        self._unsent = threading.Event()
+
+        ours, theirs = socket.socketpair()
+        with theirs:
+            self._master = subprocess.Popen(
+                [sys.executable, "-P", "-m", "tessel.master", str(theirs.fileno())],
+                pass_fds=[theirs.fileno()],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                process_group=0,  # Ctrl-C is for the script, which then ends the master.
+            )
+        self._channel = Channel(ours, wire.ToScript)
+        self._send(wire.Start(str(cluster), job, fresh, window, setup))
+        for target in self._receive, self._flush_when_idle:
+            threading.Thread(target=target, name="tessel", daemon=True).start()
+
+    def ready(self) -> wire.Ready:
+        """Wait until this run has taken the job over."""
+        self._wait(lambda: self._ready is not None)
+        assert self._ready is not None
+        return self._ready
+
+    def define(self, kind: Kind) -> int:
+        """Introduce a task function, and return its number."""
+        number = next(self._kinds)
+        self._send(Define(number, kind))
+        return number
+
+    def site(self, file: str, line: int) -> int:
+        """Introduce a line that calls tasks, and return its number."""
+        self._send(wire.Site(file, line))
+        return next(self._sites)
+
+    def put(self, buffers: Sequence[Buffer]) -> int:
+        """Snapshot the joined buffers as a blob, and return its number, to be dropped in time."""
+        part = make_part(buffers, self.ready().spool)
+        self._send(wire.Put(part))
+        return next(self._blobs)
+
+    def submit(
+        self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int
+    ) -> int:
+        """Submit a call, waiting first if the window is full. Return its ticket.
+
+        Its outputs are the versions `ticket + 1` to `ticket + outputs`; drop each in time.
+        `arguments` should name inputs by position, and must be the same on every run of an
+        unchanged script. `inputs` may repeat a version, and belongs to the link from now on.
+        """
+        if self._taken >= self._flush_at:
+            self._make_room()
+        if len(arguments) > MAX_ARGUMENT_BYTES:
+            raise ValueError(f"a call's arguments are limited to {MAX_ARGUMENT_BYTES} bytes")
+        calls = self._calls
+        calls.append((kind, site, arguments, inputs, outputs))
+        ticket = self.next_ticket
+        self.next_ticket = ticket + outputs + 1
+        self.submitted += 1
+        self._taken += (
+            _FIXED_COST + len(arguments) + INPUT_BYTES * len(inputs) + _OUTPUT_COST * outputs
+        )
+        if len(calls) == 1:
+            self._unsent.set()
+        return ticket
+
+    def fetch(self, versions: list[int], *, partial: bool = False) -> list[Value]:
+        """Wait until the versions are done and return their bytes.
+
+        A version that a failure prevents gives the Report of the earliest such failure instead.
+        With `partial`, outputs of the very task that raised give what it left in them. Until the
+        first `submit`, a version that an earlier run of the job fetched can be fetched again.
+        """
+        request = next(self._requests)
+        values = self._values[request] = [b""] * len(versions)
+        try:
+            self._ask(wire.Fetch(request, versions, partial), request)
+        finally:
+            del self._values[request]
+        return [
+            read_private(value.path, value.start, value.size) if type(value) is Region else value  # type: ignore[misc]
+            for value in values
+        ]
+
+    def wait(self, ticket: int | None = None) -> None:
+        """Wait until every task up to `ticket`, or every task so far, has settled."""
+        last = self.next_ticket - 1 if ticket is None else ticket
+        self.flush()
+        self._wait(lambda: self.settled > last)
+
+    def note(self, key: str, value: bytes) -> None:
+        """Record a few bytes durably. The job's later runs find them in `ready().notes`."""
+        request = next(self._requests)
+        self._ask(wire.Note(request, key, value), request)
+
+    def fence(self) -> None:
+        """Raise JobStopped if a later run had taken the job over when this was called."""
+        request = next(self._requests)
+        self._ask(wire.Fence(request), request)
+
+    def close(self, *, finished: bool) -> Summary | None:
+        """End the run and its master. A job that is not `finished` can be resumed.
+
+        Raises JobStopped only if the job could not be marked as finished.
+        """
+        request = next(self._requests)
+        try:
+            self._ask(wire.End(request, finished), request)
+        except JobStopped:
+            if finished:
+                raise
+        finally:
+            self._channel.socket.shutdown(socket.SHUT_RDWR)
+            self._master.wait()
+        return self._summary
+
+    def flush(self) -> None:
+        """Send the calls and drops that are waiting for a batch."""
+        with self._sending:
+            # Drops are taken first, so that none can overtake a call that reads its version.
+            dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
+            calls = self._calls[:]
+            del self._calls[: len(calls)]
+            if calls or dropped:
+                self._send(wire.Submit(calls, dropped))
+
+    def _make_room(self) -> None:
+        self.flush()
+        if self._taken - self._released >= self._window:
+            self._before_blocking()
+            self.flush()
+        self._wait(lambda: self._taken - self._released < self._window)
+        self._flush_at = min(self._taken + _BATCH_BYTES, self._released + self._window)
+
+    def _ask(self, message: Message, request: int) -> None:
+        self.flush()
+        self._send(message)
+        self._wait(lambda: request in self._answered)
+        self._answered.remove(request)
+
+    def _wait(self, condition: Callable[[], bool]) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._stopped is not None or condition())
+        if not condition():
+            raise JobStopped(self._stopped)
+
+    def _send(self, message: Message) -> None:
+        with self._sending:
+            try:
+                self._channel.send(message)
+            except ConnectionError:
+                return  # The master has gone. The next wait says why.
+            except KeyboardInterrupt:
+                # Half a frame may have left, so nothing more can follow it.
+                self._channel.socket.shutdown(socket.SHUT_RDWR)
+                raise
+
+    def _flush_when_idle(self) -> None:
+        while self._stopped is None:
+            self._unsent.wait(0 if self._calls else _IDLE_FLUSH_SECONDS)
+            time.sleep(_LINGER_SECONDS)
+            self._unsent.clear()
+            self.flush()
+
+    def _receive(self) -> None:
+        try:
+            for message in self._channel:
+                self._take(message)
+                with self._changed:
+                    self._changed.notify_all()
+        finally:
+            with self._changed:
+                self._stopped = self._stopped or (
+                    "the master process has ended; run the same command to resume"
+                )
+                self._changed.notify_all()
+
+    def _take(self, message: wire.ToScript) -> None:
+        match message:
+            case wire.Progress(settled, reports, released):
+                self._on_progress(settled, reports)
+                self.settled, self._released = settled, released
+            case wire.Values(request, first, values) if request in self._values:
+                self._values[request][first : first + len(values)] = values
+            case wire.Answer(request):
+                self._answered.add(request)
+            case wire.Ready():
+                self._ready = message
+            case wire.Notice(text):
+                print(f"tessel: {text}", file=sys.stderr, flush=True)
+            case wire.Stopped(reason):
+                self._stopped = reason
+            case Summary():
+                self._summary = message

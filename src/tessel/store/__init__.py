@@ -1,0 +1,1 @@
+"""Packs on disk, and their transfer between members."""

@@ -1,0 +1,1 @@
+"""Messages, framing and authenticated connections. Nothing here unpickles."""

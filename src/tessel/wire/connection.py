@@ -1,0 +1,231 @@
+"""Message connections for asyncio.
+
+A network connection starts with a fixed-size exchange in which each end proves that it holds the
+cluster key. Nothing is decoded before that. After it, both ends send a keep-alive every second and
+close the connection when the other has been silent too long, so an owner learns of a dead, paused
+or cut-off peer in one way: `on_close`.
+"""
+
+import asyncio
+import hmac
+import logging
+import os
+import socket
+import ssl
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, cast
+
+from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
+
+PROTOCOL_VERSION = 1
+KEEP_ALIVE_SECONDS = 1.0
+SILENCE_LIMIT_BEATS = 5
+CONNECT_SECONDS = 5.0
+
+_MAGIC = b"TESSEL"
+_NONCE_BYTES = 24
+_GREETING_BYTES = len(_MAGIC) + 2 + _NONCE_BYTES
+_HANDSHAKE_BYTES = _GREETING_BYTES + 32
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """What a member needs to talk to the others. Without contexts, traffic is not encrypted."""
+
+    key: bytes
+    client_tls: ssl.SSLContext | None = None
+    server_tls: ssl.SSLContext | None = None
+
+
+class KeepAlive(Message):
+    pass
+
+
+class Connection(asyncio.Protocol):
+    """One peer. The owner sets `on_message` and `on_close` in its `on_open` callback."""
+
+    def __init__(
+        self,
+        expected: Any,
+        on_open: Callable[["Connection"], None],
+        key: bytes | None = None,
+        role: bytes = b"",
+    ) -> None:
+        self.on_message: Callable[[Any], None] = lambda message: None
+        self.on_close: Callable[[], None] = lambda: None
+        self.closed = False
+        self.error: Exception | None = None  #: Why it closed, if not in the ordinary way.
+        self.opened = asyncio.Event()  #: Set when the handshake has ended, well or badly.
+        self._on_open = on_open
+        self._reader = FrameReader(expected | KeepAlive)
+        self._key, self._role = key, role
+        self._greeting = _MAGIC + PROTOCOL_VERSION.to_bytes(2) + os.urandom(_NONCE_BYTES)
+        self._handshake = None if key is None else bytearray()
+        self._outgoing = bytearray()
+        self._writable = asyncio.Event()
+        self._writable.set()
+        self._silent_beats = 0
+        self._loop = asyncio.get_running_loop()
+
+    @property
+    def local_host(self) -> str:
+        """This machine's address on the network that leads to the peer."""
+        return str(self._transport.get_extra_info("sockname")[0])
+
+    def send(self, message: Message) -> None:
+        """Queue a message. All those queued in one turn of the loop leave in one write."""
+        if self.closed:
+            return
+        if not self._outgoing:
+            self._loop.call_soon(self.flush)
+        append_frame(self._outgoing, message)
+
+    def flush(self) -> None:
+        """Write what is queued now."""
+        outgoing, self._outgoing = self._outgoing, bytearray()
+        if outgoing and not self._transport.is_closing():
+            self._transport.write(outgoing)
+
+    async def drain(self) -> None:
+        """Wait until the peer has taken most of what was sent, or has gone."""
+        self.flush()
+        await self._writable.wait()
+
+    def close(self) -> None:
+        """Send what is queued, then close. `on_close` follows in a later turn of the loop."""
+        self.flush()
+        self.closed = True
+        self._transport.close()
+
+    def abort(self, error: Exception) -> None:
+        """Close without waiting for the peer."""
+        self.closed, self.error = True, error
+        self._transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.peer = transport.get_extra_info("peername")
+        if self._key is None:
+            self._open()
+        else:
+            self._transport.write(self._greeting)
+            self._loop.call_later(KEEP_ALIVE_SECONDS, self._beat)
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            if self._handshake is not None:
+                data = self._shake_hands(self._handshake, data)
+                if self._handshake is not None:
+                    return
+            self._silent_beats = 0
+            for message in self._reader.feed(data):
+                if not self.closed and type(message) is not KeepAlive:
+                    self.on_message(message)
+        except ProtocolError as error:
+            log.warning("refused %s: %s", self.peer, error)
+            self.abort(error)
+        except Exception as error:
+            # A transport would only close quietly. This is a bug, and the loop's owner decides.
+            self._loop.call_exception_handler({"message": "handler failed", "exception": error})
+            self.abort(error)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.closed, self.error = True, self.error or exc
+        self._writable.set()
+        self.opened.set()
+        self.on_close()
+
+    def pause_writing(self) -> None:
+        self._writable.clear()
+
+    def resume_writing(self) -> None:
+        self._writable.set()
+
+    def _open(self) -> None:
+        self._on_open(self)
+        self.opened.set()
+
+    def _shake_hands(self, received: bytearray, data: bytes) -> bytes:
+        """Take in the peer's greeting and proof. Return what follows them."""
+        greeted = len(received) >= _GREETING_BYTES
+        received += data
+        if not _MAGIC.startswith(received[: len(_MAGIC)]):
+            raise ProtocolError("the peer is not a Tessel member, or only one of us uses TLS")
+        if len(received) < _GREETING_BYTES:
+            return b""
+        theirs = bytes(received[:_GREETING_BYTES])
+        if not greeted:
+            version = int.from_bytes(theirs[len(_MAGIC) : -_NONCE_BYTES])
+            if version != PROTOCOL_VERSION:
+                raise ProtocolError(
+                    f"the peer speaks protocol version {version}, and we speak {PROTOCOL_VERSION}"
+                )
+            self._transport.write(self._proof(self._role + theirs + self._greeting))
+        if len(received) < _HANDSHAKE_BYTES:
+            return b""
+        their_role = b"server" if self._role == b"client" else b"client"
+        expected = self._proof(their_role + self._greeting + theirs)
+        if not hmac.compare_digest(received[_GREETING_BYTES:_HANDSHAKE_BYTES], expected):
+            raise ProtocolError("the peer holds a different cluster key")
+        self._handshake = None
+        self._open()
+        return bytes(received[_HANDSHAKE_BYTES:])
+
+    def _proof(self, challenge: bytes) -> bytes:
+        assert self._key is not None
+        return hmac.digest(self._key, challenge, "sha256")
+
+    def _beat(self) -> None:
+        # Beats are counted, not timed, so that our own pause isn't taken for the peer's silence.
+        self._silent_beats += 1
+        if self._silent_beats > SILENCE_LIMIT_BEATS:
+            self.abort(TimeoutError(f"{self.peer} has gone silent"))
+            return
+        if self._handshake is None:
+            self.send(KeepAlive())
+        self._loop.call_later(KEEP_ALIVE_SECONDS, self._beat)
+
+
+OnOpen = Callable[[Connection], None]
+
+
+async def connect(
+    address: Address, credentials: Credentials, expected: Any, on_open: OnOpen
+) -> Connection:
+    """Connect to a member. Raises OSError if it is out of reach, ProtocolError if it is foreign."""
+    async with asyncio.timeout(CONNECT_SECONDS):
+        _, connection = await asyncio.get_running_loop().create_connection(
+            lambda: Connection(expected, on_open, credentials.key, b"client"),
+            *address,
+            ssl=credentials.client_tls,
+        )
+    await connection.opened.wait()
+    if isinstance(connection.error, ProtocolError):
+        raise connection.error
+    if connection.closed:
+        raise ConnectionError(f"{address[0]}:{address[1]} closed the connection")
+    return connection
+
+
+async def listen(
+    address: Address, credentials: Credentials, expected: Any, on_open: OnOpen
+) -> tuple[asyncio.Server, int]:
+    """Accept members that hold the key. Port 0 means any free one; the port is returned."""
+    server = await asyncio.get_running_loop().create_server(
+        lambda: Connection(expected, on_open, credentials.key, b"server"),
+        sock=socket.create_server(address),
+        ssl=credentials.server_tls,
+        backlog=4096,
+    )
+    return server, server.sockets[0].getsockname()[1]
+
+
+async def adopt(sock: socket.socket, expected: Any, on_open: OnOpen) -> Connection:
+    """Use one end of a socket pair shared with a parent or child, which needs no proof."""
+    _, connection = await asyncio.get_running_loop().create_unix_connection(
+        lambda: Connection(expected, on_open), sock=sock
+    )
+    return connection

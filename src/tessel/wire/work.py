@@ -1,0 +1,96 @@
+"""What a script asks of workers, and what they answer. Everything between only carries it.
+
+Versions are numbered consecutively in program order. A task owns a run of them: first its *ticket*,
+then one for each output. The ticket names the task, and its content is the task's *report* (what it
+printed or raised), which is usually empty. Values that the script supplies are *blobs*, and have
+negative numbers.
+"""
+
+from tessel.wire.framing import Message, Record
+
+#: A version up to this size shares one extent with its unit's other small ones, and may travel
+#: inside messages.
+SMALL_BYTES = 1024
+#: An extent from this size up has a file of its own, and is mapped instead of read.
+LARGE_BYTES = 2**20
+
+
+class Setup(Record):
+    """How to prepare a job's workers."""
+
+    environment: dict[str, str]  #: Added to the node's, before the interpreter starts.
+    payload: bytes
+
+
+class Kind(Record):
+    """What all calls of one task function share. A job has few kinds."""
+
+    name: str
+    digest: int  #: 64 bits that change when the code's meaning does, and only then.
+    code: bytes
+    cores: int = 1
+    memory: int = 0  #: Bytes, or 0 for no claim.
+    timeout: float = 0.0  #: Seconds, or 0 for no limit.
+    retries: int = 0
+
+
+#: Kind number, ticket, number of outputs, encoded arguments, input versions.
+Call = tuple[int, int, int, bytes, list[int]]
+
+
+class Body(Record):
+    """A unit: calls for one worker to run in order. Later ones may read earlier ones' outputs."""
+
+    calls: list[Call]
+    unstored: list[int]  #: Outputs that nothing outside these calls can ever read.
+    inline: dict[int, bytes]  #: Inputs, by version.
+    #: The other inputs, by version: index into the unit's extents, start, size, checksum.
+    places: dict[int, tuple[int, int, int, int]]
+
+
+class Define(Message):
+    number: int
+    kind: Kind
+
+
+class Work(Message):
+    """Node to worker: run a unit."""
+
+    body: bytes
+    extents: list[tuple[str, int]]  #: File, and offset in it.
+
+
+class Part(Record):
+    """Bytes for a store to keep as one extent: `data`, or else the whole file at `path`."""
+
+    size: int
+    checksum: int
+    data: bytes = b""
+    path: str = ""
+
+
+#: Version, index into the unit's parts, start, size, checksum.
+Stored = tuple[int, int, int, int, int]
+
+
+class Outcome(Record):
+    """How a unit went."""
+
+    count: int  #: How many of the calls ran. A unit that takes too long is cut short.
+    failed: bool  #: Whether the last of those raised.
+    stored: list[Stored]
+    seconds: list[float]  #: Each call's own time.
+    busy_seconds: float  #: The whole unit's time, with loading and storing.
+
+
+class Finished(Message):
+    """Worker to node. The first part holds the small versions."""
+
+    outcome: Outcome
+    parts: list[Part]
+
+
+class Corrupt(Message):
+    """Worker to node: an input did not have its checksum, so the unit was abandoned."""
+
+    extent: int
