@@ -1,0 +1,150 @@
+"""A cluster's state, put together from its heads, its settings and this machine's processes."""
+
+import asyncio
+import re
+
+import msgspec
+
+from tessel.launch import processes
+from tessel.wire import heads as wire
+from tessel.wire.cluster import Cluster
+from tessel.wire.head_client import HeadClient
+
+_ANSWER_SECONDS = 3.0
+
+
+class MemberState(msgspec.Struct):
+    name: str
+    machine: str | None = None
+    pid: int | None = None
+    data_dir: str | None = None
+    alive: bool = False
+    ready: bool = False  #: A head is in full service; a node is in touch with a head.
+
+
+class HeadState(MemberState):
+    problem: str = ""
+
+
+class NodeState(MemberState):
+    """The figures are the last that a head heard, or 0 if none has."""
+
+    draining: bool = False
+    cores: int = 0
+    memory: int = 0
+    busy_cores: int = 0
+    stored_bytes: int = 0
+    sent_bytes: int = 0
+    jobs: list[str] = []
+
+
+class JobState(msgspec.Struct):
+    id: str
+    name: str
+    user: str
+    state: str  #: running, stopped (it has no master) or cancelled.
+    epoch: int
+    opened: float
+    submitted: int = 0
+    done: int = 0
+    skipped: int = 0
+    running: int = 0
+    failed: int = 0
+
+
+class ClusterState(msgspec.Struct):
+    heads: list[HeadState]
+    nodes: list[NodeState]
+    jobs: list[JobState]
+
+
+def survey(cluster: Cluster) -> ClusterState:
+    """Return what can be learned in a few seconds, whichever members are down."""
+    answers = ask_heads(cluster, wire.Survey(nodes=True))
+    overviews = [answer for answer in answers.values() if isinstance(answer, wire.Overview)]
+    heads = {name: _head(name, answer) for name, answer in answers.items()}
+    nodes = {
+        plan.name: NodeState(plan.name, cores=plan.slots, memory=plan.memory)
+        for plan in cluster.settings().nodes
+    }
+    views = [view for overview in overviews for view in overview.nodes]
+    for view in sorted(views, key=lambda view: (view.alive, view.presence.started)):
+        nodes[view.presence.member.name] = _node(view)
+    for name, process in processes.local_processes(cluster).items():
+        running = processes.is_running(cluster, name)
+        if process.role == "node":
+            # A node that the heads can't hear is dead to the cluster, though its process may live.
+            alive = running and not overviews
+            _add_process(nodes.setdefault(name, NodeState(name)), process, running, alive)
+        elif name in heads:
+            _add_process(heads[name], process, running, False)
+    return ClusterState(
+        sorted(heads.values(), key=_in_counting_order),
+        sorted(nodes.values(), key=_in_counting_order),
+        _jobs(overviews),
+    )
+
+
+def ask_heads(cluster: Cluster, question: wire.Question) -> dict[str, wire.Answer]:
+    """Ask each head once. Raises ConnectionError if they are of another key or version."""
+
+    async def ask() -> dict[str, wire.Answer]:
+        client = HeadClient(cluster)
+        try:
+            answers = await client.ask_all(question, _ANSWER_SECONDS)
+            client.check_kinship()
+            return answers
+        finally:
+            client.close()
+
+    return asyncio.run(ask())
+
+
+def _add_process(
+    state: MemberState, process: processes.Process, running: bool, alive: bool
+) -> None:
+    """Correct what the heads said with what this machine knows, which is never out of date."""
+    if state.ready and (state.machine, state.pid) != (process.machine, process.pid):
+        return  # The member has moved, or runs from another copy of the directory.
+    state.machine, state.pid, state.data_dir = process.machine, process.pid, process.data_dir
+    state.alive = running and (state.alive or alive)
+    state.ready &= running
+
+
+def _head(name: str, answer: wire.Answer) -> HeadState:
+    if isinstance(answer, wire.Overview):
+        place = answer.machine, answer.pid, answer.data_dir
+        return HeadState(name, *place, True, not answer.problem, answer.problem)
+    assert isinstance(answer, wire.Unavailable)
+    return HeadState(name, problem=answer.reason)
+
+
+def _node(view: wire.NodeView) -> NodeState:
+    member = view.presence.member
+    return NodeState(
+        member.name,
+        member.machine,
+        view.presence.pid,
+        view.presence.data_dir,
+        alive=view.alive,
+        ready=view.alive,
+        draining=member.draining,
+        cores=member.cores,
+        memory=member.memory,
+        **msgspec.structs.asdict(view.status),
+    )
+
+
+def _jobs(overviews: list[wire.Overview]) -> list[JobState]:
+    views = [view for overview in overviews for view in overview.jobs or []]
+    jobs = {}
+    for view in sorted(views, key=lambda view: (view.job.opened, view.status is not None)):
+        job = view.job
+        state = "cancelled" if job.cancelled else "running" if view.status else "stopped"
+        figures = msgspec.structs.asdict(view.status) if view.status else {}
+        jobs[job.id] = JobState(job.id, job.name, job.user, state, job.epoch, job.opened, **figures)
+    return list(jobs.values())
+
+
+def _in_counting_order(member: MemberState) -> str:
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(12), member.name)

@@ -1,0 +1,135 @@
+"""The nodes that one head can see, and the masters that want to know.
+
+A node is alive while its connection is open. Watchers get the whole list once, and then only what
+changed. None of this is stored: after a restart the nodes say it again.
+"""
+
+import asyncio
+import contextlib
+import logging
+from dataclasses import dataclass, field
+
+from tessel.wire import heads as wire
+from tessel.wire.connection import Connection
+
+SETTLING_SECONDS = 4.0  #: Several times a node's longest wait between attempts to connect.
+_BATCH_SECONDS = 0.05
+_PROBE_SECONDS = 1.0
+_DEPARTED_LIMIT = 2000
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Node:
+    presence: wire.Presence
+    connection: Connection
+    status: wire.NodeStatus = field(default_factory=lambda: wire.NodeStatus(0, 0, 0, []))
+    probe: int = 0  # The latest that it has answered.
+
+
+class Roster:
+    def __init__(self) -> None:
+        self.changes = 0  #: Rises whenever the members change.
+        self._live: dict[str, _Node] = {}
+        self._names: dict[Connection, str] = {}
+        self._departed: dict[str, wire.NodeView] = {}
+        self._watchers: set[Connection] = set()
+        self._unannounced: set[str] = set()
+        self._announcing = self._settled = False
+        self._probes = 0
+        self._probe_answered = asyncio.Event()
+        self._loop = asyncio.get_running_loop()
+        self._loop.call_later(SETTLING_SECONDS, self._settle)
+
+    def join(self, connection: Connection, presence: wire.Presence) -> None:
+        name = presence.member.name
+        node = self._live.get(name)
+        if node is None:
+            log.info("%s joined from %s", name, presence.member.machine)
+            self._live[name] = _Node(presence, connection)
+        elif node.presence.started == presence.started:
+            del self._names[node.connection]
+            node.presence, node.connection = presence, connection
+        else:
+            connection.send(wire.NameTaken(node.presence))
+            return
+        self._names[connection] = name
+        self._departed.pop(name, None)
+        self._changed(name)
+
+    def report(self, connection: Connection, report: wire.NodeReport) -> None:
+        if connection in self._names:
+            node = self._live[self._names[connection]]
+            node.status = report.status
+            if report.probe:
+                node.probe = report.probe
+                self._probe_answered.set()
+
+    def watch(self, connection: Connection) -> None:
+        self._watchers.add(connection)
+        everyone = [node.presence for node in self._live.values()]
+        connection.send(wire.Members(everyone, [], self._settled))
+
+    def drop(self, connection: Connection) -> None:
+        """Take note that a connection, of whatever kind, has closed."""
+        self._watchers.discard(connection)
+        if (name := self._names.pop(connection, None)) is None:
+            return
+        log.info("%s left (%s)", name, connection.error or "it closed the connection")
+        node = self._live.pop(name)
+        self._departed[name] = wire.NodeView(node.presence, False, node.status)
+        if len(self._departed) > _DEPARTED_LIMIT:
+            del self._departed[next(iter(self._departed))]
+        self._probe_answered.set()
+        self._changed(name)
+
+    def drain(self, request: wire.DrainNode) -> None:
+        if request.name in self._live:
+            self._live[request.name].connection.send(request)
+
+    def stored_jobs(self) -> set[str]:
+        """Return the jobs that have data on any live node."""
+        return set().union(*(node.status.jobs for node in self._live.values()))
+
+    def announce_end(self, ended: set[str]) -> None:
+        """Tell the nodes that hold data of these jobs that it can go."""
+        for node in self._live.values():
+            if held := ended.intersection(node.status.jobs):
+                node.connection.send(wire.JobsEnded(sorted(held)))
+
+    async def refresh(self) -> None:
+        """Ask every node for its figures, and wait a short while for the slowest."""
+        self._probes = probe = self._probes + 1
+        asked = list(self._live.values())
+        for node in asked:
+            node.connection.send(wire.Probe(probe))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_PROBE_SECONDS):
+                for node in asked:
+                    while node.probe < probe and not node.connection.closed:
+                        self._probe_answered.clear()
+                        await self._probe_answered.wait()
+
+    def views(self) -> list[wire.NodeView]:
+        live = [wire.NodeView(node.presence, True, node.status) for node in self._live.values()]
+        return [*live, *self._departed.values()]
+
+    def _changed(self, name: str) -> None:
+        self.changes += 1
+        self._unannounced.add(name)
+        if not self._announcing:
+            # A lone change leaves at once. In a flood of them, each watcher gets a few batches.
+            self._announcing = True
+            self._loop.call_later(_BATCH_SECONDS * len(self._live) / 800, self._announce)
+
+    def _settle(self) -> None:
+        self._settled = True
+        self._announce()
+
+    def _announce(self) -> None:
+        names, self._unannounced, self._announcing = self._unannounced, set(), False
+        joined = [self._live[name].presence for name in names if name in self._live]
+        left = [name for name in names if name not in self._live]
+        for watcher in self._watchers:
+            watcher.send(wire.Members(joined, left, self._settled))

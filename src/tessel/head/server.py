@@ -1,0 +1,181 @@
+"""Answers questions from the records, and once a second compares them with the soft state.
+
+That sweep tells masters that they have lost their job, tells nodes which data can go, and finds the
+jobs that need a caretaker. It only makes these things prompt: no promise rests on it.
+"""
+
+import asyncio
+import logging
+import os
+import socket
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import Any
+
+from tessel.head.caretakers import Caretakers
+from tessel.head.roster import Roster
+from tessel.records.jobs import Jobs
+from tessel.records.store import StoreUnavailable
+from tessel.wire import heads as wire
+from tessel.wire.cluster import Cluster
+from tessel.wire.connection import Connection
+from tessel.wire.head_client import HeadClient
+
+SWEEP_SECONDS = 1.0
+_SURVEY_SECONDS = 1.0
+
+log = logging.getLogger(__name__)
+
+
+class Head:
+    def __init__(
+        self, cluster: Cluster, name: str, data_dir: Path, jobs: Jobs, problem: Callable[[], str]
+    ) -> None:
+        """`problem` says what, if anything, is wrong with this head's part of the store."""
+        self._cluster, self._name, self._data_dir = cluster, name, data_dir
+        self._jobs, self._problem = jobs, problem
+        self._format_checked = False
+        self._roster = Roster()
+        self._caretakers = Caretakers(cluster)
+        self._peers = HeadClient(cluster)
+        self._masters: dict[Connection, wire.JobReport] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def accept(self, connection: Connection) -> None:
+        connection.on_message = lambda message: self._take(connection, message)
+        connection.on_close = lambda: self._drop(connection)
+
+    async def sweep_forever(self) -> None:
+        """Raises ClusterError if the records are of another format."""
+        trouble = ""
+        try:
+            while True:
+                try:
+                    await self._sweep()
+                    trouble = ""
+                except StoreUnavailable as error:
+                    if trouble != (trouble := str(error)):
+                        log.warning("the records are out of reach: %s", error)
+                await asyncio.sleep(SWEEP_SECONDS)
+        finally:
+            self._caretakers.close()
+            self._peers.close()
+
+    def _take(self, connection: Connection, message: wire.ToHead) -> None:
+        match message:
+            case wire.Ask():
+                self._spawn(self._reply(connection, message))
+            case wire.NodeReport():
+                self._roster.report(connection, message)
+            case wire.JobReport():
+                self._masters[connection] = message
+            case wire.Join(presence):
+                self._roster.join(connection, presence)
+            case wire.Watch():
+                self._roster.watch(connection)
+
+    def _drop(self, connection: Connection) -> None:
+        self._masters.pop(connection, None)
+        self._roster.drop(connection)
+
+    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _reply(self, connection: Connection, ask: wire.Ask) -> None:
+        try:
+            answer = await self._answer(ask.question)
+        except wire.Fenced as error:
+            answer = wire.Refused(str(error))
+        except StoreUnavailable as error:
+            answer = wire.Unavailable(str(error))
+        except Exception as error:
+            log.exception("failed to answer a %s", type(ask.question).__name__)
+            answer = wire.Unavailable(f"{self._name} failed: {error!r}")
+        connection.send(wire.Reply(ask.number, answer))
+        connection.flush()
+
+    async def _answer(self, question: wire.Question) -> wire.Answer:
+        match question:
+            case wire.Append(job, position, entry):
+                await (await self._records()).append(job, position, entry)
+            case wire.CheckEpoch(job):
+                await (await self._records()).check(job)
+            case wire.ReadLedger(job_id, first):
+                return wire.Page(*await (await self._records()).read(job_id, first))
+            case wire.FindJob(name, user):
+                return wire.Found(await (await self._records()).find(name, user))
+            case wire.OpenJob(name, user):
+                if opened := await (await self._records()).open(question):
+                    return wire.Opened(opened)
+                return await self._answer(wire.FindJob(name, user))
+            case wire.FinishJob(job):
+                await (await self._records()).finish(job)
+                self._spawn(self._release(job.id))
+            case wire.CancelJob(job_id, epoch, discard):
+                await (await self._records()).cancel(job_id, epoch, discard)
+            case wire.Survey(nodes):
+                return await self._overview(nodes)
+            case wire.DrainNode():
+                self._roster.drain(question)
+        return wire.Done()
+
+    async def _records(self) -> Jobs:
+        if not self._format_checked:
+            await self._jobs.check_format()
+            self._format_checked = True
+        return self._jobs
+
+    async def _release(self, job_id: str) -> None:
+        await self._roster.refresh()
+        self._roster.announce_end({job_id})
+
+    async def _overview(self, with_nodes: bool) -> wire.Overview:
+        if with_nodes:
+            await self._roster.refresh()
+        problem, jobs = self._problem(), None
+        try:
+            async with asyncio.timeout(_SURVEY_SECONDS):
+                jobs = self._views(await (await self._records()).unfinished())
+        except (StoreUnavailable, TimeoutError) as error:
+            problem = problem or f"the records are out of reach: {str(error) or 'no answer'}"
+        nodes = self._roster.views() if with_nodes else []
+        place = socket.gethostname(), os.getpid(), str(self._data_dir)
+        return wire.Overview(self._name, *place, problem, jobs, nodes)
+
+    def _views(self, jobs: list[wire.Job]) -> list[wire.JobView]:
+        statuses = {(one.job.id, one.job.epoch): one.status for one in self._masters.values()}
+        return [wire.JobView(job, statuses.get((job.id, job.epoch))) for job in jobs]
+
+    async def _sweep(self) -> None:
+        jobs = await (await self._records()).unfinished()
+        await self._tell_fenced({(job.id, job.epoch) for job in jobs if not job.cancelled})
+        stored = self._roster.stored_jobs()
+        strays = stored - {job.id for job in jobs}
+        self._roster.announce_end({one for one in strays if await self._jobs.has_ended(one)})
+        masterless = {view.job.id for view in self._views(jobs) if view.status is None}
+        due = self._caretakers.due(masterless & stored, self._roster.changes)
+        for job_id in await self._left_to_us(due):
+            self._caretakers.start(job_id, self._roster.changes)
+
+    async def _tell_fenced(self, owners: set[tuple[str, int]]) -> None:
+        for connection, report in list(self._masters.items()):
+            if (report.job.id, report.job.epoch) not in owners:
+                try:
+                    await self._jobs.check(report.job)  # It may have opened since the scan.
+                except wire.Fenced as error:
+                    connection.send(wire.Refused(str(error)))
+
+    async def _left_to_us(self, due: list[str]) -> list[str]:
+        """The first head in service takes care of the jobs for which no head sees a master."""
+        if not due:
+            return []
+        answers = await self._peers.ask_all(wire.Survey(nodes=False), 2 * _SURVEY_SECONDS)
+        for name, answer in answers.items():
+            if isinstance(answer, wire.Overview) and answer.jobs is not None:
+                if name < self._name:
+                    return []
+                mastered = {view.job.id for view in answer.jobs if view.status is not None}
+                due = [job_id for job_id in due if job_id not in mastered]
+        return due

@@ -1,0 +1,28 @@
+"""Children that cannot outlive their parent, even if it is killed."""
+
+import ctypes
+import os
+import signal
+import subprocess
+
+_PR_SET_PDEATHSIG = 1
+_prctl = ctypes.CDLL(None).prctl
+
+
+def die_with(parent: int) -> None:
+    """In a new child: have the kernel kill it when the thread that made it ends."""
+    _prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+    if os.getppid() != parent:
+        os._exit(1)
+
+
+def start_child(command: list[str], env: dict[str, str] | None = None) -> "subprocess.Popen[bytes]":
+    """From the main thread: start a program that writes to our log and ends when we do."""
+    parent = os.getpid()
+    return subprocess.Popen(
+        command,
+        env=env,
+        stdin=subprocess.DEVNULL,
+        process_group=0,  # Ctrl-C is for the parent.
+        preexec_fn=lambda: die_with(parent),
+    )

@@ -1,0 +1,93 @@
+"""Forks members from one process, which costs far less than starting Python for each."""
+
+import fcntl
+import os
+import signal
+import sys
+import time
+import traceback
+from collections import Counter
+from collections.abc import Callable
+
+from tessel.launch.lifetime import die_with
+from tessel.wire.cluster import Cluster
+
+_POLL_SECONDS = 0.05
+_STOP_SECONDS = 2.0
+_MOST_FAILURES = 3
+_WATCHED = {signal.SIGCHLD, signal.SIGTERM}
+
+
+def fork(work: Callable[[], None]) -> int:
+    """Do `work` in a child, which then exits, and return its process id."""
+    if pid := os.fork():
+        return pid
+    status = 1
+    try:
+        work()
+        status = 0
+    except SystemExit as error:
+        print(error, file=sys.stderr)
+    except BaseException:
+        traceback.print_exc()
+    finally:
+        os._exit(status)
+
+
+def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], owner: int) -> None:
+    """Keep the members running until SIGTERM, or until `owner`, our parent, has gone."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, _WATCHED)
+    supervisor = os.getpid()
+
+    def member(name: str) -> None:
+        die_with(supervisor)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        run(name)
+
+    with open(cluster.path / "members.lock", "w") as shared:
+        # The members inherit this lock, so it waits for the last of those of a killed run.
+        fcntl.flock(shared, fcntl.LOCK_EX)
+        children: dict[int, str] = {}
+        failures: Counter[str] = Counter()
+        missing = names
+        while os.getppid() == owner:
+            for name in missing:
+                children[fork(lambda: member(name))] = name  # noqa: B023 (called at once)
+            caught = signal.sigtimedwait(_WATCHED, _POLL_SECONDS)
+            if caught is not None and caught.si_signo == signal.SIGTERM:
+                break
+            ended = _reap(children)
+            failures.update(name for name, status in ended if status > 0)
+            missing = [name for name, _ in ended if _worth_restarting(cluster, name, failures)]
+        _stop(children)
+
+
+def _worth_restarting(cluster: Cluster, name: str, failures: Counter[str]) -> bool:
+    if failures[name] < _MOST_FAILURES:
+        return True
+    last_words = cluster.log_file(name).read_text(errors="replace").strip().splitlines()[-1:]
+    print(
+        f"tessel: {name} keeps failing, so the job cannot go on: {''.join(last_words)}"
+        f" (see {cluster.log_file(name)})",
+        file=sys.stderr,
+    )
+    return False
+
+
+def _reap(children: dict[int, str]) -> list[tuple[str, int]]:
+    ended = []
+    for pid in list(children):
+        found, status = os.waitpid(pid, os.WNOHANG)
+        if found:
+            ended.append((children.pop(pid), os.waitstatus_to_exitcode(status)))
+    return ended
+
+
+def _stop(children: dict[int, str]) -> None:
+    for number in signal.SIGTERM, signal.SIGKILL:
+        for pid in children:
+            os.kill(pid, number)
+        deadline = time.monotonic() + _STOP_SECONDS
+        while children and time.monotonic() < deadline:
+            signal.sigtimedwait({signal.SIGCHLD}, _POLL_SECONDS)
+            _reap(children)

@@ -1,0 +1,1 @@
+"""What the heads must never forget: jobs, epochs and ledgers, in SQLite or etcd."""

@@ -1,0 +1,191 @@
+"""Jobs and their ledgers, on any store.
+
+    name/HASH       the latest claim on a user's job name; it never takes the same value twice
+    job/ID          an unfinished job
+    owner/ID        the epoch that may write; absent while the job is cancelled
+    length/ID       the number of entries in the ledger
+    ledger/ID/N     one entry
+    ended/ID        the tombstone, which lets nodes delete the job's data
+
+Every change is one conditional write whose condition, once false, stays false. So a request may be
+repeated, through any head, and a copy of it that arrives late changes nothing.
+"""
+
+import hashlib
+import os
+import time
+
+import msgspec
+from msgspec.msgpack import decode, encode
+
+from tessel.records.store import Span, Store, only, under
+from tessel.wire.cluster import ClusterError
+from tessel.wire.framing import Record
+from tessel.wire.heads import Fenced, Job, JobRecord, OpenJob
+
+FORMAT = 1
+_PAGE_ENTRIES = 64
+_FINISHED = "the job has finished"
+
+
+class _Claim(Record):
+    job_id: str
+    epoch: int
+    token: bytes
+
+
+class _Tombstone(Record):
+    epoch: int
+    reason: str
+
+
+class Jobs:
+    """Every method may raise StoreUnavailable."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def check_format(self) -> None:
+        """Stamp new records, and refuse those of another format."""
+        if await self._store.commit({"format": None}, {"format": _number(FORMAT)}):
+            return
+        [found] = await self._store.get("format")
+        if found is not None and found != _number(FORMAT):
+            raise ClusterError(
+                f"the records have format {found.decode()}; this Tessel reads format {FORMAT}"
+            )
+
+    async def unfinished(self) -> list[Job]:
+        return [decode(value, type=Job) for value in await self._store.scan(under("job"))]
+
+    async def has_ended(self, job_id: str) -> bool:
+        return await self._store.get(f"ended/{job_id}") != [None]
+
+    async def find(self, name: str, user: str) -> bytes | None:
+        """Return the latest claim on a name, for `open`."""
+        return (await self._store.get(_name_key(name, user)))[0]
+
+    async def open(self, request: OpenJob) -> JobRecord | None:
+        """Take a job over or make one. Return None if the name has had a claim since `seen`."""
+        while True:
+            found = await self.find(request.name, request.user)
+            claim = None if found is None else decode(found, type=_Claim)
+            if claim is not None and claim.token == request.token:
+                # Read only now, when the earlier run can no longer append.
+                return JobRecord(claim.job_id, claim.epoch, await self._length(claim.job_id))
+            if found != request.seen:
+                return None
+            await self._claim(request, claim)
+
+    async def read(self, job_id: str, first: int) -> tuple[list[bytes], int]:
+        """Return some entries from `first` on, and the length of the ledger."""
+        span = _entry_key(job_id, first), _entry_key(job_id, first + _PAGE_ENTRIES)
+        entries = await self._store.scan(span)
+        # The length is read second, so that a ledger deleted meanwhile can't pass for a short one.
+        return entries, await self._length(job_id)
+
+    async def append(self, job: JobRecord, index: int, entry: bytes) -> None:
+        owner, length, key = f"owner/{job.id}", f"length/{job.id}", _entry_key(job.id, index)
+        if await self._store.commit(
+            {owner: _number(job.epoch), length: _number(index)},
+            {length: _number(index + 1), key: entry},
+        ):
+            return
+        await self.check(job)
+        if await self._store.get(key) != [entry]:
+            raise Fenced(
+                f"the job's ledger does not hold what this run wrote before entry {index};"
+                " the heads' records may have been put back from an old copy"
+            )
+
+    async def check(self, job: JobRecord) -> None:
+        """Raise Fenced unless this run owns the job."""
+        if await self._store.get(f"owner/{job.id}") != [_number(job.epoch)]:
+            raise await self._fenced(job.id, job.epoch)
+
+    async def finish(self, job: JobRecord) -> None:
+        tombstone = {f"ended/{job.id}": encode(_Tombstone(job.epoch, _FINISHED))}
+        owned = {f"owner/{job.id}": _number(job.epoch)}
+        if await self._store.commit(owned, tombstone, _everything_of(job.id)):
+            return
+        if await self._store.get(*tombstone) != [*tombstone.values()]:
+            raise await self._fenced(job.id, job.epoch)
+
+    async def cancel(self, job_id: str, epoch: int, discard: bool) -> None:
+        """Fence the run of this epoch. `discard` ends the job, even one with no record left."""
+        key, ended = f"job/{job_id}", f"ended/{job_id}"
+        while True:
+            found, tombstone = await self._store.get(key, ended)
+            job = None if found is None else decode(found, type=Job)
+            if job is not None and job.epoch != epoch:
+                raise await self._fenced(job_id, epoch)
+            if discard and tombstone is None:
+                put = {ended: encode(_Tombstone(epoch, "the job was discarded"))}
+                delete = _everything_of(job_id)
+            elif job is not None:
+                put = {key: encode(msgspec.structs.replace(job, cancelled=True))}
+                delete = [only(f"owner/{job_id}")]
+            else:
+                return
+            if await self._store.commit({key: found, ended: None}, put, delete):
+                return
+
+    async def _claim(self, request: OpenJob, previous: _Claim | None) -> None:
+        name_key = _name_key(request.name, request.user)
+        expect = {name_key: request.seen}
+        put: dict[str, bytes] = {}
+        delete: list[Span] = []
+        job_id, epoch = os.urandom(16).hex(), 1
+        if previous is not None and not await self.has_ended(previous.job_id):
+            ended = f"ended/{previous.job_id}"
+            expect[ended] = None
+            if request.fresh:
+                reason = "a later run with --fresh discarded the job"
+                put[ended] = encode(_Tombstone(previous.epoch, reason))
+                delete = _everything_of(previous.job_id)
+            else:
+                job_id, epoch = previous.job_id, previous.epoch + 1
+        if epoch == 1:
+            put[f"length/{job_id}"] = _number(0)
+        put[name_key] = encode(_Claim(job_id, epoch, request.token))
+        put[f"job/{job_id}"] = encode(Job(job_id, request.name, request.user, epoch, time.time()))
+        put[f"owner/{job_id}"] = _number(epoch)
+        await self._store.commit(expect, put, delete)
+
+    async def _length(self, job_id: str) -> int:
+        [length] = await self._store.get(f"length/{job_id}")
+        if length is None:
+            raise await self._fenced(job_id, 0)
+        return int(length)
+
+    async def _fenced(self, job_id: str, epoch: int) -> Fenced:
+        """Say why the run of this epoch does not own the job."""
+        found, tombstone = await self._store.get(f"job/{job_id}", f"ended/{job_id}")
+        if tombstone is not None:
+            ending = decode(tombstone, type=_Tombstone)
+            if ending.reason == _FINISHED and ending.epoch > epoch:
+                return Fenced("a later run took the job over and finished it")
+            return Fenced(ending.reason)
+        job = None if found is None else decode(found, type=Job)
+        if job is None or job.epoch < epoch:
+            return Fenced("the heads have no record of this run; their disk was lost or is old")
+        if job.epoch == epoch:
+            return Fenced("the job was cancelled; run the same command to resume it")
+        return Fenced("a later run took the job over")
+
+
+def _number(number: int) -> bytes:
+    return b"%d" % number
+
+
+def _name_key(name: str, user: str) -> str:
+    return "name/" + hashlib.sha256(encode((user, name))).hexdigest()
+
+
+def _entry_key(job_id: str, index: int) -> str:
+    return f"ledger/{job_id}/{index:012}"
+
+
+def _everything_of(job_id: str) -> list[Span]:
+    keys = [only(f"{kind}/{job_id}") for kind in ("job", "owner", "length")]
+    return [*keys, under(f"ledger/{job_id}")]

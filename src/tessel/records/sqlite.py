@@ -1,0 +1,108 @@
+"""The store of a cluster with one head.
+
+One thread owns the database, so a slow disk never silences the head. It takes every request that is
+waiting into one transaction, and answers none of them, reads included, until that is on disk.
+"""
+
+import asyncio
+import queue
+import sqlite3
+import threading
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+from tessel.records.store import Span, StoreUnavailable
+from tessel.wire.cluster import ClusterError
+
+T = TypeVar("T")
+_Request = tuple[Callable[[], Any], "asyncio.Future[Any]"]
+
+_SETUP = """
+    PRAGMA locking_mode = EXCLUSIVE;  -- Keeps a second head out, and lets WAL work over NFS.
+    PRAGMA journal_mode = WAL;
+    PRAGMA synchronous = FULL;
+    CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
+"""
+
+
+class SqliteStore:
+    def __init__(self, path: Path) -> None:
+        try:
+            self._database = sqlite3.connect(
+                path, timeout=0, isolation_level=None, check_same_thread=False
+            )
+            self._database.executescript(_SETUP)
+        except sqlite3.Error as error:
+            raise ClusterError(f"the records in {path} cannot be opened: {error}") from None
+        self._loop = asyncio.get_running_loop()
+        self._requests: queue.SimpleQueue[_Request | None] = queue.SimpleQueue()
+        self._thread = threading.Thread(target=self._serve, name="records", daemon=True)
+        self._thread.start()
+
+    async def get(self, *keys: str) -> list[bytes | None]:
+        return await self._run(lambda: [self._value(key) for key in keys])
+
+    async def scan(self, span: Span) -> list[bytes]:
+        query = "SELECT value FROM records WHERE key >= ? AND key < ? ORDER BY key"
+        return await self._run(lambda: [row[0] for row in self._database.execute(query, span)])
+
+    async def commit(
+        self,
+        expect: Mapping[str, bytes | None],
+        put: Mapping[str, bytes],
+        delete: Sequence[Span] = (),
+    ) -> bool:
+        def write() -> bool:
+            if any(self._value(key) != value for key, value in expect.items()):
+                return False
+            self._database.executemany("DELETE FROM records WHERE key >= ? AND key < ?", delete)
+            self._database.executemany(
+                "INSERT INTO records VALUES (?, ?)"
+                " ON CONFLICT (key) DO UPDATE SET value = excluded.value",
+                put.items(),
+            )
+            return True
+
+        return await self._run(write)
+
+    async def close(self) -> None:
+        self._requests.put(None)
+        self._thread.join()
+        self._database.close()
+
+    def _value(self, key: str) -> bytes | None:
+        row = self._database.execute("SELECT value FROM records WHERE key = ?", (key,)).fetchone()
+        return None if row is None else row[0]
+
+    def _run(self, work: Callable[[], T]) -> "asyncio.Future[T]":
+        future: asyncio.Future[T] = self._loop.create_future()
+        self._requests.put((work, future))
+        return future
+
+    def _serve(self) -> None:
+        while True:
+            taken = [self._requests.get()]
+            taken += [self._requests.get() for _ in range(self._requests.qsize())]
+            batch = [request for request in taken if request is not None]
+            self._loop.call_soon_threadsafe(_answer, batch, self._transact(batch))
+            if None in taken:
+                return
+
+    def _transact(self, batch: list[_Request]) -> list[Any]:
+        try:
+            with self._database:
+                self._database.execute("BEGIN")
+                return [work() for work, _ in batch]
+        except sqlite3.Error as error:
+            return [StoreUnavailable(f"SQLite: {error}") for _ in batch]
+
+
+def _answer(batch: list[_Request], results: list[Any]) -> None:
+    for (_, future), result in zip(batch, results, strict=True):
+        if future.cancelled():
+            continue
+        if isinstance(result, StoreUnavailable):
+            future.set_exception(result)
+        else:
+            future.set_result(result)

@@ -1,0 +1,327 @@
+"""How masters, nodes and commands use the heads.
+
+The client stays connected to every head. A question goes to the head that answered last, and to
+the next if that one fails or is slow, until one gives the outcome. Soft state goes to all of them.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from tessel.wire import heads as wire
+from tessel.wire.cluster import Cluster
+from tessel.wire.head_link import HeadLink
+from tessel.wire.heads import Fenced, JobRecord, JobStatus, Member, NodeStatus
+from tessel.wire.membership import Membership
+
+__all__ = ["Fenced", "HeadClient"]
+
+FIRST_ANSWER_SECONDS = 30.0
+REPORT_SECONDS = 1.0
+_PATIENCE_SECONDS = 0.5  # Before the next head is asked as well.
+_RETRY_SECONDS = 0.05
+
+log = logging.getLogger(__name__)
+AnswerT = TypeVar("AnswerT", bound=wire.Answer)
+
+
+class HeadClient:
+    """Use it inside a running event loop. It connects at its first use."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._links: list[HeadLink] = []  # The one to ask first comes first.
+        self._roles: list[_Role] = []
+        self._changed = asyncio.Event()
+        self._appending = asyncio.Lock()
+        self._answered = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def open_job(self, name: str, user: str, fresh: bool) -> JobRecord:
+        """Take the user's unfinished job of this name over, or make one. `fresh` ends it first."""
+        if len(name) + len(user) > wire.MAX_NAME_CHARACTERS:
+            raise ValueError(f"a job's name is limited to {wire.MAX_NAME_CHARACTERS} characters")
+        token = os.urandom(16)
+        answer: wire.Answer = await self._expect(wire.FindJob(name, user), wire.Found)
+        while isinstance(answer, wire.Found):
+            answer = await self.ask(wire.OpenJob(name, user, fresh, token, answer.claim))
+        assert isinstance(answer, wire.Opened)
+        return answer.job
+
+    async def read(self, job_id: str) -> list[bytes]:
+        """Return the whole ledger. Raises Fenced if the job has ended."""
+        entries: list[bytes] = []
+        while True:
+            page = await self._expect(wire.ReadLedger(job_id, len(entries)), wire.Page)
+            entries += page.entries
+            if len(entries) >= page.length:
+                return entries
+
+    async def append(self, job: JobRecord, index: int, entry: bytes) -> None:
+        """Add entry number `index` durably, if this run still owns the job. Raises Fenced."""
+        if len(entry) > wire.MAX_ENTRY_BYTES:
+            raise ValueError(f"a ledger entry is limited to {wire.MAX_ENTRY_BYTES} bytes")
+        async with self._appending:
+            await self.ask(wire.Append(job, index, entry))
+
+    async def fence(self, job: JobRecord) -> None:
+        """Raise Fenced if this run had lost the job when this was called."""
+        await self.ask(wire.CheckEpoch(job))
+
+    async def finish(self, job: JobRecord) -> None:
+        """End the job, so that its ledger and data go. Raises Fenced."""
+        self._roles = [role for role in self._roles if not isinstance(role, _Reporter)]
+        await self.ask(wire.FinishJob(job))
+
+    async def local_host(self) -> str:
+        """Return our address on the network that leads to a head."""
+        connection = (await self._connected(time.monotonic(), ""))[0].connection
+        assert connection is not None
+        return connection.local_host
+
+    def watch_members(self, on_change: Callable[[list[Member]], None]) -> None:
+        """Pass on the live nodes as soon as a head names them, and at each change."""
+        self._play(_Watcher(on_change))
+
+    def report_job(
+        self, job: JobRecord, status: Callable[[], JobStatus], on_fenced: Callable[[Fenced], None]
+    ) -> None:
+        """Keep telling the heads that the job has a master, and how far it is."""
+        self._play(_Reporter(job, status, on_fenced))
+
+    def join(
+        self,
+        member: Member,
+        data_dir: Path,
+        status: Callable[[], NodeStatus],
+        on_finished: Callable[[list[str]], None],
+    ) -> None:
+        """Keep a node in the cluster. `on_finished` gets those of its jobs that have ended."""
+        presence = wire.Presence(member, time.time(), os.getpid(), str(data_dir))
+        self._play(_Node(presence, status, on_finished))
+
+    async def ask(self, question: wire.Question) -> wire.Answer:
+        """Ask until a head gives the outcome. Raises Fenced if that is a refusal."""
+        began, problem = time.monotonic(), ""
+        asked: dict[asyncio.Future[wire.Answer], HeadLink] = {}
+        while True:
+            links = await self._connected(began, problem)
+            if idle := [link for link in links if link not in asked.values()]:
+                asked[idle[0].ask(question)] = idle[0]
+            ready, _ = await asyncio.wait(
+                asked, timeout=_PATIENCE_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            for future in ready:
+                link, answer = asked.pop(future), future.result()
+                self._links.remove(link)
+                if isinstance(answer, wire.Unavailable):
+                    self._links.append(link)
+                    problem = answer.reason
+                    continue
+                self._links.insert(0, link)
+                self._answered = True
+                if isinstance(answer, wire.Refused):
+                    raise Fenced(answer.reason)
+                return answer
+            if ready:
+                await asyncio.sleep(_RETRY_SECONDS)
+
+    async def ask_all(self, question: wire.Question, seconds: float) -> dict[str, wire.Answer]:
+        """Ask each head once. One that is down or takes over `seconds` gives Unavailable."""
+
+        async def ask_one(link: HeadLink) -> tuple[str, wire.Answer]:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(seconds):
+                    while link.connection is None and not link.problem:
+                        await self._changed.wait()
+                    if link.connection is not None:
+                        return link.name, await link.ask(question)
+            return link.name, wire.Unavailable(link.problem or "it does not answer")
+
+        self._start()
+        return dict(await asyncio.gather(*map(ask_one, self._links)))
+
+    def check_kinship(self) -> None:
+        """Raise ConnectionError if every head has turned out to be of another key or version."""
+        if all(link.foreign for link in self._links):
+            raise ConnectionError(f"refused by the cluster {self._cluster.path}: {self._why()}")
+
+    def close(self) -> None:
+        self._roles = []
+        if self._timer is not None:
+            self._timer.cancel()
+        for link in self._links:
+            link.close()
+
+    async def _expect(self, question: wire.Question, kind: type[AnswerT]) -> AnswerT:
+        answer = await self.ask(question)
+        assert isinstance(answer, kind)
+        return answer
+
+    async def _connected(self, began: float, problem: str) -> list[HeadLink]:
+        """Wait for links that are up. Give up in time, but only if no head has ever answered."""
+        self._start()
+        while True:
+            if not self._answered:
+                self.check_kinship()
+                if time.monotonic() - began > FIRST_ANSWER_SECONDS:
+                    raise ConnectionError(
+                        f"no head of the cluster {self._cluster.path} has answered in"
+                        f" {FIRST_ANSWER_SECONDS:.0f} s ({problem or self._why()});"
+                        " see `tessel status`, or start it with `tessel up`"
+                    )
+            if links := [link for link in self._links if link.connection is not None]:
+                return links
+            await self._changed.wait()
+
+    def _why(self) -> str:
+        return "; ".join(f"{link.name}: {link.problem}" for link in self._links if link.problem)
+
+    def _start(self) -> None:
+        if not self._links:
+            heads = self._cluster.settings().heads
+            self._links = [HeadLink(self._cluster, h, self._on_link, self._take) for h in heads]
+
+    def _play(self, role: "_Role") -> None:
+        self._start()
+        self._roles.append(role)
+        for link in self._links:
+            if link.connection is not None:
+                role.connected(link)
+        if self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(REPORT_SECONDS, self._tick)
+
+    def _tick(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(REPORT_SECONDS, self._tick)
+        for role in self._roles:
+            role.tick(self._links)
+
+    def _on_link(self, link: HeadLink) -> None:
+        changed, self._changed = self._changed, asyncio.Event()
+        changed.set()
+        for role in self._roles:
+            if link.connection is None:
+                role.lost(link)
+            else:
+                role.connected(link)
+
+    def _take(self, link: HeadLink, message: wire.FromHead) -> None:
+        for role in self._roles:
+            role.take(link, message)
+
+
+class _Role:
+    """Something that the client keeps up with every head."""
+
+    def connected(self, link: HeadLink) -> None:
+        pass
+
+    def lost(self, link: HeadLink) -> None:
+        pass
+
+    def take(self, link: HeadLink, message: wire.FromHead) -> None:
+        pass
+
+    def tick(self, links: list[HeadLink]) -> None:
+        pass
+
+
+class _Watcher(_Role):
+    def __init__(self, on_change: Callable[[list[Member]], None]) -> None:
+        self._on_change = on_change
+        self._membership = Membership()
+
+    def connected(self, link: HeadLink) -> None:
+        link.send(wire.Watch())
+
+    def lost(self, link: HeadLink) -> None:
+        if self._membership.lose(link.name):
+            self._on_change(self._membership.members())
+
+    def take(self, link: HeadLink, message: wire.FromHead) -> None:
+        if isinstance(message, wire.Members) and self._membership.update(link.name, message):
+            self._on_change(self._membership.members())
+
+
+class _Reporter(_Role):
+    def __init__(
+        self, job: JobRecord, status: Callable[[], JobStatus], on_fenced: Callable[[Fenced], None]
+    ) -> None:
+        self._job, self._status, self._on_fenced = job, status, on_fenced
+        self._fenced = False
+
+    def connected(self, link: HeadLink) -> None:
+        self.tick([link])
+
+    def take(self, link: HeadLink, message: wire.FromHead) -> None:
+        if isinstance(message, wire.Refused) and not self._fenced:
+            self._fenced = True
+            self._on_fenced(Fenced(message.reason))
+
+    def tick(self, links: list[HeadLink]) -> None:
+        report = wire.JobReport(self._job, self._status())
+        for link in links:
+            link.send(report)
+
+
+class _Node(_Role):
+    def __init__(
+        self,
+        presence: wire.Presence,
+        status: Callable[[], NodeStatus],
+        on_finished: Callable[[list[str]], None],
+    ) -> None:
+        self._presence, self._status, self._on_finished = presence, status, on_finished
+        self._joined: dict[HeadLink, wire.Presence] = {}  # What each head has been told.
+        self._reported = b""
+        self._last_warning: dict[HeadLink, str] = {}
+
+    def connected(self, link: HeadLink) -> None:
+        self._joined[link] = self._presence
+        link.send(wire.Join(self._presence))
+        link.send(wire.NodeReport(self._status(), 0))
+
+    def lost(self, link: HeadLink) -> None:
+        if self._joined.pop(link, None) is not None or link.foreign:
+            self._warn(link, link.problem)
+
+    def take(self, link: HeadLink, message: wire.FromHead) -> None:
+        match message:
+            case wire.Probe(number):
+                link.send(wire.NodeReport(self._status(), number))
+                self._reported = b""  # The heads now differ in what they heard last.
+            case wire.JobsEnded(ids):
+                if ended := [job for job in self._status().jobs if job in ids]:
+                    self._on_finished(ended)
+            case wire.NameTaken(by):
+                self._joined.pop(link, None)
+                self._warn(link, f"process {by.pid} on {by.member.machine} has this node's name")
+            case wire.DrainNode(stop=False):
+                member = msgspec.structs.replace(self._presence.member, draining=True)
+                self._presence = msgspec.structs.replace(self._presence, member=member)
+                self.connected(link)
+            case wire.DrainNode(stop=True) if self._presence.member.draining:
+                log.info("drained, so stopping")
+                signal.raise_signal(signal.SIGTERM)
+
+    def tick(self, links: list[HeadLink]) -> None:
+        report = wire.NodeReport(self._status(), 0)
+        previous, self._reported = self._reported, msgspec.msgpack.encode(report)
+        for link in links:
+            if link.connection is not None and self._joined.get(link) != self._presence:
+                self.connected(link)
+            elif self._reported != previous:
+                link.send(report)
+
+    def _warn(self, link: HeadLink, problem: str) -> None:
+        if self._last_warning.get(link) != problem:
+            self._last_warning[link] = problem
+            log.warning("%s: %s", link.name, problem)

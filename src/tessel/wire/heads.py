@@ -1,0 +1,263 @@
+"""The conversation with a head.
+
+Questions are about the records. Any head can answer one, and asking twice does no harm. The other
+messages carry soft state (who is alive, how far a job is), which is told to every head alike.
+"""
+
+import msgspec
+
+from tessel.wire.framing import Address, Message, Record
+
+MAX_ENTRY_BYTES = 2**20
+MAX_NAME_CHARACTERS = 8192
+
+
+class _Fixed(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """A record that cannot change, so it can be shared, compared and hashed."""
+
+
+class Member(_Fixed, frozen=True):
+    """A node."""
+
+    name: str
+    machine: str
+    address: Address
+    cores: int
+    memory: int
+    draining: bool = False  #: It is about to leave: move its data, and give it no more work.
+
+
+class JobRecord(Record):
+    """One run's hold on a job."""
+
+    id: str
+    epoch: int  #: 1 on the first run.
+    length: int  #: Entries in the ledger when the run took over.
+
+
+class NodeStatus(Record):
+    stored_bytes: int
+    sent_bytes: int
+    busy_cores: int
+    jobs: list[str]  #: The ids of those with data on the node's disk.
+
+
+class JobStatus(Record):
+    submitted: int
+    done: int
+    skipped: int
+    running: int
+    failed: int
+
+
+class Job(_Fixed, frozen=True):
+    """An unfinished job, as the records hold it."""
+
+    id: str
+    name: str
+    user: str
+    epoch: int
+    opened: float  #: When its latest run began, in Unix time. Only for people to read.
+    cancelled: bool = False
+
+
+class Presence(_Fixed, frozen=True):
+    """One process's spell as a member."""
+
+    member: Member
+    started: float  #: Tells a restarted node from its former self.
+    pid: int
+    data_dir: str
+
+
+# Questions
+
+
+class FindJob(Message):
+    name: str
+    user: str
+
+
+class OpenJob(Message):
+    """Takes a job over, unless someone has since `seen`: so a late copy of this does nothing."""
+
+    name: str
+    user: str
+    fresh: bool
+    token: bytes  #: Random, for a run to know its own claim.
+    seen: bytes | None
+
+
+class ReadLedger(Message):
+    job_id: str
+    first: int
+
+
+class Append(Message):
+    job: JobRecord
+    position: int
+    entry: bytes
+
+
+class CheckEpoch(Message):
+    job: JobRecord
+
+
+class FinishJob(Message):
+    job: JobRecord
+
+
+class CancelJob(Message):
+    """Stops the run of this epoch, and with `discard` ends the job too."""
+
+    job_id: str
+    epoch: int
+    discard: bool
+
+
+class Survey(Message):
+    nodes: bool  #: Include the nodes, with figures that they are asked for now.
+
+
+class DrainNode(Message):
+    name: str
+    stop: bool  #: It is empty now, and should exit.
+
+
+Question = (
+    FindJob
+    | OpenJob
+    | ReadLedger
+    | Append
+    | CheckEpoch
+    | FinishJob
+    | CancelJob
+    | Survey
+    | DrainNode
+)
+
+
+# Answers
+
+
+class Done(Message):
+    pass
+
+
+class Found(Message):
+    """The latest claim on a job's name."""
+
+    claim: bytes | None
+
+
+class Opened(Message):
+    job: JobRecord
+
+
+class Page(Message):
+    entries: list[bytes]
+    length: int  #: Of the whole ledger.
+
+
+class Refused(Message):
+    """The asker no longer owns the job."""
+
+    reason: str
+
+
+class Unavailable(Message):
+    """This head cannot reach the records. What was asked may or may not have happened."""
+
+    reason: str
+
+
+class NodeView(Record):
+    presence: Presence
+    alive: bool
+    status: NodeStatus
+
+
+class JobView(Record):
+    job: Job
+    status: JobStatus | None  #: None while it has no master.
+
+
+class Overview(Message):
+    """All that one head knows."""
+
+    name: str
+    machine: str
+    pid: int
+    data_dir: str
+    problem: str  #: Why it is not in full service. Empty if it is.
+    jobs: list[JobView] | None  #: None if it cannot reach the records.
+    nodes: list[NodeView]
+
+
+Answer = Done | Found | Opened | Page | Refused | Unavailable | Overview
+
+
+# Messages to a head
+
+
+class Ask(Message):
+    number: int
+    question: Question
+
+
+class Join(Message):
+    presence: Presence
+
+
+class NodeReport(Message):
+    status: NodeStatus
+    probe: int  #: The number of the latest Probe.
+
+
+class Watch(Message):
+    """Asks for Members, now and at each change."""
+
+
+class JobReport(Message):
+    job: JobRecord
+    status: JobStatus
+
+
+ToHead = Ask | Join | NodeReport | Watch | JobReport
+
+
+# Messages from a head
+
+
+class Reply(Message):
+    number: int
+    answer: Answer
+
+
+class Members(Message):
+    """What has changed since the last of these on this connection."""
+
+    joined: list[Presence]
+    left: list[str]
+    settled: bool  #: The head has been up long enough for every live node to have found it.
+
+
+class Probe(Message):
+    """Asks a node for a NodeReport now."""
+
+    number: int
+
+
+class JobsEnded(Message):
+    ids: list[str]
+
+
+class NameTaken(Message):
+    by: Presence
+
+
+FromHead = Reply | Members | Probe | JobsEnded | NameTaken | Refused | DrainNode
+
+
+class Fenced(Exception):
+    """A later run took the job over, or it was cancelled or discarded. The text says which."""
