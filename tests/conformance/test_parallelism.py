@@ -1,0 +1,173 @@
+"""Only read-after-write orders tasks.
+
+In each script two parties must run at the same time, because each waits for the other's marker
+file. A runtime that orders them gives a failure, whatever the speed of the machine.
+"""
+
+import textwrap
+
+import pytest
+
+from tests.support.cases import with_imports
+from tests.support.scripts import SCRIPT, write_files
+
+MEET = """
+def meet(n):
+    folder = Path(__file__).resolve().parent
+    (folder / f"arrived-{n}").touch()
+    deadline = time.monotonic() + 60
+    while not (folder / f"arrived-{1 - n}").exists():
+        assert time.monotonic() < deadline, "the other party never started"
+        time.sleep(0.01)
+"""
+
+SCRIPTS = {
+    "two-readers": """
+        @task
+        def read(values, path: ReadFile, n):
+            meet(n)
+        values = np.zeros(50_000)
+        for n in 0, 1:
+            read(values, __file__, n)
+    """,
+    "write-after-write": """
+        @task
+        def write(values: Write[np.ndarray], path: WriteFile, folder: WriteDir, n):
+            meet(n)
+            values[:] = n
+            Path(path).write_text(str(n))
+            os.mkdir(folder)
+        values = np.zeros(3)
+        for n in 0, 1:
+            write(values, "a.txt", "out", n)
+        assert sync(values)[0] == 1 and open(sync("a.txt")).read() == "1"
+    """,
+    "read-write-after-read": """
+        @task
+        def read(values, path: ReadFile):
+            meet(0)
+            return len(values), Path(path).read_text()
+        @task
+        def change(values: ReadWrite[list], path: ReadWriteFile):
+            values.append(1)
+            Path(path).write_text("new")
+            meet(1)
+        values = []
+        Path("a.txt").write_text("old")
+        seen = read(values, "a.txt")
+        change(values, "a.txt")
+        assert sync(seen) == (0, "old")
+    """,
+    "accumulate": """
+        @task
+        def add(total: Accumulate[list], n):
+            meet(n)
+            total.append(n)
+        total = []
+        for n in 0, 1:
+            add(total, n)
+        assert sync(total) == [0, 1]
+    """,
+    "rows-of-one-array": """
+        @task
+        def update(row: ReadWrite[np.ndarray], n):
+            meet(n)
+            row += n + 1
+        grid = np.zeros((2, 3))
+        for n in 0, 1:
+            update(grid[n], n)
+        assert sync(grid).sum() == 9
+    """,
+    "columns-of-one-array": """
+        @task
+        def update(column: ReadWrite[np.ndarray], n):
+            meet(n)
+            column += n + 1
+        grid = np.zeros((3, 2))
+        for n in 0, 1:
+            update(grid[:, n], n)
+        assert sync(grid).sum() == 9
+    """,
+    "futures-kept-in-containers": """
+        @task
+        def run(n):
+            meet(n)
+        listed, named = [], {}
+        for n in 0, 1:
+            named[n] = run(n)
+            listed.append(named[n])
+            assert len(listed) == len(list(zip(listed, named.values())))
+    """,
+    "methods-of-two-objects": """
+        class Model:
+            @task
+            def step(self: ReadWrite[object], n=None):
+                if n is not None:
+                    meet(n)
+        for n, model in enumerate([Model(), Model()]):
+            model.step(n)
+            model.step()
+    """,
+    "task-that-prints": """
+        @task
+        def run(n):
+            print(n)
+            meet(n)
+        for n in 0, 1:
+            run(n)
+            print("submitted", n)
+    """,
+    "files-in-one-directory": """
+        @task
+        def write(path: WriteFile, n):
+            meet(n)
+            Path(path).write_text("")
+        for n in 0, 1:
+            os.makedirs("out", exist_ok=True)
+            write(os.path.join("out", f"{n}.txt"), n)
+    """,
+    "script-writes-another-file": """
+        @task
+        def write(path: WriteFile, n):
+            meet(n)
+            Path(path).write_text("")
+        for n in 0, 1:
+            Path("namelist").write_text(str(n))
+            write(f"{n}.txt", n)
+    """,
+    "sync-waits-for-its-argument-alone": """
+        @task
+        def slow(values: ReadWrite[list]):
+            meet(0)
+        @task
+        def quick(values: ReadWrite[list], path: WriteFile):
+            Path(path).write_text("")
+            return 1
+        slow([])
+        values = []
+        assert sync([quick(values, "a.txt"), values, "a.txt"]) == [1, [], "a.txt"]
+        meet(1)
+    """,
+}
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_parties_run_at_the_same_time(name, cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: with_imports(MEET + textwrap.dedent(SCRIPTS[name]))})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.status == 0, str(outcome)
+    assert {"arrived-0", "arrived-1"} <= outcome.files.keys()
+
+
+def test_large_read_argument_is_stored_about_once(cluster, tmp_path):
+    source = """
+        @task
+        def pick(values, n):
+            return values[n]
+        values = np.arange(1_000_000.0)
+        print(sum(sync([pick(values, n) for n in range(400)])))
+    """
+    write_files(tmp_path, {SCRIPT: with_imports(textwrap.dedent(source))})
+    outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == f"{float(sum(range(400)))}\n", str(outcome)
+    assert outcome.report["stored_peak_bytes"] < 5 * 8_000_000

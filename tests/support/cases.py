@@ -1,0 +1,119 @@
+"""Tables of small scripts, kept in text files, and the rules by which a run of one is judged.
+
+A table holds any number of cases, after an introduction that is ignored:
+
+    === name-of-the-case
+    the script
+    --- helpers.py
+    another file in the script's folder
+
+A script that does not import Tessel gets that import, and those of `IMPORTS` that it uses.
+Two comments change the verdict, and each marks lines of which the error must name one:
+
+    # fails here      The oracle ends with an exception, and so must Tessel.
+    # may stop here   The contract allows a clear error in place of the right result.
+"""
+
+import os
+import re
+import zlib
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from tests.support.scripts import (
+    EMBEDDED,
+    PYTHON,
+    SCRIPT,
+    SEQUENTIAL,
+    assert_same,
+    run_with_oracle,
+)
+
+API = """import tessel
+from tessel import Accumulate, Read, ReadDir, ReadFile, ReadWrite, ReadWriteDir, ReadWriteFile
+from tessel import Write, WriteDir, WriteFile, barrier, put, scratch, sync, task
+"""
+MODULES = """collections copy csv dataclasses datetime enum functools glob heapq itertools json math
+    operator os pickle random shutil subprocess sys tempfile time typing warnings"""
+IMPORTS = {f"{name}.": f"import {name}\n" for name in MODULES.split()} | {
+    "np.": "import numpy as np\n",
+    "pd.": "import pandas as pd\n",
+    "xr.": "import xarray as xr\n",
+    "Path": "from pathlib import Path\n",
+}
+
+
+def with_imports(source):
+    if re.search(r"^ *(import|from) .*tessel", source, re.MULTILINE):
+        return source
+    used = (line for word, line in IMPORTS.items() if re.search(rf"\b{re.escape(word)}", source))
+    return "".join(used) + API + source
+
+
+@dataclass(frozen=True)
+class Case:
+    name: str
+    files: dict
+
+    def marked(self, comment):
+        """Return the (file name, line number) of each line that carries `comment`."""
+        return {
+            (Path(name).name, number)
+            for name, text in self.files.items()
+            for number, line in enumerate(text.splitlines(), 1)
+            if f"# {comment}" in line
+        }
+
+
+def read_table(path):
+    _, *parts = re.split(r"^=== (\S+)\n", path.read_text(), flags=re.MULTILINE)
+    for name, body in zip(parts[::2], parts[1::2], strict=True):
+        script, *others = re.split(r"^--- (\S+)\n", body.rstrip() + "\n", flags=re.MULTILINE)
+        files = {SCRIPT: with_imports(script)} | dict(zip(others[::2], others[1::2], strict=True))
+        yield Case(f"{path.stem}/{name}", files)
+
+
+def runs_of(folder):
+    """List the (case, way to run it) parameters for all tables in `folder`.
+
+    Each case runs once, most on the shared cluster. To run every case in other ways, set
+    TESSEL_TEST_WAYS to some of `cluster,python,embedded,sequential`.
+    """
+    chosen = os.environ.get("TESSEL_TEST_WAYS")
+    return [
+        pytest.param(case, way, id=f"{case.name}-{way}")
+        for table in sorted(folder.glob("*.txt"))
+        for case in read_table(table)
+        for way in (chosen.split(",") if chosen else [_usual_way(case)])
+    ]
+
+
+def _usual_way(case):
+    sampled = zlib.crc32(case.name.encode()) % 12 == 0
+    return "python" if sampled or case.name.startswith("startup/") else "cluster"
+
+
+def lines_named(text):
+    """Find every (file name, line number) in an error message or traceback."""
+    found = re.findall(r'(\w+\.py)"?(?:, line |:)(\d+)', text)
+    return {(name, int(number)) for name, number in found}
+
+
+def check_case(case, way, tmp_path, request):
+    ways = {"python": PYTHON, "embedded": EMBEDDED, "sequential": SEQUENTIAL}
+    runner = request.getfixturevalue("cluster").runner if way == "cluster" else ways[way]
+    expected, actual = run_with_oracle(runner, tmp_path, case.files)
+    failing_lines = case.marked("fails here")
+    assert ("Traceback" in expected.stderr) == bool(failing_lines), f"Broken case: {expected}"
+
+    stopped = actual.status != 0 and expected.status == 0
+    if stopped and (allowed := case.marked("may stop here")):
+        assert allowed & lines_named(actual.stderr), f"None of {allowed} is named: {actual}"
+        request.node.user_properties.append(("stopped", actual.stderr))
+        return
+    assert_same(expected, actual)
+    if failing_lines:
+        assert expected.stderr.splitlines()[-1] in actual.stderr
+        assert failing_lines & lines_named(actual.stderr), str(actual)
