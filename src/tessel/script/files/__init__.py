@@ -1,0 +1,17 @@
+"""The script's files: which version each path holds, and when that reaches the disk.
+
+describe   a call's path arguments, as workers need them
+table      the paths whose newest content is on the cluster
+snapshots  the script's own files, as versions
+names      from a spelling to the one real path
+scratch    paths for intermediate files, and their lifetime
+publish    from pending versions to the disk
+disk       every change made to the user's files
+journal    what was moved or overwritten, so that it can be put back
+hooks      the standard library's use of a path, as a sync
+"""
+
+from tessel.script.files.facade import Files
+from tessel.script.files.scratch import sequential_scratch
+
+__all__ = ["Files", "sequential_scratch"]

@@ -1,0 +1,241 @@
+"""A call's path arguments, as `tessel.worker.sandbox` needs them.
+
+A description is (umask, directory, arguments). An argument is None, a path, or a list that starts
+with the name of a container type. A path is (mode, type, spelling, route, sources), and each source
+takes the call's next input: (the part of that version, its place under the path). Nothing in it may
+depend on what an earlier run of the job left on disk, or a resumed call would look new.
+"""
+
+import marshal
+import os
+import sys
+from collections.abc import Callable
+from os import lstat
+from pathlib import Path, PosixPath, PurePath
+from stat import S_ISDIR, S_ISLNK, S_ISREG
+from typing import Any
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.hooks import unwatched
+from tessel.script.files.journal import exists
+from tessel.script.files.names import Name, Names
+from tessel.script.files.publish import Publisher
+from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
+from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.table import Entry, Table
+from tessel.values.tree import (
+    BYTES,
+    DIRECTORY,
+    NO_FOLDER,
+    PATH,
+    PURE_PATH,
+    READ,
+    REPLACES,
+    STR,
+    WRITE,
+)
+
+_WHOLE = (("", ""),)
+_STREAMS = ("/dev/stdout", "/dev/stderr", "/dev/fd/", "/proc/")
+# An entry's mode has this if the folder held files before the job wrote to it.
+_MERGING = 32
+
+
+def _calling_line() -> str:
+    package, frame = __file__.rsplit("/", 3)[0] + "/", sys._getframe()
+    while frame.f_back and frame.f_code.co_filename.startswith(package):
+        frame = frame.f_back
+    return f"{frame.f_code.co_filename}:{frame.f_lineno}"
+
+
+class Describer:
+    """Describes one call, then commits its writes to the table."""
+
+    def __init__(
+        self,
+        table: Table,
+        names: Names,
+        snapshots: Snapshots,
+        scratch: Scratch,
+        disk: Disk,
+        publisher: Publisher,
+        resolve: Callable[[object], object],
+        discard: Callable[[int], None],
+    ) -> None:
+        self._table, self._names, self._snapshots, self._scratch = table, names, snapshots, scratch
+        self._disk, self._publisher, self._resolve, self._discard = (
+            disk,
+            publisher,
+            resolve,
+            discard,
+        )
+        self._entries, self._below, self._cache = table.entries, table.below, names.cache
+        self._inputs: list[int] = []
+        self._directory = ""
+        self.writes: list[tuple[Name, int]] = []
+
+    def describe(self, uses: list[tuple[int, object]], inputs: list[int]) -> bytes:
+        self._inputs, self.writes = inputs, []
+        self._directory = ""
+        arguments = []
+        for mode, value in uses:
+            arguments.append(self._argument(mode, value))
+        return marshal.dumps((self._publisher.umask, self._directory, arguments), 2)
+
+    def commit(self, ticket: int, end: int) -> None:
+        """Enter the call's writes. `end` is the first version that is not the call's."""
+        entries = self._entries
+        writes: Any = enumerate(self.writes, end - len(self.writes))
+        if len(self.writes) > 1:  # A folder goes before the paths inside it.
+            writes = sorted(writes, key=lambda write: len(write[1][0].real))
+        for version, (name, mode) in writes:
+            path = name.real
+            if path in self._below:
+                self._clear_inside(path)
+            if (entry := entries.get(path)) is not None:
+                self._discard(entry.version)
+                entry.version, entry.ticket, entry.mode = version, ticket, mode
+                entry.fresh |= not mode & READ
+            else:
+                self._snapshots.forget(path)
+                entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
+                self._table.add(path, entry)
+                if entry.guarded and exists(path):
+                    entry.guarded = False
+                    self._publisher.overwriting[path] = ticket, _calling_line()
+                    with unwatched:
+                        entry.guarded = self._disk.guard(path)
+
+    def _clear_inside(self, folder: str) -> None:
+        for path in list(self._table.inside(folder)):
+            self._discard(self._table.remove(path).version)
+            with unwatched:
+                self._disk.unguard(path)
+
+    def _argument(self, mode: int, value: Any) -> object:
+        kind = type(value)
+        if kind is str:
+            return self._path(mode, STR, value, self._cache.get(value))
+        if kind is PosixPath:
+            return self._path(mode, PATH, text := str(value), self._cache.get(text))
+        if kind is ScratchPath:
+            text, claim = unwrap(value)
+            name = None if claim.number in self._scratch.on_disk else Name(text, None)
+            return self._path(mode, PATH, text, name)
+        if value is None:
+            return None
+        if kind in (list, tuple):
+            return [kind.__name__, *[self._argument(mode, item) for item in value]]
+        if kind in (set, frozenset):
+            return [kind.__name__, *[self._argument(mode, item) for item in sorted(value, key=str)]]
+        if kind is dict:
+            return ["dict", *[(key, self._argument(mode, item)) for key, item in value.items()]]
+        if (resolved := self._resolve(value)) is not value or type(resolved) is not kind:
+            return self._argument(mode, resolved)
+        for base, form in (str, STR), (bytes, BYTES), (Path, PATH), (PurePath, PURE_PATH):
+            if isinstance(value, base):
+                return self._path(mode, form, str(os.fsdecode(value)), None)
+        if isinstance(value, os.PathLike):
+            return self._path(mode, PATH, os.fsdecode(value), None)
+        raise TypeError(f"a file or directory parameter takes a str or Path, not {kind.__name__}")
+
+    def _path(self, mode: int, form: int, spelling: str, name: Name | None) -> object:
+        if name is None:
+            if not spelling or spelling.startswith(_STREAMS):
+                return ["device", form, spelling]
+            name = self.name(spelling)
+        if spelling[:1] != "/":
+            self._directory = self._names.directory()
+        path = name.real
+        entry = self._entries.get(path)
+        if entry is None or path in self._below or entry.ticket in self._publisher.caught:
+            if mode & WRITE or (version := self._unchanged_file(name)) is None:
+                return self._general_path(mode, form, spelling, name)
+        else:
+            version = entry.version
+            if mode & WRITE:
+                mode |= REPLACES | (entry.mode & _MERGING and _MERGING | READ)
+                self.writes.append((name, mode))
+                if not mode & READ:
+                    return mode, form, spelling, name.route, ()
+        self._inputs.append(version)
+        return mode, form, spelling, name.route, _WHOLE
+
+    def name(self, spelling: str) -> Name:
+        """Resolve a spelling that the script has as text."""
+        name = self._names.resolve(spelling)
+        if (number := self._scratch.number(name.real)) is not None:
+            self._cache.pop(spelling, None)  # It has to come this way every time.
+            self._scratch.revive(number)
+        return name
+
+    def _unchanged_file(self, name: Name) -> int | None:
+        if self._entries.keys().isdisjoint(name.parents):
+            return self._snapshots.unchanged_file(name.real)
+        return None
+
+    def _general_path(self, mode: int, form: int, spelling: str, name: Name) -> object:
+        path, table, entries = name.real, self._table, self._entries
+        if caught := self._publisher.caught:
+            related = [*table.above(path), *table.inside(path)]
+            with unwatched:
+                self._publisher.publish([p for p in related if entries[p].ticket in caught])
+        top = path if path in entries else None
+        if top is None and not entries.keys().isdisjoint(name.parents):
+            top = table.above(path)[0]
+        if top is None:
+            if (found := self._mode_on_disk(mode, name)) is None:
+                return ["device", form, spelling]
+            mode = found
+        elif mode & WRITE:
+            mode |= REPLACES | entries[top].mode & _MERGING
+        # Line by line, the task would find other tasks' files in its folder, and might leave them.
+        if path in self._below or (mode & DIRECTORY and top not in (None, path)):
+            mode |= READ | (mode & WRITE and REPLACES)
+        sources = self._sources(path, top) if mode & READ else ()
+        if mode & WRITE:
+            self.writes.append((name, mode))
+        return mode, form, spelling, name.route, sources
+
+    def _mode_on_disk(self, mode: int, name: Name) -> int | None:
+        """Adjust a mode to what is at a path that is not pending. None for a device."""
+        path, made_earlier = name.real, self._disk.made_earlier
+        folder = name.parents[0] if name.parents else ""
+        if not path:
+            raise ValueError("the root directory cannot be a task's file parameter")
+        if folder in made_earlier and folder not in self._below:
+            return mode | NO_FOLDER
+        if not exists(path):
+            if folder and folder not in self._below and not exists(folder):
+                number = self._scratch.number(path)
+                if number is None or folder != f"{self._scratch.root}{number}":
+                    return mode | NO_FOLDER
+            return mode
+        kind = lstat(path).st_mode
+        if not (S_ISREG(kind) or S_ISDIR(kind) or S_ISLNK(kind)):
+            return None
+        if mode & WRITE:
+            if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
+                mode |= REPLACES
+            if S_ISDIR(kind) and not mode & READ and path not in made_earlier:
+                # Line by line, the task would find the old files, and might leave some.
+                with unwatched:
+                    mode |= READ | (_MERGING if os.listdir(path) else 0)
+        return mode
+
+    def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:
+        sources, entries = [], self._entries
+        if top is not None:
+            self._inputs.append(entries[top].version)
+            sources.append((path[len(top) :], ""))
+        else:
+            with unwatched:
+                version = self._snapshots.take(path, entries)
+            self._disk.saw_read(path, by_task=True)
+            if version is not None:
+                self._inputs.append(version)
+                sources.append(("", ""))
+        for inside in self._table.inside(path):
+            self._inputs.append(entries[inside].version)
+            sources.append(("", inside[len(path) :]))
+        return tuple(sources)

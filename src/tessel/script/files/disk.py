@@ -1,0 +1,311 @@
+"""Every change that Tessel makes to the user's files.
+
+A version is built under a temporary name beside its path and renamed into place, so it appears
+whole or not at all. That happens under the job's lock and after a check that this run still owns
+the job, so a run that was paused cannot overwrite its successor's files.
+"""
+
+import ctypes
+import filecmp
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import cached_property
+from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from stat import S_IMODE, S_ISDIR, S_ISREG
+
+import xxhash
+
+from tessel.script.files.journal import (
+    Journal,
+    exists,
+    is_placeholder,
+    locked,
+    refuse_placeholder,
+    sync_path,
+)
+from tessel.script.files.names import parents
+from tessel.script.link import Link
+from tessel.values import tree
+
+_NOTE = "files.journal"
+_MAX_SEPARATE_SYNCS = 200
+
+
+class Disk:
+    """The user's file system, as one run of one job changes it."""
+
+    def __init__(self, link: Link, name: str) -> None:
+        self._link = link
+        home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
+        digest = xxhash.xxh3_64_hexdigest(os.fsencode(name))
+        self._home = os.path.realpath(f"{home}/originals/{digest}")
+        self._started_ns = time.time_ns()
+        #: Folders that an earlier run published. This run's calls must not know, or they would
+        #: differ from that run's and be run again.
+        self.made_earlier: set[str] = set()
+        # By the hash of a path: was its content read (by a task 2, the script 1), or replaced (0)?
+        self._first_use: dict[int, int] = {}
+        self._unsynced: set[str] = set()
+        self._devices: dict[int, str] = {}
+        self._noted = False
+        self._resumed = exists(self._home) and self._recover()
+
+    @cached_property
+    def journal(self) -> Journal:
+        ready = self._link.ready()
+        os.makedirs(self._home, 0o700, exist_ok=True)
+        return Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
+
+    def check_resumable(self) -> None:
+        if not self._resumed and (home := self._link.ready().notes.get(_NOTE)):
+            raise RuntimeError(
+                f"an earlier run of this job overwrote its own input files, and kept the originals "
+                f"in {os.fsdecode(home)}; resume where that folder is, or start again with --fresh"
+            )
+
+    def saw_read(self, path: str, *, by_task: bool) -> None:
+        if self._first_use.setdefault(key := hash(path), 1) and by_task:
+            self._first_use[key] = 2
+
+    def saw_write(self, path: str) -> None:
+        self._first_use.setdefault(hash(path), 0)
+
+    def is_task_input(self, path: str) -> bool:
+        return self._use(path) == 2
+
+    def keep_from_script(self, path: str, *, leaving: bool) -> None:
+        """Keep a file that tasks have read, and that running the script again would not remake."""
+        if not self.is_task_input(path) or path in self.journal.originals:
+            return
+        if any(0 < item[4] < self._started_ns for item in tree.signature(path)):
+            with self.publishing():
+                self._keep(path, leaving=leaving)
+        self._first_use[hash(path)] = 0
+
+    def guard(self, path: str) -> bool:
+        """See that nothing can read the old content of `path`. Return False if that cannot be."""
+        status = lstat(path)
+        refuse_placeholder(path, [("", status.st_mode, 0)])
+        if S_ISDIR(status.st_mode):
+            if path in self._busy_folders():
+                return False
+        elif status.st_nlink > 1:
+            return False
+        journal = self.journal
+        with locked(self._home):
+            return journal.set_aside(path)
+
+    def unguard(self, path: str) -> None:
+        if self.is_aside(path):
+            with locked(self._home):
+                self.journal.put_back(path)
+
+    def is_aside(self, path: str) -> bool:
+        return "journal" in self.__dict__ and path in self.journal.aside
+
+    @contextmanager
+    def publishing(self) -> Iterator[None]:
+        """Hold the right to change files."""
+        with locked(self._home):
+            self._link.fence()
+            kept = len(self.journal.originals)
+            yield
+            if len(self.journal.originals) > kept:
+                self.journal.sync()
+
+    def publish(
+        self, path: str, layers: list[tuple[str, tree.Tree]], guarded: bool, umask: int | None
+    ) -> None:
+        """Put the first tree at `path`, with the others at their places under it.
+
+        With a `umask`, a file that has the default permissions takes those of the old one, as it
+        would if it had been opened for writing.
+        """
+        journal, folder = self.journal, path.rpartition("/")[0]
+        old = journal.aside.get(path, path)
+        if guarded and (not is_placeholder(path) if old != path else exists(path)):
+            raise RuntimeError(
+                f"{path} was changed by compiled code or another program while a task's write to "
+                "it was pending; call tessel.sync on the path before it is used"
+            )
+        if not layers[0][1].items and len(layers) == 1 and not exists(path):
+            return
+        self._make_folders(folder)
+        staged = journal.temporary(folder if access(folder or "/", os.W_OK) else self._home)
+        try:
+            _build(staged, layers)
+            if umask is not None and exists(old):
+                _inherit_permissions(staged, old, umask)
+            self._replace(path, staged, old, guarded)
+        finally:
+            tree.remove(staged)
+        self._remember_to_sync(path, layers)
+
+    def flush(self) -> None:
+        """Make what was published durable."""
+        if len(self._unsynced) > _MAX_SEPARATE_SYNCS:
+            for folder in self._devices.values():
+                _sync_file_system(folder)
+            return
+        for path in self._unsynced:
+            if exists(path) and not os.path.islink(path) and access(path, os.R_OK):
+                sync_path(path)
+
+    def close(self, finished: bool) -> None:
+        if "journal" not in self.__dict__:
+            return
+        journal = self.journal
+        with locked(self._home):
+            if finished:
+                journal.originals.clear()
+                journal.made.clear()
+            journal.seal()
+            journal.close(delete=not (journal.originals or journal.made or self._noted) or finished)
+            if finished and os.listdir(self._home) == ["lock"]:
+                tree.remove(self._home)
+
+    def _recover(self) -> bool:
+        """Clear up after earlier runs of this name. Return whether one was of this very job."""
+        job, resumed = self._link.ready().job_id, False
+        with locked(self._home):
+            self._link.fence()
+            for name in sorted(set(os.listdir(self._home)) - {"lock"}, reverse=True):
+                if not name.endswith(".log"):
+                    continue
+                earlier = Journal.read(f"{self._home}/{name}")
+                earlier.seal(witnessed=False)
+                if name.startswith(job):
+                    resumed = True
+                    for path in earlier.restore():
+                        self.made_earlier.add(path)
+                        self.journal.record("made", path)
+                        self.journal.note_state(path)
+                    for path in earlier.originals:
+                        with suppress(FileNotFoundError):
+                            sync_path(os.path.dirname(path))
+                earlier.close(delete=True)
+                if self._link.ready().notes.get(_NOTE):
+                    self._link.note(_NOTE, b"")
+        return resumed
+
+    def _use(self, path: str) -> int:
+        """Return how the content at `path` was first used, alone or as part of a folder."""
+        uses = (self._first_use.get(hash(each)) for each in (path, *parents(path)))
+        return next((use for use in uses if use is not None), 0)
+
+    def _keep(self, path: str, *, leaving: bool = False) -> None:
+        self.journal.keep(path, leaving=leaving)
+        self.journal.sync()
+        if not self._noted:
+            self._link.note(_NOTE, os.fsencode(self._home))
+            self._noted = True
+
+    def _replace(self, path: str, staged: str, old: str, guarded: bool) -> None:
+        journal = self.journal
+        if path not in journal.originals:
+            if self._use(path):
+                self._keep(path)
+            elif _is_folder(staged) and not exists(old):
+                journal.record("made", path)
+        self._first_use[hash(path)] = 0
+        self.made_earlier.discard(path)
+        if guarded:
+            if old != path and (_is_folder(staged) or not exists(staged)):
+                os.unlink(path)
+            if exists(staged):
+                os.rename(staged, path)
+        else:
+            _merge(staged, path, self._busy_files())
+        if old != path:
+            journal.record("settled", path)
+            if journal.originals.get(path) != old:
+                tree.remove(old)
+        if path in journal.originals or path in journal.made:
+            journal.note_state(path)
+
+    def _make_folders(self, folder: str) -> None:
+        """Create the folders that a task made for its output."""
+        self.made_earlier.discard(folder)
+        if folder and not exists(folder):
+            self._make_folders(folder.rpartition("/")[0])
+            self.journal.record("made", folder)
+            os.mkdir(folder)
+            self._unsynced.add(os.path.dirname(folder))
+
+    def _remember_to_sync(self, path: str, layers: list[tuple[str, tree.Tree]]) -> None:
+        folder = os.path.dirname(path)
+        self._devices[lstat(folder).st_dev] = folder
+        if len(self._unsynced) <= _MAX_SEPARATE_SYNCS:
+            self._unsynced.add(folder)
+            for place, layer in layers:
+                self._unsynced.update(path + place + name for name, _, _ in layer.items)
+
+    def _busy_files(self) -> set[str]:
+        """Return the paths that this process has open, is working in, or keeps its journal in."""
+        busy = {self._home}
+        for name in ("../cwd", *os.listdir("/proc/self/fd")):
+            with suppress(OSError):
+                busy.add(readlink(f"/proc/self/fd/{name}"))
+        return busy
+
+    def _busy_folders(self) -> set[str]:
+        return {folder for path in self._busy_files() for folder in (path, *parents(path))}
+
+
+def _is_folder(path: str) -> bool:
+    return exists(path) and S_ISDIR(lstat(path).st_mode)
+
+
+def _build(path: str, layers: list[tuple[str, tree.Tree]]) -> None:
+    for place, layer in layers:
+        if place:
+            tree.remove(path + place)
+            if layer.items:
+                os.makedirs(os.path.dirname(path + place), exist_ok=True)
+        layer.extract(path + place)
+
+
+def _inherit_permissions(new: str, old: str, umask: int) -> None:
+    if exists(new):
+        mode, old_mode = lstat(new).st_mode, lstat(old).st_mode
+        if S_ISREG(mode) and S_ISREG(old_mode) and S_IMODE(mode) == 0o666 & ~umask:
+            os.chmod(new, S_IMODE(old_mode))
+
+
+def _merge(source: str, target: str, busy: set[str]) -> None:
+    """Make `target` like `source` piece by piece, for a path that cannot be swapped whole."""
+    if _is_folder(source) and _is_folder(target):
+        for name in {*os.listdir(source), *os.listdir(target)}:
+            # An open file, such as the script's log, has moved on since the task was called.
+            if (child := f"{target}/{name}") not in busy or _is_folder(child):
+                _merge(f"{source}/{name}", child, busy)
+        shutil.copymode(source, target)
+    elif (
+        exists(source)
+        and exists(target)
+        and all(S_ISREG(lstat(p).st_mode) for p in (source, target))
+    ):
+        if filecmp.cmp(source, target, shallow=False):
+            shutil.copymode(source, target)
+        elif lstat(target).st_nlink > 1 or not access(os.path.dirname(target), os.W_OK):
+            shutil.copy(source, target)
+        else:
+            os.rename(source, target)
+    else:
+        tree.remove(target)
+        if exists(source):
+            tree.move(source, target)
+
+
+def _sync_file_system(folder: str) -> None:
+    while not exists(folder):
+        folder = os.path.dirname(folder)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), folder)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,177 @@
+"""The one object through which the rest of the script's process deals with files."""
+
+import marshal
+import os
+import threading
+from collections import OrderedDict
+from collections.abc import Callable
+from pathlib import Path
+
+from tessel.script.files import hooks
+from tessel.script.files.describe import Describer
+from tessel.script.files.disk import Disk
+from tessel.script.files.hooks import unwatched
+from tessel.script.files.names import Names
+from tessel.script.files.publish import Publisher
+from tessel.script.files.scratch import Scratch
+from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.table import Table
+from tessel.script.files.watcher import Watcher
+from tessel.script.link import Link
+from tessel.values import tree
+from tessel.wire.script import Report
+
+_MAX_LISTINGS = 100_000
+
+
+class Files:
+    """One run's files. `describe` and `commit` are for one thread at a time."""
+
+    def __init__(
+        self,
+        link: Link,
+        name: str,
+        resolve: Callable[[object], object],
+        fail: Callable[[Report], None],
+    ) -> None:
+        """Undo what an earlier run of the job `name` overwrote, and start watching the script.
+
+        `resolve` gives the value of a future, and `fail` raises a failed task's exception.
+        """
+        self.active = False  #: Whether any path has ever been pending.
+        self._link = link
+        self._lock = threading.RLock()
+        self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
+        self._freed: list[int] = []  # Scratch folders to remove from the disk.
+        self._fault: str | None = None
+        self._checked = False
+        self._listings: OrderedDict[str, bytes] = OrderedDict()  # Hashes of the names in folders.
+        discard = self._unneeded.append
+        self._table = table = Table()
+        names = Names(table.covers)
+        self._snapshots = snapshots = Snapshots(link, discard)
+        self._scratch = scratch = Scratch(link, table)
+        with unwatched:
+            self._disk = disk = Disk(link, name)
+            self._publisher = publisher = Publisher(link, table, names, snapshots, disk, fail)
+            publisher.umask = os.umask(0o077)
+            os.umask(publisher.umask)
+        self._describer = describer = Describer(
+            table, names, snapshots, scratch, disk, publisher, resolve, discard
+        )
+        self._watcher = Watcher(
+            self._lock, table, names, snapshots, scratch, disk, publisher, describer
+        )
+        self._handlers = self._watcher.handlers()
+        hooks.listen(self._handlers)
+
+    def describe(self, uses: list[tuple[int, object]], inputs: list[int]) -> tuple[bytes, int]:
+        """Return a call's description and its number of file outputs, and add its inputs."""
+        with self._lock:
+            if not self._checked or self._scratch.ended:
+                self._catch_up()
+            return self._describer.describe(uses, inputs), len(self._describer.writes)
+
+    def commit(self, ticket: int, outputs: int) -> None:
+        """Enter the writes of the call that was described last, and has now been submitted."""
+        with self._lock:
+            if self._describer.writes:
+                self.active = True
+                self._describer.commit(ticket, ticket + outputs + 1)
+            while self._unneeded:
+                self._link.drop(self._unneeded.pop())
+
+    def scratch(self, name: str = "data") -> Path:
+        self.active = True
+        with self._lock, unwatched:
+            return self._scratch.new(name)
+
+    def sync(self, path: object) -> None:
+        self.sync_many([path])
+
+    def sync_many(self, paths: list[object]) -> None:
+        """Wait for what tasks write at or under these paths, and put it there."""
+        with unwatched:
+            self._watcher.sync(paths)
+
+    def caught(self, ticket: int) -> None:
+        """The script has seen this task's exception, so its files are as it left them."""
+        self._publisher.caught.add(ticket)
+
+    def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
+        """Take the workers' notes on newly settled tasks. Never blocks."""
+        for ticket, note in notes:
+            for kind, subject in marshal.loads(note):
+                if kind == "named":
+                    self._scratch.name(subject)
+                    continue
+                if kind == "unwritten":
+                    fault = self._publisher.unwritten(subject, ticket)
+                else:
+                    fault = self._left_out(*subject)
+                if fault and not self._fault:
+                    self._fault, self._checked = fault, False
+        if self._scratch.ended and self._lock.acquire(blocking=False):
+            try:
+                self._scratch.park()
+            finally:
+                self._lock.release()
+        if freed := self._scratch.free(settled):
+            self._freed += freed
+            self._checked = False
+
+    def publish_all(self, before: int | None = None) -> None:
+        """Put every pending file but scratch on disk, if its task is earlier than `before`."""
+        with self._lock, unwatched:
+            root = self._scratch.root
+            paths = [path for path in self._table.entries if not path.startswith(root)]
+            if before is None and self._fault:
+                self._catch_up()
+            self._publisher.publish(paths, before)
+
+    def flush(self) -> None:
+        """Make the published files durable."""
+        with unwatched:
+            self._disk.flush()
+
+    def close(self, finished: bool) -> None:
+        """Stop watching, and put back the old content of paths that were never published."""
+        hooks.stop_listening(self._handlers)
+        self.active = False
+        with unwatched:
+            self._disk.close(finished)
+            self._scratch.close()
+
+    def _left_out(self, folder: str, names: bytes, overlaid: bool) -> str | None:
+        """Say what is wrong if a WriteDir lacks files that an earlier task left in the folder."""
+        earlier = self._listings.pop(folder, b"")
+        if len(self._listings) >= _MAX_LISTINGS:
+            self._listings.popitem(last=False)
+        self._listings[folder] = names
+        if not overlaid or earlier == names:
+            return None
+        if set(memoryview(earlier).cast("Q")) <= set(memoryview(names).cast("Q")):
+            return None
+        return (
+            f"a task left part of its WriteDir {folder} unwritten: an earlier task put other files "
+            "there. Declare it as ReadWriteDir to keep them, or remove the folder in the task first"
+        )
+
+    def _catch_up(self) -> None:
+        """Do what other threads and finalizers have left for this one."""
+        self._scratch.park()
+        if self._checked:
+            return
+        self._checked = True
+        self._disk.check_resumable()
+        while self._freed:
+            number = self._freed.pop()
+            self._scratch.on_disk.discard(number)
+            folder = f"{self._scratch.root}{number}"
+            with unwatched:
+                for name, _ in tree.walk(folder):
+                    self._snapshots.forget(folder + name)
+                tree.remove(folder)
+        if fault := self._fault:
+            self._fault = None
+            raise RuntimeError(fault)

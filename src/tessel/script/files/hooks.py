@@ -1,0 +1,91 @@
+"""Seeing what the standard library does with paths.
+
+One audit hook reports nearly everything, just before it happens. The few functions that raise no
+audit event, `os.stat` above all, are wrapped.
+"""
+
+import os
+import sys
+import threading
+from collections.abc import Callable
+from typing import Any
+
+Handler = Callable[[tuple[Any, ...]], None]
+
+#: Events that start another program, which may use any file and write to standard output.
+SPAWNS = ("subprocess.Popen", "os.system", "os.exec", "os.fork", "os.forkpty", "os.posix_spawn")
+
+_handlers: dict[str, list[Handler]] = {}
+
+
+class _Unwatched(threading.local):
+    """Inside `with unwatched`, and on Tessel's own threads, nothing is reported."""
+
+    def __init__(self) -> None:
+        self.depth = int(threading.current_thread().name.startswith("tessel"))
+
+    def __enter__(self) -> None:
+        self.depth += 1
+
+    def __exit__(self, *_: object) -> None:
+        self.depth -= 1
+
+
+unwatched = _Unwatched()
+
+
+def _audit(event: str, arguments: tuple[Any, ...]) -> None:
+    if event in _handlers and not unwatched.depth:
+        with unwatched:
+            for handler in _handlers[event]:
+                handler(arguments)
+
+
+class _Wrapped:
+    """Stands in for a function of `os`. Not a function itself, which would bind as a method."""
+
+    def __init__(self, name: str) -> None:
+        self.__wrapped__ = function = getattr(os, name)
+        self.__name__ = self.__qualname__ = name
+        self.__module__, self.__doc__ = "os", function.__doc__
+        self._event = f"tessel.{name}"
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        _audit(self._event, (args[0] if args else kwargs.get("path"), kwargs.get("dir_fd")))
+        return self.__wrapped__(*args, **kwargs)
+
+    def __reduce__(self) -> str:
+        return self.__name__
+
+
+def _install() -> None:
+    sys.addaudithook(_audit)
+    os.register_at_fork(after_in_child=_handlers.clear)
+    # Scripts, and `glob` from Python 3.13, may have taken the functions by name already.
+    holders = [
+        os,
+        sys.modules.get("__main__"),
+        getattr(sys.modules.get("glob"), "_StringGlobber", None),
+    ]
+    for name in "stat", "lstat", "access", "readlink", "umask":
+        function, wrapped = getattr(os, name), _Wrapped(name)
+        for holder in holders:
+            if getattr(holder, name, None) is function:
+                setattr(holder, name, wrapped)
+        for supported in os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks:
+            if function in supported:
+                supported.add(wrapped)
+
+
+def listen(handlers: dict[str, Handler]) -> None:
+    """Call each handler before its event. A wrapped `os.x` raises "tessel.x" (path, dir_fd)."""
+    if not isinstance(os.stat, _Wrapped):
+        _install()
+    for event, handler in handlers.items():
+        _handlers.setdefault(event, []).append(handler)
+
+
+def stop_listening(handlers: dict[str, Handler]) -> None:
+    for event, handler in handlers.items():
+        if handler in _handlers.get(event, ()):
+            _handlers[event].remove(handler)

@@ -1,0 +1,289 @@
+"""What a run has done to the user's files, so that it can be undone.
+
+While a task's write is pending, the old file is *set aside*: renamed into a stash on the same file
+system, with a dangling link (the *placeholder*) left in its place, so that code which the script's
+hooks cannot see fails instead of reading it. If the write is never published, the old file goes
+back. If it is, the old file is deleted, unless the run had read it: then it is an *original*, kept
+until the job finishes. A resumed run starts by restoring the originals, so that it finds its inputs
+as the first run did, and no update is applied twice.
+
+Each step is logged before it is taken. When a run ends, its journal is *sealed*: what was set aside
+goes back, and the state of each overwritten path is noted, so that a later edit by the user is
+recognised and respected. If the script is killed, a watching shell runs this module to seal it. If
+that dies too, the job's next run does it.
+"""
+
+import fcntl
+import json
+import os
+import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from stat import S_ISLNK
+from typing import Any
+
+import xxhash
+
+from tessel.values import tree
+
+PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
+_FORMAT = 1
+
+
+def exists(path: str) -> bool:
+    return access(path, os.F_OK, follow_symlinks=False)
+
+
+def is_placeholder(path: str) -> bool:
+    try:
+        return readlink(path).endswith(PLACEHOLDER)
+    except OSError:
+        return False
+
+
+def refuse_placeholder(path: str, index: list[tuple[str, int, int]]) -> None:
+    """Raise if a tree that is about to be used holds another job's placeholder."""
+    for name, mode, _ in index:
+        if S_ISLNK(mode) and is_placeholder(path + name):
+            raise RuntimeError(
+                f"another Tessel job is writing {path}{name}, or was cut off while it did; wait "
+                "for that job, run it again, or move the old content back from "
+                + readlink(path + name).removesuffix(PLACEHOLDER)
+            )
+
+
+def _state(path: str) -> str:
+    """Return a digest that survives renames, and changes when the content does."""
+    return xxhash.xxh3_64_hexdigest(ascii([item[:4] for item in tree.signature(path)]).encode())
+
+
+@contextmanager
+def locked(home: str) -> Iterator[None]:
+    """Exclude the job's other runs."""
+    os.makedirs(home, 0o700, exist_ok=True)
+    descriptor = os.open(f"{home}/lock", os.O_RDWR | os.O_CREAT)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+        os.close(descriptor)
+
+
+class Journal:
+    """One run's log, and what it adds up to. Use it under `locked`."""
+
+    def __init__(self, file: str) -> None:
+        self.file = file
+        self.aside: dict[str, str] = {}  #: Path, and where its old content is.
+        self.originals: dict[str, str] = {}  #: The same, with "" if there was nothing.
+        self.made: set[str] = set()  #: Folders that publishing created.
+        self.states: dict[str, str] = {}  #: Of those two kinds, as this job left them.
+        self._stashes: list[str] = []
+        self._litter: set[str] = set()
+        self._sealed = False
+        self._items = 0
+        self._log: int | None = None
+        self._watcher: subprocess.Popen[bytes] | None = None
+        self.tag = ".tessel-" + xxhash.xxh3_64_hexdigest(os.fsencode(file))
+
+    @classmethod
+    def read(cls, file: str) -> "Journal":
+        journal = cls(file)
+        with open(file, "rb") as lines:
+            for line in lines:
+                with suppress(json.JSONDecodeError):  # The last line may have been cut short.
+                    journal._apply(*json.loads(line))
+        journal._log = os.open(file, os.O_WRONLY | os.O_APPEND)
+        os.write(journal._log, b"\n")
+        return journal
+
+    def record(self, *event: Any) -> None:
+        if self._log is None:
+            self._start()
+        assert self._log is not None
+        os.write(self._log, json.dumps(event).encode() + b"\n")
+        self._apply(*event)
+
+    def sync(self) -> None:
+        if self._log is not None:
+            os.fdatasync(self._log)
+
+    def note_state(self, path: str) -> None:
+        self.record("state", path, _state(path))
+
+    def temporary(self, folder: str) -> str:
+        """Return a free path in `folder`, which is removed if the run dies."""
+        path = f"{folder}/{self.tag}.new"
+        if path not in self._litter:
+            self.record("litter", path)
+        return path
+
+    def set_aside(self, path: str) -> bool:
+        """Replace what is at `path` by a placeholder. Return False if it cannot be moved."""
+        for item in self._places(path):
+            self.record("aside", path, item)
+            try:
+                tree.move(path, item)
+            except OSError:
+                self.record("settled", path)
+                continue
+            try:
+                os.symlink(item + PLACEHOLDER, path)
+            except OSError:
+                self.put_back(path)
+                return False
+            return True
+        return False
+
+    def put_back(self, path: str) -> None:
+        item = self.aside[path]
+        if exists(item):
+            if is_placeholder(path):
+                os.unlink(path)
+            if not exists(path):
+                os.makedirs(os.path.dirname(path), exist_ok=True)
+                tree.move(item, path)
+        self.record("settled", path)
+
+    def keep(self, path: str, *, leaving: bool = False) -> None:
+        """Keep the original at `path`, which is about to be changed, or to be removed."""
+        item = self.aside.get(path, "")
+        if not item and exists(path):
+            item = next(self._places(path))
+            copy: Any = _link_or_copy if leaving else shutil.copy2
+            if os.path.isdir(path):
+                shutil.copytree(path, item, symlinks=True, copy_function=copy)
+            else:
+                copy(path, item, follow_symlinks=False)
+        self.record("original", path, item)
+
+    def seal(self, *, witnessed: bool = True) -> None:
+        """Undo what was left half done. A `witnessed` end was just now: nobody has edited since."""
+        if self._log is None or self._sealed or not exists(self.file):
+            return
+        for path in self._litter:
+            tree.remove(path)
+        for path in reversed(list(self.aside)):
+            self.put_back(path)
+        if witnessed:
+            for path in {*self.originals, *self.made}:
+                self.note_state(path)
+            self.record("sealed")
+            self.sync()
+
+    def restore(self) -> set[str]:
+        """Put the originals back. Return the folders that this job made and nobody has changed."""
+        same = {path for path in self.states if self.states[path] == _state(path)}
+        for path, item in self.originals.items():
+            if self._sealed or path in same or not (exists(item) and exists(path)):
+                continue
+            if _state(path) != _state(item):
+                raise RuntimeError(
+                    f"an earlier run of this job was cut off while changing {path}. To resume, "
+                    f"move its original back from {item}, or delete that to keep what is there"
+                )
+        for path, item in reversed(self.originals.items()):
+            if (path in same or not exists(path)) and (not item or exists(item)):
+                tree.remove(path)
+                if item:
+                    os.makedirs(os.path.dirname(path), exist_ok=True)
+                    shutil.move(item, path)
+        return self.made & same
+
+    def close(self, *, delete: bool) -> None:
+        if self._log is None:
+            return
+        if delete:
+            for stash in self._stashes:
+                tree.remove(stash)
+            tree.remove(self.file)
+        os.close(self._log)
+        self._log = None
+        if self._watcher:
+            self._watcher.communicate(b"\n")
+
+    def _start(self) -> None:
+        self._log = os.open(self.file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self.record("format", _FORMAT)
+        sync_path(os.path.dirname(self.file))
+        seal = [sys.executable, "-P", "-c", f"import {__name__} as j; j.seal_dead_run()", self.file]
+        self._watcher = subprocess.Popen(
+            ["/bin/sh", "-c", 'read line || exec "$@"', "sh", *seal],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            cwd="/",
+            start_new_session=True,
+        )
+
+    def _places(self, path: str) -> Iterator[str]:
+        """Yield free paths in stashes, first those that `path` can be renamed to.
+
+        A stash on another file system than the journal goes as far up as it can, out of the way of
+        the folders that the script lists, packs and removes.
+        """
+        home = os.path.dirname(self.file)
+        device, folders = lstat(path).st_dev, [home]
+        for folder in _folders_above(path):
+            if lstat(folder).st_dev == device and access(folder, os.W_OK):
+                folders.append(folder)
+        if lstat(home).st_dev != device:
+            folders.append(folders.pop(0))
+        for folder in folders:
+            if (stash := f"{folder}/{self.tag}") not in self._stashes:
+                self.record("stash", stash)
+                os.mkdir(stash, 0o700)
+            self._items += 1
+            yield f"{stash}/{self._items}"
+
+    def _apply(self, kind: str, path: Any = "", detail: str = "") -> None:
+        match kind:
+            case "format" if path != _FORMAT:
+                raise RuntimeError(f"{self.file} has format {path}; this Tessel reads {_FORMAT}")
+            case "aside":
+                self.aside[path] = detail
+            case "settled":
+                del self.aside[path]
+            case "original":
+                self.originals[path] = detail
+            case "made":
+                self.made.add(path)
+            case "state":
+                self.states[path] = detail
+            case "stash":
+                self._stashes.append(path)
+            case "litter":
+                self._litter.add(path)
+            case "sealed":
+                self._sealed = True
+
+
+def _folders_above(path: str) -> list[str]:
+    parts = path.split("/")
+    return ["/".join(parts[:count]) for count in range(2, len(parts))]
+
+
+def _link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) -> None:
+    try:
+        os.link(source, target, follow_symlinks=False)
+    except OSError:
+        shutil.copy2(source, target, follow_symlinks=False)
+
+
+def sync_path(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def seal_dead_run() -> None:
+    """Seal the journal named on the command line."""
+    file = sys.argv[1]
+    if exists(file):
+        with locked(os.path.dirname(file)), suppress(FileNotFoundError):
+            Journal.read(file).seal()

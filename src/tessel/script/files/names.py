@@ -1,0 +1,101 @@
+"""From a spelling to the one real path that it means."""
+
+import errno
+import os
+from collections.abc import Callable
+from functools import lru_cache
+from os import access, readlink  # By name, because the ones in `os` get wrapped.
+
+from tessel.script.files.journal import PLACEHOLDER
+
+_MAX_CACHED = 8192
+_MAX_LINKS = 40
+
+#: A real path, the links followed on the way with their targets, and the folders left by "..".
+Route = tuple[str, tuple[tuple[str, str], ...], tuple[str, ...]]
+
+
+@lru_cache(maxsize=_MAX_CACHED)
+def _with_parents(folder: str) -> tuple[str, ...]:
+    return (folder, *_with_parents(folder.rpartition("/")[0])) if folder else ()
+
+
+def parents(path: str) -> tuple[str, ...]:
+    """Return the folders above a real path, nearest first, without the top."""
+    return _with_parents(path.rpartition("/")[0])
+
+
+class Name:
+    """What a spelling means."""
+
+    __slots__ = ("parents", "real", "route")
+
+    def __init__(self, real: str, route: Route | None) -> None:
+        self.real, self.parents = real, parents(real)
+        self.route = route  #: None if the real path is just the directory and the spelling.
+
+
+class Names:
+    """Resolves spellings. Paths whose content is pending are never looked for on disk."""
+
+    def __init__(self, is_pending: Callable[[str], bool]) -> None:
+        self._is_pending = is_pending
+        #: Spellings that go through no link. Others could change without the script's doing.
+        self.cache: dict[str, Name] = {}
+        self._folders: dict[str, str] = {}
+        self._directory: str | None = None
+
+    def forget(self) -> None:
+        """The directory or a link may be about to change."""
+        self.cache.clear()
+        self._folders.clear()
+        self._directory = None
+
+    def directory(self) -> str:
+        """Return the working directory, as "" if it is the top."""
+        if (directory := self._directory) is None:
+            directory = self._directory = os.getcwd().rstrip("/")
+        return directory
+
+    def resolve(self, spelling: str) -> Name:
+        start = "" if spelling.startswith("/") else self.directory()
+        folder, slash, last = spelling.rpartition("/")
+        links: list[tuple[str, str]] = []
+        passed: list[str] = []
+        if (reached := self._folders.get(folder + slash)) is None:
+            reached = self._follow(start, folder, links, passed)
+            if not links and not passed:
+                self._folders[folder + slash] = reached
+        real = self._follow(reached, last, links, passed)
+        plain = not links and real == (spelling if spelling[:1] == "/" else f"{start}/{spelling}")
+        name = Name(real, None if plain else (real, tuple(links), tuple(passed)))
+        if len(self.cache) + len(self._folders) >= _MAX_CACHED:
+            self.forget()
+        if not links:
+            self.cache[spelling] = name
+        return name
+
+    def _follow(self, at: str, rest: str, links: list[tuple[str, str]], passed: list[str]) -> str:
+        for part in rest.split("/"):
+            if part == "..":
+                passed.append(at)
+                at = at.rpartition("/")[0]
+            elif part and part != ".":
+                step = f"{at}/{part}"
+                if (target := self._target(step)) is None:
+                    at = step
+                    continue
+                if len(links) == _MAX_LINKS:
+                    raise OSError(errno.ELOOP, os.strerror(errno.ELOOP), step)
+                links.append((step, target))
+                at = self._follow("" if target[0] == "/" else at, target, links, passed)
+        return at
+
+    def _target(self, path: str) -> str | None:
+        if self._is_pending(path) or not access(path, os.F_OK, follow_symlinks=False):
+            return None
+        try:
+            target = readlink(path)
+        except OSError:
+            return None
+        return None if target.endswith(PLACEHOLDER) else target

@@ -1,0 +1,126 @@
+"""Bringing pending paths to the disk: which entries go together, and what a failure leaves."""
+
+from collections.abc import Callable, Iterable
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.names import Names, parents
+from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.table import Table
+from tessel.script.link import Link, Value
+from tessel.store.parts import checksum
+from tessel.values.tree import READ, REPLACES, Tree
+from tessel.wire.script import Report
+
+# Each large value that is fetched holds a descriptor until it has been written out.
+_BATCH = 256
+
+
+class Publisher:
+    """Moves entries from the table to the disk."""
+
+    def __init__(
+        self,
+        link: Link,
+        table: Table,
+        names: Names,
+        snapshots: Snapshots,
+        disk: Disk,
+        fail: Callable[[Report], None],
+    ) -> None:
+        self._link, self._table, self._names = link, table, names
+        self._snapshots, self._disk, self._fail = snapshots, disk, fail
+        self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
+        self.umask = 0
+        #: For a path that had a file on disk, the ticket and line of the first task to write it.
+        self.overwriting: dict[str, tuple[int, str]] = {}
+
+    def publish(self, paths: Iterable[str], before: int | None = None) -> None:
+        """Publish these entries and all that overlap them, if older than the ticket `before`."""
+        entries = self._table.entries
+        tops = dict.fromkeys(
+            path if entries.keys().isdisjoint(parents(path)) else self._table.above(path)[-1]
+            for path in paths
+        )
+        batch: list[list[str]] = []
+        size = 0
+        for top in tops:
+            group = [top, *self._table.inside(top)]
+            if before is not None:
+                group = [path for path in group if entries[path].ticket < before]
+            if group:
+                batch.append(group)
+                size += len(group)
+            if size >= _BATCH:
+                self._publish_batch(batch)
+                batch, size = [], 0
+        if batch:
+            self._publish_batch(batch)
+
+    def _publish_batch(self, groups: list[list[str]]) -> None:
+        paths = [path for group in groups for path in group]
+        entries = self._table.entries
+        fetched = self._link.fetch([entries[path].version for path in paths])
+        values = {
+            path: self._usable(path, value) for path, value in zip(paths, fetched, strict=True)
+        }
+        failures = [value for value in values.values() if isinstance(value, Report)]
+        if failures:
+            self._fail(min(failures, key=lambda report: report.ticket))
+        undone = [group for group in groups if values[group[0]] is None]
+        if len(undone) < len(groups):
+            with self._disk.publishing():
+                for group in groups:
+                    if values[group[0]] is not None:
+                        self._place(group, values)
+        for top, *inside in undone:
+            self._link.drop(self._table.remove(top).version)
+            self._disk.unguard(top)
+            self.publish(path for path in inside if path in entries)
+
+    def _usable(self, path: str, value: Value) -> Value | None:
+        """Return what a path holds after a failure that the script caught: None for no change."""
+        if not isinstance(value, Report) or value.ticket not in self.caught:
+            return value
+        entry = self._table.entries[path]
+        if entry.ticket == value.ticket:
+            left = self._link.fetch([entry.version], partial=True)[0]
+            if not isinstance(left, Report) and (entry.mode & READ or Tree(left).items):
+                return left
+        return value if entry.mode & REPLACES else None
+
+    def _place(self, group: list[str], values: dict[str, Value | None]) -> None:
+        top, table = group[0], self._table
+        layers = [
+            (path[len(top) :], Tree(value))
+            for path in group
+            if isinstance(value := values[path], bytes | memoryview)
+        ]
+        entry, index = table.entries[top], layers[0][1].items
+        if not index and not entry.mode & READ and (fault := self.unwritten(top, entry.ticket)):
+            self._link.drop(table.remove(top).version)
+            self._disk.unguard(top)
+            raise RuntimeError(fault)
+        self._disk.publish(top, layers, entry.guarded, self.umask if entry.fresh else None)
+        self.overwriting.pop(top, None)
+        for path in group:
+            version, value = table.remove(path).version, values[path]
+            if (
+                path == top
+                and isinstance(value, bytes | memoryview)
+                and entry.ticket not in self.caught
+            ):
+                self._snapshots.remember(path, version, checksum(value))
+            else:
+                self._link.drop(version)
+        self._names.forget()  # There may be new links.
+
+    def unwritten(self, path: str, ticket: int) -> str | None:
+        """Say what is wrong if this task left a Write path empty where a file was before."""
+        first, line = self.overwriting.get(path, (0, ""))
+        if first != ticket:
+            return None
+        del self.overwriting[path]
+        return (
+            f"the task called at {line} did not write {path}, and an older file is there; to keep "
+            "or remove that file, declare the parameter as ReadWriteFile"
+        )

@@ -1,0 +1,72 @@
+"""The paths whose newest content is a task's output, and not yet on disk.
+
+Every write makes a new entry, so nothing waits for earlier readers or writers of the path. Writing
+a folder removes the entries inside it. So an entry inside another is always the newer one, and a
+path's content is that of the nearest entry at or above it (or else the disk's), with the entries
+below it laid on top.
+"""
+
+from collections.abc import Iterator
+
+from tessel.script.files.names import parents
+from tessel.values.tree import READ
+
+
+class Entry:
+    """A pending path."""
+
+    __slots__ = ("fresh", "guarded", "mode", "ticket", "version")
+
+    def __init__(self, version: int, ticket: int, mode: int, guarded: bool) -> None:
+        self.version, self.ticket, self.mode = version, ticket, mode
+        #: The disk has nothing at the path, or only a placeholder, and must stay that way.
+        self.guarded = guarded
+        self.fresh = not mode & READ  #: It does not descend from the file on disk.
+
+
+class Table:
+    """Entries by real path."""
+
+    def __init__(self) -> None:
+        self.entries: dict[str, Entry] = {}
+        #: For each folder above an entry, its children that are or lead to one, oldest first.
+        self.below: dict[str, dict[str, None]] = {}
+
+    def add(self, path: str, entry: Entry) -> None:
+        self.entries[path] = entry
+        below = self.below
+        while path:
+            folder = path.rpartition("/")[0]
+            if folder in below:
+                below[folder][path] = None
+                return
+            below[folder] = {path: None}
+            path = folder
+
+    def remove(self, path: str) -> Entry:
+        entries, below = self.entries, self.below
+        entry = entries.pop(path)
+        while path and path not in below and path not in entries:
+            folder = path.rpartition("/")[0]
+            del below[folder][path]
+            if not below[folder]:
+                del below[folder]
+            path = folder
+        return entry
+
+    def covers(self, path: str) -> bool:
+        """Whether there is an entry at or above `path`."""
+        entries = self.entries
+        return path in entries or not entries.keys().isdisjoint(parents(path))
+
+    def above(self, path: str) -> list[str]:
+        """Return the entries at or above `path`, nearest first."""
+        return [each for each in (path, *parents(path)) if each in self.entries]
+
+    def inside(self, folder: str) -> Iterator[str]:
+        """Yield the entries under `folder`, each before those under itself."""
+        for child in self.below.get(folder, ()):
+            if child in self.entries:
+                yield child
+            if child in self.below:
+                yield from self.inside(child)

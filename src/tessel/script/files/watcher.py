@@ -1,0 +1,212 @@
+"""Which pending paths each operation of the standard library has to find on disk."""
+
+import mmap
+import os
+import re
+import sys
+import threading
+from collections.abc import Callable, Iterable
+from functools import partial
+from os import readlink
+from typing import Any
+
+from tessel.script.files.describe import Describer
+from tessel.script.files.disk import Disk
+from tessel.script.files.hooks import SPAWNS, Handler
+from tessel.script.files.journal import exists
+from tessel.script.files.names import Name, Names
+from tessel.script.files.publish import Publisher
+from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
+from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.table import Table
+
+#: How much of a folder an operation needs: that it is there, its children, or everything in it.
+ITSELF, CHILDREN, CONTENTS = range(3)
+_MAX_PATH = 4096
+_WRITING = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
+
+
+class Watcher:
+    """Turns the script's use of a path into a sync."""
+
+    def __init__(
+        self,
+        lock: threading.RLock,
+        table: Table,
+        names: Names,
+        snapshots: Snapshots,
+        scratch: Scratch,
+        disk: Disk,
+        publisher: Publisher,
+        describer: Describer,
+    ) -> None:
+        self._lock, self._table, self._names, self._snapshots = lock, table, names, snapshots
+        self._scratch, self._disk, self._publisher = scratch, disk, publisher
+        self._describer = describer
+
+    def handlers(self) -> dict[str, Handler]:
+        def on(action: Callable[..., object], *positions: int) -> Handler:
+            return lambda arguments: action(*(arguments[i] for i in positions))  # type: ignore[return-value]
+
+        look = partial(self._look, ITSELF)
+        return {
+            "open": on(self._open, 0, 2),
+            "os.listdir": on(self._list, 0),
+            "os.scandir": on(self._list, 0),
+            "os.mkdir": on(self._make_folder, 0, 2),
+            "os.chdir": on(self._change_directory, 0),
+            "os.remove": on(self._remove, 0, 1),
+            "os.rmdir": on(self._remove, 0, 1),
+            "shutil.rmtree": on(self._remove, 0),
+            "os.rename": on(self._rename, 0, 1, 2, 3),
+            "os.link": on(self._link, 0, 1, 2, 3),
+            "os.symlink": on(self._symlink, 1, 2),
+            "os.truncate": lambda arguments: self._open(arguments[0], os.O_RDWR),
+            "os.chmod": on(look, 0, 2),
+            "os.chown": on(look, 0, 3),
+            "os.utime": on(look, 0, 3),
+            "sqlite3.connect": lambda arguments: self._open(arguments[0], os.O_RDWR),
+            "mmap.__new__": on(self._map, 0, 2),
+            "tessel.umask": lambda arguments: setattr(
+                self._publisher, "umask", arguments[0] & 0o777
+            ),
+            **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
+            **{
+                f"tessel.{name}": on(look, 0, 1) for name in ("stat", "lstat", "access", "readlink")
+            },
+            **dict.fromkeys(SPAWNS, self._spawn),
+        }
+
+    def sync(self, paths: Iterable[object]) -> None:
+        """Put everything at and under these paths on disk."""
+        paths = list(paths)
+        names = [name for path in paths if (name := self._name(path))]
+        if self._bring(names, CONTENTS):
+            self.sync(paths)  # What was published may be a link to another pending path.
+
+    def _name(self, path: Any, folder: int | None = None) -> Name | None:
+        """Resolve an argument, or return None if it is nothing that a task could be writing."""
+        try:
+            if type(path) is ScratchPath:
+                text = unwrap(path)[0]
+            elif type(path) is str:
+                text = path
+            elif isinstance(path, int):
+                return None
+            else:
+                text = os.fsdecode(path)
+            if not text or len(text) > _MAX_PATH:
+                return None
+            if folder is not None and folder >= 0 and text[0] != "/":
+                text = f"{readlink(f'/proc/self/fd/{folder}')}/{text}"
+            if name := self._names.cache.get(text):
+                return name
+            if self._scratch.root[:-1] in text and self._scratch.root != "\0":
+                with self._lock:
+                    return self._describer.name(text)
+            return self._describer.name(text)
+        except (OSError, TypeError, ValueError):
+            return None  # The operation itself will say what is wrong.
+
+    def _bring(self, names: list[Name], depth: int) -> bool:
+        """Publish what the paths need. Return whether there was anything."""
+        table, involved = self._table, []
+        for name in names:
+            if (number := self._scratch.number(name.real)) is not None:
+                self._scratch.create(number)
+            if name.real in table.below or table.covers(name.real):
+                involved.append(name.real)
+        if not involved:
+            return False  # Without the lock, so that other threads' files don't wait for a sync.
+        with self._lock:
+            needed = [path for each in involved for path in self._needed(each, depth)]
+            self._publisher.publish(needed)
+        return bool(needed)
+
+    def _needed(self, path: str, depth: int) -> list[str]:
+        table = self._table
+        if above := table.above(path):
+            return above
+        if depth == CONTENTS or not exists(path or "/"):  # Then a task is making the folder.
+            root = self._scratch.root
+            wanted = path.startswith(root)
+            return [each for each in table.inside(path) if wanted or not each.startswith(root)]
+        if depth == CHILDREN:
+            children = table.below.get(path, ())
+            return [each for child in children for each in self._needed(child, ITSELF)]
+        return []
+
+    def _look(self, depth: int, path: object, folder: int | None = None) -> Name | None:
+        while (name := self._name(path, folder)) and self._bring([name], depth):
+            pass
+        return name
+
+    def _open(self, path: object, flags: int) -> None:
+        # A descriptor of a folder lets the script reach its files in ways that raise no event.
+        if name := self._look(CONTENTS, path):
+            if not flags & os.O_TRUNC:
+                self._disk.saw_read(name.real, by_task=False)
+            if flags & _WRITING:
+                self._changing(name.real, leaving=False)
+
+    def _list(self, path: object) -> None:
+        # An import lists the script's folder, and must not wait for the results that go there.
+        importing = sys._getframe(3).f_code.co_filename == "<frozen importlib._bootstrap_external>"
+        if not importing or any(each.endswith(".py") for each in self._children(path)):
+            self._look(CHILDREN, "." if path is None else path)
+
+    def _children(self, path: object) -> list[str]:
+        name = self._name(path)
+        return list(self._table.below.get(name.real, ())) if name else []
+
+    def _make_folder(self, path: object, folder: int) -> None:
+        if name := self._look(ITSELF, path, folder):
+            self._disk.made_earlier.discard(name.real)
+
+    def _change_directory(self, path: object) -> None:
+        self._look(ITSELF, path)
+        self._names.forget()
+
+    def _remove(self, path: object, folder: int | None = None) -> None:
+        if name := self._name(path, folder):
+            # Removing a link leaves what it points to alone.
+            links = name.route[1] if name.route else ()
+            if not (links and os.path.islink(path)):  # type: ignore[arg-type]
+                name = self._look(CONTENTS, path, folder) or name
+                self._changing(name.real, leaving=True)
+        self._names.forget()
+
+    def _rename(self, source: object, target: object, source_folder: int, folder: int) -> None:
+        if name := self._look(CONTENTS, source, source_folder):
+            self._changing(name.real, leaving=False)
+        self._remove(target, folder)
+
+    def _link(self, source: object, target: object, source_folder: int, folder: int) -> None:
+        self._look(ITSELF, source, source_folder)
+        self._symlink(target, folder)
+
+    def _symlink(self, path: object, folder: int) -> None:
+        self._look(ITSELF, path, folder)
+        self._names.forget()
+
+    def _changing(self, path: str, *, leaving: bool) -> None:
+        if self._disk.is_task_input(path) or path in self._snapshots.known:
+            with self._lock:
+                if not path.startswith(self._scratch.root):
+                    self._disk.keep_from_script(path, leaving=leaving)
+                if leaving:
+                    self._snapshots.forget(path)
+        self._disk.saw_write(path)
+
+    def _map(self, descriptor: int, access: int) -> None:
+        if descriptor >= 0 and access in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE):
+            self._snapshots.mapped.add(os.fstat(descriptor).st_ino)
+
+    def _spawn(self, arguments: tuple[Any, ...]) -> None:
+        """Another program may use any file, but a scratch file only if it is told the path."""
+        root = self._scratch.root
+        told = f"{arguments!r} {os.environ!r} {self._names.directory()}"
+        self.sync(re.findall(re.escape(root) + r"\d+", told) if root in told else ())
+        with self._lock:
+            self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
+        self._names.forget()

@@ -1,0 +1,206 @@
+"""What is at a path (a file, a directory, a link or nothing) as deterministic bytes.
+
+The bytes are the contents of every file and link, then an index of (relative path, mode, size) with
+parents before children, then a footer. Times and owners are left out, so equal trees give equal
+bytes on every machine. The index comes last so that a lone file's bytes start with the file itself.
+"""
+
+import marshal
+import mmap
+import os
+import struct
+from collections.abc import Callable, Container, Iterator, Sequence
+from os import lstat, stat_result  # By name: the script's process wraps `os.lstat`.
+from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
+from typing import Any
+
+#: How a task uses a path. A mode is a sum of these.
+READ, WRITE, DIRECTORY = 1, 2, 4
+#: Added to a mode by the script: an earlier task wrote the path; the path's folder is missing.
+REPLACES, NO_FOLDER = 8, 16
+#: The type of a path argument.
+STR, PATH, BYTES, PURE_PATH = range(4)
+
+_FORMAT = 1
+_FOOTER = struct.Struct("<IB")
+_MAP_FROM_BYTES = 2**20
+
+Buffer = bytes | memoryview
+#: For each item: relative path, mode, size, modification time, change time, inode.
+Signature = list[tuple[str, int, int, int, int, int]]
+
+
+def walk(path: str, skip: Container[str] = ()) -> list[tuple[str, stat_result]]:
+    """List what is at and under `path`, but for `skip`. Names are "" or start with a slash."""
+    try:
+        found = [("", lstat(path))]
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+    for name, status in found:  # The list grows as it is read.
+        if S_ISDIR(status.st_mode):
+            for child in sorted(os.listdir(path + name)):
+                if (full := f"{path}{name}/{child}") not in skip:
+                    found.append((f"{name}/{child}", lstat(full)))
+    return found
+
+
+def signature(path: str, skip: Container[str] = ()) -> Signature:
+    """Return something that changes when the tree does, without reading any file."""
+    return [
+        (name, s.st_mode, 0, 0, 0, 0)
+        if S_ISDIR(s.st_mode)
+        else (name, s.st_mode, s.st_size, s.st_mtime_ns, s.st_ctime_ns, s.st_ino)
+        for name, s in walk(path, skip)
+    ]
+
+
+def remove(path: str) -> None:
+    """Remove whatever is at `path`, read-only folders included."""
+    try:
+        os.unlink(path)
+    except (FileNotFoundError, NotADirectoryError):
+        pass
+    except IsADirectoryError:
+        if not os.access(path, os.R_OK | os.W_OK | os.X_OK):
+            os.chmod(path, 0o700)
+        for child in os.listdir(path):
+            remove(f"{path}/{child}")
+        os.rmdir(path)
+
+
+def move(source: str, target: str) -> None:
+    """Rename, also a read-only folder, which the system will not give a new parent."""
+    try:
+        os.rename(source, target)
+    except PermissionError:
+        mode = lstat(source).st_mode
+        if not S_ISDIR(mode):
+            raise
+        os.chmod(source, 0o700)
+        try:
+            os.rename(source, target)
+            source = target
+        finally:
+            os.chmod(source, S_IMODE(mode))
+
+
+class Packed(Sequence[Buffer]):
+    """The bytes of what is at a path, in pieces: one for each of `items`, and the end.
+
+    Large files are mapped when asked for, one at a time, because each mapping holds a descriptor.
+    """
+
+    def __init__(self, path: str, skip: Container[str] = ()) -> None:
+        self.items: list[tuple[str, int, int]] = []
+        self._pieces: list[bytes | str] = []
+        self._mapped = "", memoryview(b"")
+        for name, status in walk(path, skip):
+            piece = _content(path + name, status)
+            size = status.st_size if isinstance(piece, str) else len(piece)
+            self.items.append((name, status.st_mode, size))
+            self._pieces.append(piece)
+        index = marshal.dumps(self.items, 2)  # Later versions depend on reference counts.
+        self._pieces.append(index + _FOOTER.pack(len(index), _FORMAT))
+
+    def __len__(self) -> int:
+        return len(self._pieces)
+
+    def __iter__(self) -> Iterator[Buffer]:
+        return map(self.__getitem__, range(len(self._pieces)))
+
+    def __getitem__(self, position: Any) -> Any:
+        piece = self._pieces[position]
+        if not isinstance(piece, str):
+            return piece
+        if self._mapped[0] != piece:
+            with open(piece, "rb", buffering=0) as file:
+                size = self.items[position][2]
+                mapping = mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ)
+            self._mapped = piece, memoryview(mapping)
+        return self._mapped[1]
+
+
+def _content(path: str, status: stat_result) -> bytes | str:
+    """Return an item's bytes, or the path of a file that is better mapped."""
+    if S_ISREG(status.st_mode):
+        if status.st_size >= _MAP_FROM_BYTES:
+            return path
+        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            data = os.read(descriptor, status.st_size + 1)
+            while len(data) != status.st_size and (more := os.read(descriptor, _MAP_FROM_BYTES)):
+                data += more
+            return data
+        finally:
+            os.close(descriptor)
+    if S_ISLNK(status.st_mode):
+        return os.readlink(os.fsencode(path))
+    if S_ISDIR(status.st_mode):
+        return b""
+    raise ValueError(f"{path} is a pipe, socket or device, which cannot travel to or from a task")
+
+
+class Tree:
+    """Packed bytes, ready to be put at a path."""
+
+    def __init__(self, data: Buffer | Packed) -> None:
+        self.items: list[tuple[str, int, int]]
+        self._contents: Sequence[Buffer]
+        if isinstance(data, Packed):
+            self.items, self._contents = data.items, data
+            return
+        view = memoryview(data)
+        length, version = _FOOTER.unpack(view[-_FOOTER.size :])
+        if version != _FORMAT:
+            raise ValueError(f"a stored file has format {version}; this Tessel reads {_FORMAT}")
+        self.items = marshal.loads(view[-_FOOTER.size - length : -_FOOTER.size])
+        contents, start = [], 0
+        for _, _, size in self.items:
+            contents.append(view[start : start + size])
+            start += size
+        self._contents = contents
+
+    def extract(
+        self,
+        path: str,
+        part: str = "",
+        *,
+        time_ns: int | None = None,
+        relink: Callable[[str, str], str] | None = None,
+    ) -> None:
+        """Create the tree, or only its `part` (such as "/a/b"), at `path`, where nothing may be.
+
+        Files get the modification time `time_ns`. `relink(link, target)` gives a link's target.
+        """
+        folders, inside = [], part + "/"
+        for position, (name, mode, _) in enumerate(self.items):
+            if name != part and not name.startswith(inside):
+                continue
+            place, content = path + name[len(part) :], self._contents[position]
+            if S_ISREG(mode):
+                _write(place, content, S_IMODE(mode), time_ns)
+            elif S_ISDIR(mode):
+                os.mkdir(place, 0o700)
+                folders.append((place, S_IMODE(mode)))
+            else:
+                target = os.fsdecode(bytes(content))
+                os.symlink(relink(place, target) if relink else target, place)
+        for place, mode in reversed(folders):
+            os.chmod(place, mode)
+
+    def link_on_the_way(self, part: str) -> str | None:
+        """Return the name of a link that `part` lies behind, if there is one."""
+        links = (name for name, mode, _ in self.items if S_ISLNK(mode))
+        return next((name for name in links if part.startswith(name + "/")), None)
+
+
+def _write(path: str, content: Buffer, permissions: int, time_ns: int | None) -> None:
+    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    try:
+        while content:
+            content = memoryview(content)[os.write(descriptor, content) :]
+        os.fchmod(descriptor, permissions)
+        if time_ns is not None:
+            os.utime(descriptor, ns=(time_ns, time_ns))
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,70 @@
+"""Making the files that a task wrote fit to be stored."""
+
+import gc
+import io
+import os
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from stat import S_IMODE, S_ISLNK
+
+from tessel.values.tree import Buffer, Packed
+
+_HEADER_BYTES = 256 * 1024
+
+
+class OpenFiles:
+    """Finishes output files that a task left open, as the interpreter's exit would."""
+
+    def __init__(self) -> None:
+        self._known = 0
+
+    def finish(self, is_output: Callable[[str], bool]) -> None:
+        descriptors = os.listdir("/proc/self/fd")
+        if len(descriptors) > self._known and any(map(is_output, map(_path_of, descriptors))):
+            gc.collect()
+            for item in gc.get_objects():
+                if issubclass(type(item), io.TextIOWrapper | io.BufferedWriter | io.BufferedRandom):
+                    with suppress(OSError, ValueError):
+                        item.flush()
+            descriptors = os.listdir("/proc/self/fd")
+        self._known = len(descriptors)
+
+
+def _path_of(descriptor: str) -> str:
+    try:
+        return os.readlink(f"/proc/self/fd/{descriptor}")
+    except OSError:
+        return ""
+
+
+def pack_output(path: str, marker: bytes, restore: Callable[[bytes], bytes]) -> Packed:
+    """Pack an output, with the script's paths in place of private ones in links and text files."""
+    packed = Packed(path)
+    changed = [item for k, item in enumerate(packed.items) if _mentions(packed[k], marker)]
+    for name, mode, _ in changed:
+        place = Path(path + name)
+        content = os.readlink(os.fsencode(place)) if S_ISLNK(mode) else place.read_bytes()
+        if b"\0" in content:
+            raise ValueError(
+                f"the task wrote one of its path arguments into {place}, a binary file, but a "
+                "task's paths are private; write only the path's name, or pass the path again as "
+                "a parameter with no mode"
+            )
+        place.unlink()
+        if S_ISLNK(mode):
+            place.symlink_to(os.fsdecode(restore(content)) or ".")
+        else:
+            place.write_bytes(restore(content))
+            place.chmod(S_IMODE(mode))
+    return Packed(path) if changed else packed
+
+
+def _mentions(content: Buffer, marker: bytes) -> bool:
+    """Whether a file holds a private path. Of a large binary file, only the ends are read."""
+    if isinstance(content, bytes):
+        return marker in content
+    head = bytes(content[:_HEADER_BYTES])
+    if b"\0" in head:
+        return marker in head or marker in bytes(content[-_HEADER_BYTES:])
+    return bool(content.obj.find(marker) >= 0)  # type: ignore[attr-defined]

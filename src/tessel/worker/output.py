@@ -1,0 +1,101 @@
+"""What a task prints.
+
+Text written through `sys.stdout` is collected in a list. Descriptor 1, which compiled code and
+child processes write to, is a file in memory whose length is noted at each such write, so the two
+can be merged in order. They are kept apart because `contextlib.redirect_stdout` in the script must
+catch the first kind only.
+"""
+
+import ctypes
+import fcntl
+import io
+import marshal
+import os
+import sys
+from collections.abc import Callable
+from typing import Any
+
+
+class _Sink(io.RawIOBase):
+    """The bottom of the worker's `sys.stdout`."""
+
+    name, mode = "<stdout>", "wb"
+
+    def __init__(self, write: Callable[[Any], int]) -> None:
+        self.write = write  # type: ignore[method-assign]
+
+    def writable(self) -> bool:
+        return True
+
+    def fileno(self) -> int:
+        return 1
+
+
+class Capture:
+    """Takes over standard output, for the life of a worker."""
+
+    def __init__(self) -> None:
+        self._writes: list[tuple[int, bytearray]] = []  # With the file's length at the time.
+        self._file = self._new_file()
+        self._flush_c = ctypes.PyDLL(None).fflush
+        self._stream = self._new_stream()
+        self._forked = False
+        os.register_at_fork(after_in_child=lambda: setattr(self, "_forked", True))
+
+    def take(self, restore: Callable[[bytes], bytes] | None = None) -> bytes:
+        """Return what was printed since the last time, for `tessel.script.output`."""
+        if sys.stdout is not self._stream or self._stream.closed:
+            self._mend()
+        self._flush_c(None)
+        length = os.lseek(self._file, 0, os.SEEK_END)
+        if not length and not self._writes:
+            return b""
+        pieces = self._merge(length)
+        return marshal.dumps([restore(p) for p in pieces] if restore else pieces, 2)
+
+    def _merge(self, length: int) -> list[bytes]:
+        """Return pieces that come from the descriptor and from `sys.stdout` by turns."""
+        direct = b""
+        if length:
+            with open(self._file, "rb") as file:
+                file.seek(0)
+                direct = file.read()
+            self._file = self._new_file()
+        pieces, start = [], 0
+        for position, text in self._writes:
+            pieces += [direct[start:position], bytes(text)]
+            start = position
+        self._writes.clear()
+        return [*pieces, direct[start:]]
+
+    def _write(self, data: Any) -> int:
+        if self._forked:  # A child of the task has no other way back.
+            return os.write(1, data)
+        writes, position = self._writes, os.lseek(self._file, 0, os.SEEK_END)
+        if not writes or writes[-1][0] != position:
+            writes.append((position, bytearray()))
+        text = writes[-1][1]
+        before = len(text)
+        text.extend(memoryview(data))
+        return len(text) - before
+
+    def _new_file(self) -> int:
+        file = os.memfd_create("stdout", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+        # Opening /dev/stdout for writing would otherwise wipe what was printed before.
+        fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+        os.dup2(file, 1)
+        return file
+
+    def _new_stream(self) -> io.TextIOWrapper:
+        stream = io.TextIOWrapper(
+            _Sink(self._write), "utf-8", "surrogateescape", write_through=True
+        )
+        sys.stdout = sys.__stdout__ = stream  # type: ignore[misc]
+        return stream
+
+    def _mend(self) -> None:
+        """Undo a task's closing or replacing of `sys.stdout`."""
+        if sys.stdout is not None and not getattr(sys.stdout, "closed", False):
+            sys.stdout.flush()
+        self._stream = self._new_stream()

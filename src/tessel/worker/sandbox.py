@@ -1,0 +1,340 @@
+"""The files of one call at a time: put in place before it, then checked, stored and cleared away.
+
+A call's description (see `tessel.script.files.describe`) says, for each path argument, which of the
+call's inputs go where. They are written into the worker's `Mirror`, or moved there from its
+`Shelf`.
+"""
+
+import marshal
+import os
+import re
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path, PurePath
+from stat import S_ISDIR, S_ISLNK
+from typing import Any
+
+from tessel.store.parts import checksum, checksum_all
+from tessel.values import tree
+from tessel.values.tree import DIRECTORY, NO_FOLDER, READ, REPLACES, WRITE, Packed, Tree
+from tessel.wire.work import Call
+from tessel.worker.file_outputs import OpenFiles, pack_output
+from tessel.worker.mirror import Mirror
+from tessel.worker.shelf import Shelf
+from tessel.worker.storage import Inputs, Outputs
+
+_FORMS: tuple[Any, ...] = (str, Path, os.fsencode, PurePath)
+_CONTAINERS: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozenset, dict)}
+_SCRATCH = re.compile(r"/tessel-scratch-\w+/(\d+)")
+_CACHE_FROM_BYTES, _CACHE_FROM_ITEMS = 64 * 1024, 4
+# Inputs look this old, so that any write changes their time, however coarse the clock.
+_AGE_NS = 4 * 10**9
+
+
+class FileFault(Exception):
+    """A task did something with a path that its declaration does not allow."""
+
+
+class _Use:
+    """One path of a call."""
+
+    __slots__ = ("blank", "cached", "mode", "real", "signature", "sources", "spelling")
+
+    def __init__(self, mode: int, spelling: str, real: str) -> None:
+        self.mode, self.spelling, self.real = mode, spelling, real
+        #: Version, the part of it to take, and the place under the path to put it.
+        self.sources: list[tuple[int, str, str]] = []
+        self.signature: tree.Signature | None = None  #: Only if the task must not change it.
+        self.blank: int | None = None  #: A descriptor of the empty folder that it was given.
+        self.cached: tuple[object, int] | None = None  #: Key and size, if worth keeping.
+
+
+class Sandbox:
+    """A worker's files."""
+
+    def __init__(self, folder: Path) -> None:
+        self._mirror = Mirror(os.path.realpath(folder))
+        self.marker = self._mirror.marker
+        self._shelf = Shelf(os.path.realpath(folder))
+        self._held = self._shelf.held
+        self._open_files = OpenFiles()
+        self._notes: list[tuple[str, Any]] = []
+
+    def begin(
+        self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
+    ) -> None:
+        """Start a unit."""
+        self._calls, self._unstored, self._inputs, self._outputs = calls, unstored, inputs, outputs
+        self._counted = False
+
+    def end(self, count: int) -> None:
+        """End a unit after `count` calls. What is still held, the other calls would have read."""
+        while self._held:
+            version, path = self._held.popitem()
+            if version in self._unstored:
+                self._outputs.add(version, Packed(path))
+            tree.remove(path)
+
+    def enter(self, description: bytes, call: Call) -> list[object]:
+        """Put a call's files in place, and return the values of its path parameters."""
+        if not self._counted:
+            self._shelf.count_readers(self._calls)
+            self._counted = True
+        umask, directory, arguments = marshal.loads(description)
+        os.umask(umask)
+        self._call, self._directory = call, directory
+        self._uses: list[_Use] = []
+        self._links: dict[str, str] = {}  # Links that lead to the paths or out of them.
+        self._passed: set[str] = set()  # Folders that a spelling goes through.
+        versions = iter(call[4])
+        for argument in arguments:
+            self._read(argument, versions)
+        try:
+            self._lay_out()
+        except FileFault:
+            self._mirror.sweep(self._declared)
+            raise
+        return [self._build(argument) for argument in arguments]
+
+    def leave(self, failed: bool) -> None:
+        """Store the call's files. Unless it `failed`, raise FileFault if it misused one."""
+        root = self._mirror.root
+        written = [use for use in self._uses if use.mode & WRITE]
+        if written:
+            self._open_files.finish(self._is_output)
+        faults = [self._check(use) for use in self._uses if use.signature is not None]
+        faults += [self._check_link(link, target) for link, target in self._links.items()]
+        first = self._call[1] + self._call[2] + 1 - len(written)
+        faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
+        for use in self._uses:
+            for version, _, _ in use.sources:
+                self._shelf.finish_reading(version)
+            if use.cached and not any(faults):
+                self._shelf.cache(*use.cached, root + use.real)
+            else:
+                tree.remove(root + use.real)
+        if strays := self._mirror.sweep(self._declared):
+            faults.append(
+                f"the task left {', '.join(strays[:5])} beside its declared paths, where it would "
+                "be lost; give it a WriteFile parameter, use a WriteDir, or remove it in the task"
+            )
+        if not failed and any(faults):
+            raise FileFault(next(filter(None, faults)))
+
+    def restore(self, text: str) -> str:
+        """Replace private paths by the script's, in something that the script can get hold of."""
+        restored = self._mirror.restore(text)
+        if restored is not text:
+            self._notes += [("named", int(number)) for number in _SCRATCH.findall(restored)]
+        return restored
+
+    def restore_bytes(self, data: bytes) -> bytes:
+        return os.fsencode(self.restore(os.fsdecode(data))) if self.marker in data else data
+
+    def note(self) -> bytes:
+        """Return what the script's file table has to know about the call."""
+        if not self._notes:
+            return b""
+        notes, self._notes = self._notes, []
+        return marshal.dumps(list(dict.fromkeys(notes)), 2)
+
+    def _read(self, argument: Any, versions: Iterator[int]) -> None:
+        if type(argument) is list:
+            for item in argument[1:]:
+                self._read(item[1] if argument[0] == "dict" else item, versions)
+        elif type(argument) is tuple:
+            mode, _, spelling, route, sources = argument
+            if route:
+                real, links, passed = route
+                self._links.update(links)
+                self._passed.update(passed)
+            else:
+                real = spelling if spelling[0] == "/" else f"{self._directory}/{spelling}"
+            use = _Use(mode, spelling, real)
+            use.sources = [(next(versions), part, place) for part, place in sources]
+            self._uses.append(use)
+
+    def _build(self, argument: Any) -> object:
+        if type(argument) is tuple:
+            return _FORMS[argument[1]](self._mirror.spell(self._directory, argument[2]))
+        if type(argument) is list:
+            if argument[0] == "dict":
+                return {key: self._build(item) for key, item in argument[1:]}
+            if argument[0] == "device":
+                return _FORMS[argument[1]](argument[2])
+            return _CONTAINERS[argument[0]](map(self._build, argument[1:]))
+        return None
+
+    def _lay_out(self) -> None:
+        uses = self._uses
+        self._declared = declared = {use.real for use in uses}
+        self._nested = len(uses) > 1 and (
+            len(declared) < len(uses) or any(self._inside(path, declared) for path in declared)
+        )
+        folders = {path.rpartition("/")[0] for path in (*declared, *self._links)} | self._passed
+        missing = {use.real.rpartition("/")[0] for use in uses if use.mode & NO_FOLDER}
+        self._mirror.renew(folders, declared | missing)
+        root = self._mirror.root
+        for use in sorted(uses, key=lambda use: use.real) if self._nested else uses:
+            self._fill(use, root + use.real)
+        for link, target in self._links.items():
+            if not os.path.lexists(root + link):
+                os.makedirs(os.path.dirname(root + link), exist_ok=True)
+                os.symlink(
+                    root + target if target[0] == "/" and target != link else target, root + link
+                )
+        self._written = written = {root + use.real for use in uses if use.mode & WRITE}
+        for use in uses:
+            path = root + use.real
+            if not use.mode & WRITE and not (self._nested and self._is_output(path)):
+                use.signature = tree.signature(path, written)
+
+    @staticmethod
+    def _inside(path: str, folders: set[str]) -> bool:
+        while path := path.rpartition("/")[0]:
+            if path in folders:
+                return True
+        return False
+
+    def _fill(self, use: _Use, path: str) -> None:
+        """Put at `path` what the task must find there."""
+        if self._nested and not use.mode & NO_FOLDER:
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+        if not use.sources:
+            if use.mode & DIRECTORY and use.mode & REPLACES:
+                os.makedirs(path, exist_ok=True)  # Line by line, a folder would be there.
+                use.blank = os.open(path, os.O_PATH)
+        elif self._nested or len(use.sources) > 1:
+            self._extract(use, path)
+        elif not self._take_from_shelf(use, path):
+            self._extract(use, path, fresh=True)
+
+    def _take_from_shelf(self, use: _Use, path: str) -> bool:
+        version, part, _ = use.sources[0]
+        if version in self._held:
+            if part or not use.mode & WRITE or self._shelf.readers[version] > 1:
+                return False
+            shelved = self._held[version]
+            if os.path.islink(shelved) or not os.path.isfile(shelved):
+                return False  # Links need `_relink`.
+            os.rename(self._held.pop(version), path)
+            return True
+        if use.mode & WRITE:
+            return False
+        key = self._inputs.identity(version), part
+        if (size := self._shelf.uncache(key, path)) is not None:
+            use.cached = key, size
+        return size is not None
+
+    def _extract(self, use: _Use, path: str, *, fresh: bool = False) -> None:
+        old = time.time_ns() - _AGE_NS
+        for version, part, place in use.sources:
+            held = self._held.get(version)
+            source = Tree(Packed(held) if held else self._inputs.read(version))
+            if part and (link := source.link_on_the_way(part)) is not None:
+                raise FileFault(
+                    f"{use.spelling} lies behind the link ...{link}, which an earlier task made; "
+                    "call tessel.sync on its folder first"
+                )
+            if not fresh:
+                tree.remove(path + place)
+                if source.items:
+                    os.makedirs(os.path.dirname(path + place), exist_ok=True)
+            elif use.mode & NO_FOLDER and not source.items:
+                return
+            source.extract(path + place, part, time_ns=old, relink=self._relink)
+            if fresh and not held and not part and not use.mode & WRITE:
+                size = sum(size for _, _, size in source.items)
+                large = size >= _CACHE_FROM_BYTES or len(source.items) >= _CACHE_FROM_ITEMS
+                if large and not any(S_ISLNK(mode) for _, mode, _ in source.items):
+                    use.cached = (self._inputs.identity(version), part), size
+
+    def _relink(self, link: str, target: str) -> str:
+        """Make a link reach the private copy of a declared path, and the real one of any other."""
+        root = self._mirror.root
+        goal = os.path.normpath(os.path.join(os.path.dirname(link[len(root) :]), target))
+        if goal in self._declared or self._inside(goal, self._declared):
+            return root + target if target[0] == "/" else target
+        if target[0] != "/" and not self._inside(goal, set(self._links)):
+            self._links.setdefault(goal, goal)
+        return target
+
+    def _check_link(self, link: str, target: str) -> str | None:
+        path = self._mirror.root + link
+        if link in self._declared or self._inside(link, self._declared):
+            return None
+        with suppress(OSError):
+            if self._mirror.restore(os.readlink(path)) == target:
+                os.unlink(path)
+                return None
+        if target == link and os.path.isdir(path):
+            return None  # A link led to one of the mirror's own folders.
+        return (
+            f"the task removed or replaced the link {link}; remove it in the script first, or "
+            "pass its folder as a ReadWriteDir"
+        )
+
+    def _check(self, use: _Use) -> str | None:
+        """Say what is wrong if the task changed a path that it may only read."""
+        root, written = self._mirror.root, self._written
+        path = root + use.real
+        if tree.signature(path, written) == use.signature:
+            return None
+        # Some libraries open files for writing and change nothing, so only the bytes can tell.
+        use.cached = None
+        with suppress(ValueError, PermissionError):
+            now = checksum_all(Packed(path, written))
+            if os.path.lexists(path):
+                tree.move(path, aside := next(self._shelf.places))
+                self._extract(use, path)
+                for place in written:
+                    if place.startswith(path + "/"):
+                        os.makedirs(os.path.dirname(place), exist_ok=True)
+                before = checksum_all(Packed(path, written))
+                tree.remove(path)
+                tree.move(aside, path)
+                if now == before:
+                    return None
+        kind = "Dir" if use.mode & DIRECTORY else "File"
+        return f"the task changed {use.spelling}, a Read{kind}; declare it as ReadWrite{kind}"
+
+    def _is_output(self, path: str) -> bool:
+        return path in self._written or self._inside(path, self._written)
+
+    def _store(self, use: _Use, version: int, failed: bool) -> str | None:
+        path = self._mirror.root + use.real
+        overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
+        if use.blank is not None:
+            os.close(use.blank)
+        try:
+            packed = pack_output(path, self.marker, self.restore_bytes)
+            fault = None if failed else self._check_whole(use, packed, overlaid)
+        except (ValueError, PermissionError) as error:
+            packed, fault = Packed(""), self._mirror.restore(str(error))
+        if failed or fault:
+            self._unstored.discard(version)
+        if version not in self._unstored:
+            self._outputs.add(version, packed)
+        if version in self._shelf.readers:
+            place = self._shelf.hold(version)
+            if self._nested:
+                Tree(packed).extract(place)
+            elif packed.items:
+                tree.move(path, place)
+        return fault
+
+    def _check_whole(self, use: _Use, packed: Packed, overlaid: bool) -> str | None:
+        """See that a Write leaves no gap that, line by line, the old content would fill."""
+        if packed.items and S_ISDIR(packed.items[0][1]):
+            names = (checksum(os.fsencode(name)).to_bytes(8) for name, _, _ in packed.items)
+            self._notes.append(("listing", (use.real, b"".join(names), overlaid)))
+        if packed.items or use.mode & READ:
+            return None
+        if use.mode & REPLACES:
+            return (
+                f"the task did not write {use.spelling}, where an earlier task's output may be; to "
+                "keep or remove that, declare the parameter as ReadWriteFile or ReadWriteDir"
+            )
+        self._notes.append(("unwritten", use.real))
+        return None
