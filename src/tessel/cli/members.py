@@ -2,21 +2,27 @@
 
 start DIR NAME...     start these members in the background, unless they are running
 supervise DIR PID     keep all the members running for as long as process PID, our parent, does
+step DIR              as a task of a Slurm step, run this machine's members until they end
+stop DIR              stop this machine's members
 """
 
 import functools
 import logging
 import os
 import resource
+import socket
 import sys
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tessel.head.main import run_head
 from tessel.launch import processes
+from tessel.launch.network import own_address
 from tessel.launch.resources import usable_cores, usable_memory
-from tessel.launch.supervisor import fork, supervise
+from tessel.launch.supervisor import fork, run_step, supervise
 from tessel.node.main import run_node
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 
 
 def serve(
@@ -25,9 +31,11 @@ def serve(
     data_dir: Path | None = None,
     *,
     port: int = 0,
+    machine: str | None = None,
     to_log_file: bool = False,
 ) -> None:
-    """Be one member until SIGTERM. `port` is a node's."""
+    """Be one member until SIGTERM. `port` and `machine` are a node's."""
+    settings = cluster.settings()
     data_dir = (data_dir or cluster.data_dir(plan.name)).absolute()
     processes.claim(cluster, plan.name, "head" if isinstance(plan, HeadPlan) else "node", data_dir)
     if to_log_file:
@@ -38,15 +46,33 @@ def serve(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     for folder in data_dir.parent, data_dir:
         folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    plan = replace(plan, host=plan.host or own_address(_other_hosts(settings)))
     if isinstance(plan, HeadPlan):
         run_head(cluster, plan, data_dir)
-    else:
-        slots, memory = plan.slots or usable_cores(), plan.memory or usable_memory()
-        run_node(cluster, plan.name, data_dir, slots, memory, plan.host, port)
+        return
+    sharers = max(1, sum(node.machine == plan.machine for node in settings.nodes))
+    run_node(
+        cluster,
+        plan.name,
+        data_dir,
+        slots=plan.slots or max(1, usable_cores() // sharers),
+        memory=plan.memory or usable_memory() // sharers,
+        host=plan.host,
+        port=port,
+        machine=machine or socket.gethostname(),
+        store_limit=plan.store_size,
+    )
+
+
+def _other_hosts(settings: Settings) -> list[str]:
+    """Return hosts that lie on the cluster's network."""
+    if settings.launcher == "slurm":
+        return list(dict.fromkeys(plan.machine for plan in settings.members.values()))
+    return [head.host for head in settings.heads]
 
 
 def _redirect_output(log_file: Path) -> None:
-    log_file.parent.mkdir(exist_ok=True)
+    log_file.parent.mkdir(mode=0o700, exist_ok=True)
     with log_file.open("ab") as file:
         os.dup2(file.fileno(), 1)
         os.dup2(file.fileno(), 2)
@@ -66,13 +92,18 @@ def _detach(cluster: Cluster, name: str) -> None:
 
 def main(action: str, directory: str, *words: str) -> None:
     cluster = Cluster(Path(directory))
+    plans, run = cluster.settings().members, functools.partial(_serve_planned, cluster)
     if action == "start":
         for name in words:
             if not processes.is_running(cluster, name):
                 fork(functools.partial(_detach, cluster, name))
     elif action == "supervise":
-        run = functools.partial(_serve_planned, cluster)
-        supervise(cluster, list(cluster.settings().members), run, owner=int(words[0]))
+        supervise(cluster, list(plans), run, owner=int(words[0]))
+    elif action == "step":
+        here = os.environ["SLURMD_NODENAME"]
+        run_step(cluster, [name for name in plans if plans[name].machine == here], run)
+    elif action == "stop":
+        processes.stop(cluster)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,12 @@
 """A cluster's state, put together from its heads, its settings and this machine's processes."""
 
 import asyncio
+import contextlib
 import re
 
 import msgspec
 
+from tessel.head.return_rules import NO_DISK
 from tessel.launch import processes
 from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster
@@ -20,10 +22,14 @@ class MemberState(msgspec.Struct):
     data_dir: str | None = None
     alive: bool = False
     ready: bool = False  #: A head is in full service; a node is in touch with a head.
+    problem: str = ""  #: Why it is not ready.
 
 
 class HeadState(MemberState):
-    problem: str = ""
+    @property
+    def needs_operator(self) -> bool:
+        """It is stuck for lack of a sound disk, which waiting will not mend."""
+        return self.problem.startswith(NO_DISK)
 
 
 class NodeState(MemberState):
@@ -42,7 +48,7 @@ class JobState(msgspec.Struct):
     id: str
     name: str
     user: str
-    state: str  #: running, stopped (it has no master) or cancelled.
+    state: str  #: running, stopped (no master), cancelled, or unknown (data with no record).
     epoch: int
     opened: float
     submitted: int = 0
@@ -56,6 +62,7 @@ class ClusterState(msgspec.Struct):
     heads: list[HeadState]
     nodes: list[NodeState]
     jobs: list[JobState]
+    knows_jobs: bool  #: Some head could reach the records.
 
 
 def survey(cluster: Cluster) -> ClusterState:
@@ -78,10 +85,13 @@ def survey(cluster: Cluster) -> ClusterState:
             _add_process(nodes.setdefault(name, NodeState(name)), process, running, alive)
         elif name in heads:
             _add_process(heads[name], process, running, False)
+    for node in nodes.values():
+        node.problem = "" if node.ready else "no head hears from it"
     return ClusterState(
         sorted(heads.values(), key=_in_counting_order),
         sorted(nodes.values(), key=_in_counting_order),
-        _jobs(overviews),
+        _jobs(overviews) + _strays(overviews),
+        any(overview.jobs is not None for overview in overviews),
     )
 
 
@@ -89,15 +99,22 @@ def ask_heads(cluster: Cluster, question: wire.Question) -> dict[str, wire.Answe
     """Ask each head once. Raises ConnectionError if they are of another key or version."""
 
     async def ask() -> dict[str, wire.Answer]:
-        client = HeadClient(cluster)
-        try:
+        with contextlib.closing(HeadClient(cluster)) as client:
             answers = await client.ask_all(question, _ANSWER_SECONDS)
             client.check_kinship()
             return answers
-        finally:
-            client.close()
 
     return asyncio.run(ask())
+
+
+def ask_any_head(cluster: Cluster, question: wire.Question) -> None:
+    """Ask until the outcome is known. Raises Fenced or ConnectionError."""
+
+    async def ask() -> None:
+        with contextlib.closing(HeadClient(cluster)) as client:
+            await client.ask(question)
+
+    asyncio.run(ask())
 
 
 def _add_process(
@@ -144,6 +161,11 @@ def _jobs(overviews: list[wire.Overview]) -> list[JobState]:
         figures = msgspec.structs.asdict(view.status) if view.status else {}
         jobs[job.id] = JobState(job.id, job.name, job.user, state, job.epoch, job.opened, **figures)
     return list(jobs.values())
+
+
+def _strays(overviews: list[wire.Overview]) -> list[JobState]:
+    ids = sorted({job_id for overview in overviews for job_id in overview.strays})
+    return [JobState(job_id, "", "", "unknown", 0, 0) for job_id in ids]
 
 
 def _in_counting_order(member: MemberState) -> str:

@@ -53,14 +53,13 @@ def _job_row(job: JobState) -> list[object]:
 def _show(headings: list[str], rows: Iterable[list[object]]) -> None:
     table = Table(*(Column(one, overflow="fold") for one in headings), box=None, pad_edge=False)
     for row in rows:
-        table.add_row(*map(_cell, row))
+        table.add_row(*(Text("-" if value is None else harmless(str(value))) for value in row))
     console = Console()
     if not console.is_terminal:
         console.width = 10_000  # One line for each row, for grep.
     console.print(table)
 
 
-def _cell(value: object) -> Text:
-    """Names come from users, and must act neither as markup nor as terminal codes."""
-    text = "-" if value is None else str(value)
-    return Text(text if text.isprintable() else repr(text))
+def harmless(text: str) -> str:
+    """Return text that may come from a user in a form that cannot steer the terminal."""
+    return text if text.isprintable() else repr(text)

@@ -1,29 +1,89 @@
-"""Bringing a cluster up."""
+"""Bringing a cluster up, and taking a node out of it."""
 
+import sys
 import time
 
-from tessel.cli.survey import MemberState, survey
-from tessel.launch import processes
+from msgspec.structs import replace
+
+from tessel.cli.survey import ClusterState, MemberState, NodeState, ask_heads, survey
+from tessel.launch.launcher import Launcher
+from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
 from tessel.wire.cluster import Cluster, ClusterError
+from tessel.wire.heads import DrainNode
+from tessel.wire.sizes import format_size
 
 READY_SECONDS = 120.0
+_POLL_SECONDS = 0.05
+_CHECK_SECONDS = 2.0
+_MOST_CHECKED = 3
 
 
-def bring_up(cluster: Cluster) -> None:
+def bring_up(cluster: Cluster, wishes: Wishes) -> ClusterState:
     """Start the members that are not running, and wait until all are ready."""
-    names = list(cluster.settings().members)
-    processes.start(cluster, names)
-    deadline = time.monotonic() + READY_SECONDS
+    settings = plan(cluster, wishes)
+    if not cluster.exists() or cluster.settings() != settings:
+        cluster.save(settings)
+    launcher = launcher_of(cluster)
+    launcher.start()
+    began = checked = time.monotonic()
     while True:
         state = survey(cluster)
         members: list[MemberState] = [*state.heads, *state.nodes]
-        waiting = [one.name for one in members if one.name in names and not one.ready]
+        planned = settings.members
+        waiting = [one for one in members if one.name in planned and not one.ready]
         if not waiting:
+            return state
+        if time.monotonic() - checked > _CHECK_SECONDS:
+            _check_running(launcher, [one.name for one in waiting if not one.alive])
+            checked = time.monotonic()
+        reasons = "".join(f"\n  {one.name}: {one.problem}" for one in waiting[:20])
+        if any(one.needs_operator for one in state.heads) or checked - began > READY_SECONDS:
+            raise ClusterError(f"the cluster is not ready; see `tessel logs`:{reasons}")
+        time.sleep(_POLL_SECONDS)
+
+
+def _check_running(launcher: Launcher, names: list[str]) -> None:
+    for name in names[:_MOST_CHECKED]:
+        if not launcher.is_running(name):
+            log = launcher.logs([name], lines=10)[name]
+            raise ClusterError("\n  ".join([f"{name} failed to start; its log ends:", *log]))
+
+
+def drain_node(cluster: Cluster, name: str) -> None:
+    """Wait for a node's work to end and its data to move. Then stop it, and start it no more."""
+    nodes = survey(cluster).nodes
+    node = _find(nodes, name)
+    if sum(one.ready and not one.draining for one in nodes if one is not node) < FEWEST_NODES:
+        raise ClusterError(f"draining {name} would leave too few nodes to keep two copies")
+    if not node.ready:
+        print(f"tessel: {name} is down; jobs copy its data again from elsewhere", file=sys.stderr)
+    else:
+        _wait_until_empty(cluster, name)
+        while _find(survey(cluster).nodes, name).ready:
+            ask_heads(cluster, DrainNode(name, stop=True))
+    settings = cluster.settings()
+    cluster.save(replace(settings, nodes=[one for one in settings.nodes if one.name != name]))
+
+
+def _wait_until_empty(cluster: Cluster, name: str) -> None:
+    said, empty_before = "", False
+    while True:
+        ask_heads(cluster, DrainNode(name, stop=False))
+        node = _find(survey(cluster).nodes, name)
+        if not node.ready:
+            raise ClusterError(f"{name} went out of reach before it was empty")
+        empty = node.draining and not node.stored_bytes and not node.busy_cores
+        if empty and empty_before:  # Twice, since masters take a moment to hear of the change.
             return
-        for name in waiting:
-            if not processes.is_running(cluster, name):
-                tail = cluster.log_file(name).read_text(errors="replace").splitlines()[-10:]
-                raise ClusterError("\n".join([f"{name} failed to start:", *tail]))
-        if time.monotonic() > deadline:
-            raise ClusterError(f"not ready after {READY_SECONDS:.0f} s: {', '.join(waiting)}")
-        time.sleep(0.05)
+        empty_before = empty
+        left = f"{format_size(node.stored_bytes)} and {node.busy_cores} busy cores"
+        if not empty and said != (said := left):
+            print(f"tessel: {name} still has {left}", file=sys.stderr)
+        time.sleep(1)
+
+
+def _find(nodes: list[NodeState], name: str) -> NodeState:
+    for node in nodes:
+        if node.name == name:
+            return node
+    raise ClusterError(f"there is no node {name!r}; `tessel status` lists them")

@@ -3,40 +3,93 @@
 import asyncio
 import logging
 import signal
+import ssl
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import uvloop
 
 from tessel.head.server import Head
+from tessel.launch.network import listening_address
+from tessel.launch.processes import lock
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
+from tessel.records.store import Store
 from tessel.wire import heads as wire
-from tessel.wire.cluster import Cluster, HeadPlan, sync_folder
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, SiteEtcd, sync_folder
 from tessel.wire.connection import listen
+
+if TYPE_CHECKING:
+    from tessel.head.keeper import Keeper
 
 log = logging.getLogger(__name__)
 
 
 def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
     """Serve until SIGTERM."""
-    data_dir.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if lock(data_dir / "head.lock") is None:
+        raise ClusterError(f"another head is using {data_dir}")
     sync_folder(data_dir.parent)
     uvloop.run(_serve(cluster, plan, data_dir))
 
 
 async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
-    store = SqliteStore(data_dir / "records.sqlite")
-    head = Head(cluster, plan.name, data_dir, Jobs(store), lambda: "")
-    _, port = await listen((plan.host, plan.port), cluster.credentials(), wire.ToHead, head.accept)
-    cluster.publish_address(plan.name, (plan.host, port))
-    log.info("listening on %s:%d", plan.host, port)
-    sweeping = asyncio.create_task(head.sweep_forever())
-    for number in signal.SIGTERM, signal.SIGINT:
-        asyncio.get_running_loop().add_signal_handler(number, sweeping.cancel)
+    store, keeper = _open_store(cluster, plan, data_dir)
+    jobs = Jobs(store)
+    head = Head(cluster, plan.name, data_dir, jobs, keeper)
+    duties: list[asyncio.Task[object]] = []
     try:
-        await sweeping
-    except asyncio.CancelledError:
-        log.info("stopping")
+        await _listen(cluster, plan, head)
+        duties += map(asyncio.create_task, (_until_signalled(), head.sweep_forever()))
+        if keeper is not None:
+            duties.append(asyncio.create_task(keeper.run_forever(jobs)))
+        ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
+        ended.pop().result()
     finally:
         cluster.withdraw_address(plan.name)
+        for duty in duties:
+            duty.cancel()
+        await asyncio.gather(*duties, return_exceptions=True)
         await store.close()
+
+
+def _open_store(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> tuple[Store, "Keeper | None"]:
+    # What etcd needs is imported late: it would double the start-up time of an embedded cluster.
+    settings = cluster.settings()
+    if settings.runs_etcd:
+        from tessel.head.keeper import Keeper
+
+        keeper = Keeper(cluster, plan, data_dir)
+        return keeper.store, keeper
+    if settings.site_etcd is not None:
+        from tessel.records.etcd import EtcdStore
+        from tessel.records.gateway import Gateway
+
+        gateway = Gateway(settings.site_etcd.urls, _site_context(settings.site_etcd))
+        return EtcdStore(gateway, settings.id), None
+    return SqliteStore(data_dir / "records.sqlite"), None
+
+
+def _site_context(site: SiteEtcd) -> ssl.SSLContext:
+    context = ssl.create_default_context(cafile=site.authority)
+    if site.certificate is not None:
+        context.load_cert_chain(site.certificate, site.key)
+    return context
+
+
+async def _listen(cluster: Cluster, plan: HeadPlan, head: Head) -> None:
+    address, credentials = (listening_address(plan.host), plan.port), cluster.credentials()
+    try:
+        _, port = await listen(address, credentials, wire.ToHead, head.accept)
+    except OSError as error:
+        raise ClusterError(f"cannot listen as {plan.host}:{plan.port}: {error}") from None
+    cluster.publish_address(plan.name, (plan.host, port))
+    log.info("listening on %s:%d", plan.host, port)
+
+
+async def _until_signalled() -> None:
+    signalled = asyncio.Event()
+    for number in signal.SIGTERM, signal.SIGINT:
+        asyncio.get_running_loop().add_signal_handler(number, signalled.set)
+    await signalled.wait()
+    log.info("stopping")

@@ -8,9 +8,9 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import Callable, Coroutine
+from collections.abc import Coroutine
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from tessel.head.caretakers import Caretakers
 from tessel.head.roster import Roster
@@ -21,6 +21,9 @@ from tessel.wire.cluster import Cluster
 from tessel.wire.connection import Connection
 from tessel.wire.head_client import HeadClient
 
+if TYPE_CHECKING:
+    from tessel.head.keeper import Keeper
+
 SWEEP_SECONDS = 1.0
 _SURVEY_SECONDS = 1.0
 
@@ -29,16 +32,17 @@ log = logging.getLogger(__name__)
 
 class Head:
     def __init__(
-        self, cluster: Cluster, name: str, data_dir: Path, jobs: Jobs, problem: Callable[[], str]
+        self, cluster: Cluster, name: str, data_dir: Path, jobs: Jobs, keeper: "Keeper | None"
     ) -> None:
-        """`problem` says what, if anything, is wrong with this head's part of the store."""
-        self._cluster, self._name, self._data_dir = cluster, name, data_dir
-        self._jobs, self._problem = jobs, problem
+        """`keeper` looks after this head's etcd member, if it has one."""
+        self._name, self._data_dir = name, data_dir
+        self._jobs, self._keeper = jobs, keeper
         self._format_checked = False
         self._roster = Roster()
         self._caretakers = Caretakers(cluster)
         self._peers = HeadClient(cluster)
         self._masters: dict[Connection, wire.JobReport] = {}
+        self._strays: list[str] = []
         self._tasks: set[asyncio.Task[None]] = set()
 
     def accept(self, connection: Connection) -> None:
@@ -119,9 +123,15 @@ class Head:
                 return await self._overview(nodes)
             case wire.DrainNode():
                 self._roster.drain(question)
+            case wire.AskStanding() if self._keeper is not None:
+                return self._keeper.standing
+            case wire.Recover() if self._keeper is not None:
+                self._keeper.recover(question)
         return wire.Done()
 
     async def _records(self) -> Jobs:
+        if self._keeper is not None and self._keeper.standing.phase != "serving":
+            raise StoreUnavailable(self._keeper.problem)
         if not self._format_checked:
             await self._jobs.check_format()
             self._format_checked = True
@@ -134,7 +144,7 @@ class Head:
     async def _overview(self, with_nodes: bool) -> wire.Overview:
         if with_nodes:
             await self._roster.refresh()
-        problem, jobs = self._problem(), None
+        problem, jobs = self._jobs.damage or (self._keeper.problem if self._keeper else ""), None
         try:
             async with asyncio.timeout(_SURVEY_SECONDS):
                 jobs = self._views(await (await self._records()).unfinished())
@@ -142,18 +152,20 @@ class Head:
             problem = problem or f"the records are out of reach: {str(error) or 'no answer'}"
         nodes = self._roster.views() if with_nodes else []
         place = socket.gethostname(), os.getpid(), str(self._data_dir)
-        return wire.Overview(self._name, *place, problem, jobs, nodes)
+        return wire.Overview(self._name, *place, problem, jobs, nodes, self._strays)
 
     def _views(self, jobs: list[wire.Job]) -> list[wire.JobView]:
         statuses = {(one.job.id, one.job.epoch): one.status for one in self._masters.values()}
         return [wire.JobView(job, statuses.get((job.id, job.epoch))) for job in jobs]
 
     async def _sweep(self) -> None:
+        stored = self._roster.stored_jobs()  # First, so that no new job can look like a stray.
         jobs = await (await self._records()).unfinished()
         await self._tell_fenced({(job.id, job.epoch) for job in jobs if not job.cancelled})
-        stored = self._roster.stored_jobs()
-        strays = stored - {job.id for job in jobs}
-        self._roster.announce_end({one for one in strays if await self._jobs.has_ended(one)})
+        unlisted = stored - {job.id for job in jobs}
+        ended = {job_id for job_id in unlisted if await self._jobs.has_ended(job_id)}
+        self._roster.announce_end(ended)
+        self._strays = sorted(unlisted - ended)
         masterless = {view.job.id for view in self._views(jobs) if view.status is None}
         due = self._caretakers.due(masterless & stored, self._roster.changes)
         for job_id in await self._left_to_us(due):

@@ -9,28 +9,26 @@ from pathlib import Path
 import xxhash
 
 from tessel.launch.processes import lock, members_command
-from tessel.launch.resources import usable_cores, usable_memory
+from tessel.launch.resources import usable_cores
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 
-
-def embedded_home() -> Path:
-    """Return the folder that holds the embedded cluster of each unfinished job."""
-    home = os.environ.get("TESSEL_HOME") or Path.home() / ".cache" / "tessel"
-    return Path(home).absolute() / "jobs"
+HEAD = "head0"
 
 
 class Embedded:
     def __init__(self, job: str) -> None:
         """Start the members without waiting for them. They end when this process does."""
-        settings = Settings(heads=[HeadPlan("head0")], nodes=_plan_nodes())
-        label = re.sub(r"[^\w.-]+", "-", job, flags=re.ASCII)[-40:].strip("-.")
-        self.path = embedded_home() / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
-        self._lock = self._lock_folder(job)
+        settings = Settings(heads=[HeadPlan(HEAD)], nodes=_plan_nodes())
+        label = re.sub(r"[^\w.-]+", "-", job, flags=re.ASCII)[-40:].strip("-.") or "job"
+        self.path = _home() / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._lock = _lock_folder(self.path, job)
+        (self.path / "name").write_bytes(os.fsencode(job))
         cluster = Cluster(self.path)
         if cluster.exists():
             cluster.settings()  # Refuses another format.
         cluster.save(settings)
-        cluster.withdraw_address("head0")
+        cluster.withdraw_address(HEAD)
         self._supervisor = subprocess.Popen(
             members_command(cluster, "supervise", str(os.getpid())),
             stdin=subprocess.DEVNULL,
@@ -43,22 +41,47 @@ class Embedded:
         self._supervisor.terminate()
         self._supervisor.wait()
         if discard:
-            # Moved first, so that being killed part-way leaves no half of a job to resume.
-            rubbish = self.path.with_name(f".{self.path.name}")
-            shutil.rmtree(rubbish, ignore_errors=True)
-            self.path.rename(rubbish)
-            shutil.rmtree(rubbish, ignore_errors=True)
+            _remove(self.path)
         os.close(self._lock)
 
-    def _lock_folder(self, job: str) -> int:
-        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        descriptor = lock(self.path / "script.lock")
-        if descriptor is None:
-            raise ClusterError(
-                f"the job {job!r} is already running on this machine; wait for it, or give this"
-                " run another name with `tessel run --job NAME`"
-            )
-        return descriptor
+
+def folders() -> list[Path]:
+    """Return the cluster directories of this user's unfinished embedded jobs."""
+    return sorted(file.parent for file in _home().glob("[!.]*/cluster.json"))
+
+
+def describe(path: Path) -> tuple[str, float]:
+    """Return a job's name, and when its latest run began."""
+    return (path / "name").read_text(errors="replace"), (path / "name").stat().st_mtime
+
+
+def discard_stopped(path: Path) -> None:
+    descriptor = _lock_folder(path, describe(path)[0])
+    _remove(path)
+    os.close(descriptor)
+
+
+def _home() -> Path:
+    home = os.environ.get("TESSEL_HOME") or Path.home() / ".cache" / "tessel"
+    return Path(home).absolute() / "jobs"
+
+
+def _lock_folder(path: Path, job: str) -> int:
+    descriptor = lock(path / "script.lock")
+    if descriptor is None:
+        raise ClusterError(
+            f"the job {job!r} is already running on this machine; wait for it, or give this"
+            " run another name with `tessel run --job NAME`"
+        )
+    return descriptor
+
+
+def _remove(path: Path) -> None:
+    # Moved first, so that being killed part-way leaves no half of a job to resume.
+    rubbish = path.with_name(f".{path.name}")
+    shutil.rmtree(rubbish, ignore_errors=True)
+    path.rename(rubbish)
+    shutil.rmtree(rubbish, ignore_errors=True)
 
 
 def _plan_nodes() -> list[NodePlan]:
@@ -66,5 +89,4 @@ def _plan_nodes() -> list[NodePlan]:
     if not text.isdecimal() or int(text) < 1:
         raise ClusterError(f"TESSEL_SLOTS must be a whole number above 0, not {text!r}")
     shares = (int(text) + 1) // 2, max(1, int(text) // 2)
-    memory = usable_memory() // 2
-    return [NodePlan(f"node{i}", slots=slots, memory=memory) for i, slots in enumerate(shares)]
+    return [NodePlan(f"node{i}", slots=slots) for i, slots in enumerate(shares)]

@@ -4,6 +4,7 @@ import ctypes
 import os
 import signal
 import subprocess
+from typing import Any
 
 _PR_SET_PDEATHSIG = 1
 _prctl = ctypes.CDLL(None).prctl
@@ -16,13 +17,13 @@ def die_with(parent: int) -> None:
         os._exit(1)
 
 
-def start_child(command: list[str], env: dict[str, str] | None = None) -> "subprocess.Popen[bytes]":
+def start_child(command: list[str], **options: Any) -> "subprocess.Popen[bytes]":
     """From the main thread: start a program that writes to our log and ends when we do."""
     parent = os.getpid()
     return subprocess.Popen(
         command,
-        env=env,
         stdin=subprocess.DEVNULL,
         process_group=0,  # Ctrl-C is for the parent.
         preexec_fn=lambda: die_with(parent),
+        **options,
     )

@@ -8,9 +8,9 @@ import contextlib
 import os
 import signal
 import socket
-import subprocess
 import sys
 import time
+from collections import deque
 from pathlib import Path
 
 import msgspec
@@ -42,7 +42,7 @@ def lock(path: Path) -> int | None:
 
 def claim(cluster: Cluster, name: str, role: str, data_dir: Path) -> None:
     """Mark this process as the member `name` for as long as it lives."""
-    _run_file(cluster, name).parent.mkdir(exist_ok=True)
+    _run_file(cluster, name).parent.mkdir(mode=0o700, exist_ok=True)
     descriptor = lock(_run_file(cluster, name))
     if descriptor is None:
         raise ClusterError(f"{name} of the cluster {cluster.path} is already running")
@@ -76,17 +76,13 @@ def members_command(cluster: Cluster, action: str, *words: str) -> list[str]:
     return [sys.executable, "-P", "-m", "tessel.cli.members", action, str(cluster.path), *words]
 
 
-def start(cluster: Cluster, names: list[str]) -> None:
-    """Start members in the background, and return once each is marked as running."""
-    result = subprocess.run(
-        members_command(cluster, "start", *names),
-        cwd=cluster.path,
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-        text=True,
-    )
-    if result.returncode:
-        raise ClusterError(f"the members could not be started: {result.stderr.strip()}")
+def log_tail(cluster: Cluster, name: str, lines: int, containing: str = "") -> list[str]:
+    """Return the last lines of a member's log."""
+    try:
+        with cluster.log_file(name).open(errors="replace") as file:
+            return list(deque((line.rstrip() for line in file if containing in line), lines))
+    except FileNotFoundError:
+        return []
 
 
 def stop(cluster: Cluster) -> None:

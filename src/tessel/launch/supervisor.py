@@ -10,8 +10,10 @@ from collections import Counter
 from collections.abc import Callable
 
 from tessel.launch.lifetime import die_with
+from tessel.launch.processes import is_running, log_tail
 from tessel.wire.cluster import Cluster
 
+STARTED = "members started"  #: What each task of a Slurm step prints.
 _POLL_SECONDS = 0.05
 _STOP_SECONDS = 2.0
 _MOST_FAILURES = 3
@@ -37,13 +39,6 @@ def fork(work: Callable[[], None]) -> int:
 def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], owner: int) -> None:
     """Keep the members running until SIGTERM, or until `owner`, our parent, has gone."""
     signal.pthread_sigmask(signal.SIG_BLOCK, _WATCHED)
-    supervisor = os.getpid()
-
-    def member(name: str) -> None:
-        die_with(supervisor)
-        signal.pthread_sigmask(signal.SIG_SETMASK, [])
-        run(name)
-
     with open(cluster.path / "members.lock", "w") as shared:
         # The members inherit this lock, so it waits for the last of those of a killed run.
         fcntl.flock(shared, fcntl.LOCK_EX)
@@ -51,8 +46,7 @@ def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], ow
         failures: Counter[str] = Counter()
         missing = names
         while os.getppid() == owner:
-            for name in missing:
-                children[fork(lambda: member(name))] = name  # noqa: B023 (called at once)
+            children |= {_fork_member(run, name): name for name in missing}
             caught = signal.sigtimedwait(_WATCHED, _POLL_SECONDS)
             if caught is not None and caught.si_signo == signal.SIGTERM:
                 break
@@ -62,10 +56,34 @@ def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], ow
         _stop(children)
 
 
+def run_step(cluster: Cluster, names: list[str], run: Callable[[str], None]) -> None:
+    """Run those that are not running, as children that Slurm can see, until they end or SIGTERM."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, _WATCHED)
+    children = {_fork_member(run, name): name for name in names if not is_running(cluster, name)}
+    while not all(is_running(cluster, name) for name in children.values()):
+        time.sleep(_POLL_SECONDS)
+        _reap(children)
+    print(STARTED, flush=True)
+    while children and signal.sigwait(_WATCHED) != signal.SIGTERM:
+        _reap(children)
+    _stop(children)
+
+
+def _fork_member(run: Callable[[str], None], name: str) -> int:
+    parent = os.getpid()
+
+    def member() -> None:
+        die_with(parent)
+        signal.pthread_sigmask(signal.SIG_SETMASK, [])
+        run(name)
+
+    return fork(member)
+
+
 def _worth_restarting(cluster: Cluster, name: str, failures: Counter[str]) -> bool:
     if failures[name] < _MOST_FAILURES:
         return True
-    last_words = cluster.log_file(name).read_text(errors="replace").strip().splitlines()[-1:]
+    last_words = log_tail(cluster, name, 1)
     print(
         f"tessel: {name} keeps failing, so the job cannot go on: {''.join(last_words)}"
         f" (see {cluster.log_file(name)})",

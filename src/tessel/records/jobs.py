@@ -18,6 +18,7 @@ import time
 import msgspec
 from msgspec.msgpack import decode, encode
 
+from tessel.records.checked import CheckedStore
 from tessel.records.store import Span, Store, only, under
 from tessel.wire.cluster import ClusterError
 from tessel.wire.framing import Record
@@ -43,20 +44,30 @@ class Jobs:
     """Every method may raise StoreUnavailable."""
 
     def __init__(self, store: Store) -> None:
-        self._store = store
+        self._store = CheckedStore(store)
+
+    @property
+    def damage(self) -> str:
+        """What was found to be corrupt in the store, if anything has been."""
+        return self._store.damage
+
+    def forget_damage(self) -> None:
+        self._store.damage = ""
 
     async def check_format(self) -> None:
         """Stamp new records, and refuse those of another format."""
-        if await self._store.commit({"format": None}, {"format": _number(FORMAT)}):
-            return
-        [found] = await self._store.get("format")
-        if found is not None and found != _number(FORMAT):
+        store = self._store.unchecked  # Another format may checksum in another way.
+        while (found := (await store.get("format"))[0]) is None:
+            await store.commit({"format": None}, {"format": _number(FORMAT)})
+        if found != _number(FORMAT):
+            stamp = found.decode(errors="replace")
             raise ClusterError(
-                f"the records have format {found.decode()}; this Tessel reads format {FORMAT}"
+                f"the records have format {stamp}; this Tessel reads {FORMAT}"
             )
 
     async def unfinished(self) -> list[Job]:
-        return [decode(value, type=Job) for value in await self._store.scan(under("job"))]
+        found = await self._store.scan(under("job"))
+        return [decode(value, type=Job) for value in found.values()]
 
     async def has_ended(self, job_id: str) -> bool:
         return await self._store.get(f"ended/{job_id}") != [None]
@@ -79,10 +90,13 @@ class Jobs:
 
     async def read(self, job_id: str, first: int) -> tuple[list[bytes], int]:
         """Return some entries from `first` on, and the length of the ledger."""
-        span = _entry_key(job_id, first), _entry_key(job_id, first + _PAGE_ENTRIES)
-        entries = await self._store.scan(span)
-        # The length is read second, so that a ledger deleted meanwhile can't pass for a short one.
-        return entries, await self._length(job_id)
+        length = await self._length(job_id)
+        end = min(first + _PAGE_ENTRIES, length)
+        entries = await self._store.scan((_entry_key(job_id, first), _entry_key(job_id, end)))
+        if len(entries) < end - first:
+            await self._length(job_id)  # The job may have ended meanwhile.
+            raise self._store.damaged(f"entries of the ledger of job {job_id} are missing")
+        return list(entries.values()), length
 
     async def append(self, job: JobRecord, index: int, entry: bytes) -> None:
         owner, length, key = f"owner/{job.id}", f"length/{job.id}", _entry_key(job.id, index)

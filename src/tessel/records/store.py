@@ -14,8 +14,8 @@ class Store(Protocol):
     async def get(self, *keys: str) -> list[bytes | None]:
         """Return the values that the keys all had at one instant."""
 
-    async def scan(self, span: Span) -> list[bytes]:
-        """Return the values in a span, in the order of their keys."""
+    async def scan(self, span: Span) -> dict[str, bytes]:
+        """Return the keys in a span, in order, with their values."""
 
     async def commit(
         self,

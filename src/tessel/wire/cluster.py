@@ -4,6 +4,7 @@
     key             the cluster key, which is as good as a login on every node
     tls/            the authority's certificate, and the certificate and key that members share
     addresses/      where each head without a fixed port is listening now
+    founded         present once the heads' etcd has been set up, which must happen only once
     run/ logs/      for each member started from this directory: its process, its log
     data/           the members' data directories, unless the settings name another place
 
@@ -23,6 +24,7 @@ if TYPE_CHECKING:
 
 FORMAT = 1
 LOOPBACK = "127.0.0.1"
+LauncherName = Literal["local", "ssh", "slurm", "other"]
 
 
 class ClusterError(RuntimeError):
@@ -31,17 +33,20 @@ class ClusterError(RuntimeError):
 
 class HeadPlan(msgspec.Struct, frozen=True):
     name: str
-    host: str = LOOPBACK
+    host: str = LOOPBACK  #: Empty means its machine's address, whatever that is at the time.
     port: int = 0  #: 0 means any free one, published under addresses/.
     etcd_client_port: int = 0  #: 0 unless this head runs an etcd member.
     etcd_peer_port: int = 0
+    machine: str = ""  #: Where `tessel up` starts it, as ssh or Slurm names it. Empty means here.
 
 
 class NodePlan(msgspec.Struct, frozen=True):
     name: str
     host: str = LOOPBACK
-    slots: int = 0  #: 0 means every core that the node's process may use.
+    slots: int = 0  #: 0 means an equal share of its machine's usable cores.
     memory: int = 0  #: Likewise.
+    store_size: int = 0  #: 0 means as much as the disk holds.
+    machine: str = ""
 
 
 class SiteEtcd(msgspec.Struct, frozen=True):
@@ -56,11 +61,13 @@ class SiteEtcd(msgspec.Struct, frozen=True):
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
     format: int = FORMAT
     id: str = msgspec.field(default_factory=lambda: os.urandom(8).hex())
-    launcher: Literal["local", "ssh", "slurm", "other"] = "local"
+    launcher: LauncherName = "local"
     tls: bool = False
     heads: list[HeadPlan]
     nodes: list[NodePlan] = []  #: Those that `tessel up` starts. Others may join.
     site_etcd: SiteEtcd | None = None
+    etcd_quota: int = 8 * 2**30  #: The most that etcd's makers advise.
+    allocation: str | None = None  #: The Slurm job in which the members were last started.
     data: str | None = None  #: The folder, on each machine, that holds the data directories.
 
     @property
@@ -89,16 +96,25 @@ class Cluster:
     def exists(self) -> bool:
         return self._settings_file.exists()
 
+    def check_unused(self) -> None:
+        """Refuse to make a cluster where it would overwrite or take over someone's files."""
+        if self.path.is_file():
+            raise ClusterError(f"{self.path} is a file; --cluster names a directory")
+        for name in "cluster.json", "key", "tls", "addresses", "founded", "run", "logs", "data":
+            if (self.path / name).exists():
+                raise ClusterError(f"{self.path} already has a {name!r}; use a new directory")
+
     def save(self, settings: Settings) -> None:
         """Write the settings and, for a new cluster, the keys that they call for."""
         if not self.exists():
             self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-            self.path.chmod(0o700)
+            if not any(self.path.iterdir()):
+                self.path.chmod(0o700)  # All that we put in it is private in any case.
             write_durably(self.path / "key", os.urandom(32).hex().encode())
             if settings.tls or settings.runs_etcd:
                 from tessel.wire.certificates import make_certificates
 
-                hosts = [LOOPBACK, *(head.host for head in settings.heads)]
+                hosts = [LOOPBACK, *(head.host for head in settings.heads if head.host)]
                 make_certificates(self.tls_folder, hosts)
         write_durably(self._settings_file, msgspec.json.format(msgspec.json.encode(settings)))
 
@@ -146,7 +162,7 @@ class Cluster:
         return host, int(port)
 
     def publish_address(self, head: str, address: Address) -> None:
-        (self.path / "addresses").mkdir(exist_ok=True)
+        (self.path / "addresses").mkdir(mode=0o700, exist_ok=True)
         write_durably(self.path / "addresses" / head, f"{address[0]} {address[1]}\n".encode())
 
     def withdraw_address(self, head: str) -> None:
@@ -158,13 +174,17 @@ class Cluster:
             return self.path / "data" / member
         return Path(settings.data, f"tessel-{settings.id}", member)
 
+    def shared_files(self) -> list[Path]:
+        """Return the files that a copy of the directory needs."""
+        return [self.path / "key", *self.tls_folder.glob("*"), self._settings_file]
+
     def log_file(self, member: str) -> Path:
         return self.path / "logs" / f"{member}.log"
 
     def _key(self) -> bytes:
         file = self.path / "key"
         if file.stat().st_mode & 0o044 and self.path.stat().st_mode & 0o011:
-            raise ClusterError(f"other users can read {file}; run `chmod 700 {self.path}`")
+            raise ClusterError(f"other users can read {file}; run `chmod -R go= {self.path}`")
         key = file.read_bytes().strip()
         if len(key) < 32:
             raise ClusterError(f"{file} is too short to be a cluster key")

@@ -28,6 +28,7 @@ FIRST_ANSWER_SECONDS = 30.0
 REPORT_SECONDS = 1.0
 _PATIENCE_SECONDS = 0.5  # Before the next head is asked as well.
 _RETRY_SECONDS = 0.05
+_WARNING_SECONDS = 15.0
 
 log = logging.getLogger(__name__)
 AnswerT = TypeVar("AnswerT", bound=wire.Answer)
@@ -110,7 +111,7 @@ class HeadClient:
 
     async def ask(self, question: wire.Question) -> wire.Answer:
         """Ask until a head gives the outcome. Raises Fenced if that is a refusal."""
-        began, problem = time.monotonic(), ""
+        began, problem, warned = time.monotonic(), "", False
         asked: dict[asyncio.Future[wire.Answer], HeadLink] = {}
         while True:
             links = await self._connected(began, problem)
@@ -131,6 +132,9 @@ class HeadClient:
                 if isinstance(answer, wire.Refused):
                     raise Fenced(answer.reason)
                 return answer
+            if problem and not warned and time.monotonic() - began > _WARNING_SECONDS:
+                warned = True
+                log.warning("waiting for the cluster's records: %s", problem)
             if ready:
                 await asyncio.sleep(_RETRY_SECONDS)
 

@@ -4,6 +4,8 @@ Questions are about the records. Any head can answer one, and asking twice does 
 messages carry soft state (who is alive, how far a job is), which is told to every head alike.
 """
 
+from typing import Literal
+
 import msgspec
 
 from tessel.wire.framing import Address, Message, Record
@@ -124,6 +126,16 @@ class DrainNode(Message):
     stop: bool  #: It is empty now, and should exit.
 
 
+class AskStanding(Message):
+    """From one head to another, about its etcd member."""
+
+
+class Recover(Message):
+    """The operator's word that the heads out of reach are lost, so must not be waited for."""
+
+    alone: str | None  #: Start etcd again from the disk of this head only.
+
+
 Question = (
     FindJob
     | OpenJob
@@ -134,6 +146,8 @@ Question = (
     | CancelJob
     | Survey
     | DrainNode
+    | AskStanding
+    | Recover
 )
 
 
@@ -192,9 +206,19 @@ class Overview(Message):
     problem: str  #: Why it is not in full service. Empty if it is.
     jobs: list[JobView] | None  #: None if it cannot reach the records.
     nodes: list[NodeView]
+    strays: list[str]  #: Jobs with data on nodes, of which the records know nothing.
 
 
-Answer = Done | Found | Opened | Page | Refused | Unavailable | Overview
+class Standing(Message):
+    """How a head's etcd member stands. See `tessel.head.return_rules`."""
+
+    phase: Literal["busy", "waiting", "electing", "serving"]
+    #: While waiting or electing: the term and index at which its log ends, if it has a sound one.
+    log_end: tuple[int, int] | None = None
+    founded: bool = False  #: This head knows that the cluster's etcd has run before.
+
+
+Answer = Done | Found | Opened | Page | Refused | Unavailable | Overview | Standing
 
 
 # Messages to a head

@@ -1,0 +1,82 @@
+"""One head's etcd process and its folder."""
+
+import asyncio
+import logging
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from tessel.launch import etcd
+from tessel.launch.lifetime import start_child
+from tessel.wire.cluster import Cluster, HeadPlan, sync_folder, write_durably
+
+# etcd has no call that works without a majority, but it logs these as it starts.
+_LOG_END = re.compile(rb"newRaft .*lastindex: (\d+), lastterm: (\d+)")
+_LOADED = re.compile(rb"starting etcd server")
+
+log = logging.getLogger(__name__)
+
+
+class EtcdMember:
+    def __init__(self, cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
+        self._cluster, self._plan = cluster, plan
+        self._program = etcd.find_etcd()
+        self._folder = data_dir / "etcd"
+        self._voter_mark = self._folder / "voter"
+        self._process: subprocess.Popen[bytes] | None = None
+
+    @property
+    def running(self) -> bool:
+        return self._process is not None and self._process.poll() is None
+
+    def start(self, members: list[HeadPlan], *, new: bool = False, alone: bool = False) -> None:
+        options = etcd.member_options(self._cluster, self._plan, self._folder, members, new=new)
+        options += ["--force-new-cluster"] if alone else []
+        self._process = start_child([self._program, *options], env=etcd.environment())
+
+    def stop(self) -> None:
+        """Kill it: that is safe, and a polite stop can spend seconds looking for a successor."""
+        if self._process is not None:
+            self._process.kill()
+            self._process.wait()
+
+    def wipe(self) -> None:
+        if self._folder.exists():
+            self._voter_mark.unlink(missing_ok=True)
+            sync_folder(self._folder)
+            shutil.rmtree(self._folder)
+        self._folder.mkdir(mode=0o700)
+        sync_folder(self._folder.parent)
+
+    def mark_as_voter(self) -> None:
+        write_durably(self._voter_mark, b"")
+
+    async def read_log_end(self) -> tuple[int, int] | None:
+        """Return the last term and index on a voter's disk, if etcd itself can load it."""
+        if not self._voter_mark.exists():
+            return None
+        self._process = start_child(
+            [self._program, *etcd.isolated_options(self._plan, self._folder)],
+            env=etcd.environment(),
+            cwd=self._folder,
+            stderr=subprocess.PIPE,
+        )
+        try:
+            return await asyncio.to_thread(self._find_log_end, self._process)
+        finally:
+            self.stop()
+
+    def _find_log_end(self, process: "subprocess.Popen[bytes]") -> tuple[int, int] | None:
+        assert process.stderr is not None
+        log_end, complaints = None, []
+        with process.stderr as lines:
+            for line in lines:
+                if match := _LOG_END.search(line):
+                    log_end = int(match[2]), int(match[1])
+                elif _LOADED.search(line):
+                    return log_end
+                elif b'"level":"info"' not in line:
+                    complaints.append(line.decode(errors="replace")[:300])
+        log.warning("etcd cannot load %s: %s", self._folder, "".join(complaints[:3]))
+        return None

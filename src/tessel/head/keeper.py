@@ -1,0 +1,180 @@
+"""Looks after one head's etcd member, by the rules in `tessel.head.return_rules`.
+
+The member goes round one loop: wait until it may start, run until it dies or must stand down, stop.
+Heads learn each other's standing by asking, so they need nothing but their own connections.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from pathlib import Path
+from typing import Any
+
+from tessel.head.etcd_member import EtcdMember
+from tessel.head.return_rules import Start, Wait, decide, should_stand_down
+from tessel.head.upkeep import Upkeep
+from tessel.launch.etcd import client_url, peer_url
+from tessel.records.etcd import EtcdStore
+from tessel.records.gateway import Gateway
+from tessel.records.jobs import Jobs
+from tessel.records.store import StoreUnavailable
+from tessel.wire.cluster import Cluster, HeadPlan, write_durably
+from tessel.wire.head_client import HeadClient
+from tessel.wire.heads import AskStanding, Recover, Standing
+from tessel.wire.tls import client_context
+
+_POLL_SECONDS, _SERVING_POLL_SECONDS = 0.1, 1.0
+_ANSWER_SECONDS = 2.0
+_PATIENCE_SECONDS = 3.0  # Longer than an election.
+_ORDER_SECONDS = 60.0  # An operator's order is about the outage at hand, not a later one.
+_MOST_FAILED_STARTS = 2
+
+log = logging.getLogger(__name__)
+
+
+class Keeper:
+    def __init__(self, cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
+        settings, tls = cluster.settings(), client_context(cluster.tls_folder)
+        self._plan, self._heads = plan, settings.heads
+        self._member = EtcdMember(cluster, plan, data_dir)
+        self._gateways = {head.name: Gateway([client_url(head)], tls) for head in self._heads}
+        self._own = self._gateways[plan.name]
+        self._peers = HeadClient(cluster)
+        self._founded_mark = cluster.path / "founded"
+        self._order: tuple[Recover, float] | None = None
+        self._failed_starts = 0  # From our own disk, in a row.
+        self.store = EtcdStore(self._own, settings.id)
+        self._upkeep = Upkeep(self._own, self.store, settings.etcd_quota)
+        self.standing = Standing("busy")
+        self.problem = "etcd is starting"  #: Empty while all is well.
+
+    def recover(self, order: Recover) -> None:
+        log.warning("told to recover without the heads that are out of reach")
+        self._order = order, time.monotonic() + _ORDER_SECONDS
+
+    async def run_forever(self, jobs: Jobs) -> None:
+        try:
+            while True:
+                try:
+                    await self._start_when_safe()
+                    await self._watch(jobs)
+                except StoreUnavailable as error:
+                    self._note(f"could not join etcd: {error}")
+                self.standing = Standing("busy")
+                self._member.stop()
+                jobs.forget_damage()
+                await asyncio.sleep(5 * _POLL_SECONDS)
+        finally:
+            self._member.stop()
+            self._peers.close()
+            for gateway in self._gateways.values():
+                await gateway.close()
+
+    async def _start_when_safe(self) -> None:
+        while True:
+            heads = await self._standings()
+            for name, standing in heads.items():
+                serving = standing is not None and standing.phase == "serving"
+                if serving and await self._gateways[name].has_quorum(_ANSWER_SECONDS):
+                    return await self._join_afresh(self._gateways[name])
+            if self.standing.phase == "busy":
+                sound = self._failed_starts < _MOST_FAILED_STARTS
+                log_end = await self._member.read_log_end() if sound else None
+                self.standing = Standing("waiting", log_end, self._founded_mark.exists())
+                continue
+            decision = decide(self._plan.name, heads, self._current_order())
+            if not isinstance(decision, Wait):
+                return self._start(decision)
+            self._note(decision.reason)
+            await asyncio.sleep(_POLL_SECONDS)
+
+    def _start(self, how: Start) -> None:
+        log.info("starting etcd (%s), with a log to %s", how.name.lower(), self.standing.log_end)
+        if self.standing.log_end is None:
+            self._member.wipe()
+            self._member.mark_as_voter()
+        self._member.start(self._heads, new=how is Start.FOUND, alone=how is Start.ALONE)
+        if how is Start.ALONE:
+            self._order = None
+        self.standing = Standing("electing", self.standing.log_end, self.standing.founded)
+        self._note("etcd is electing a leader")
+
+    async def _join_afresh(self, other: Gateway) -> None:
+        """Take our old member's place, through a member that has a majority without it."""
+        self.standing = Standing("busy")
+        self._note("etcd is catching up with the other heads")
+        ours = [peer_url(self._plan)]
+        for member in (await other.call("cluster/member/list", {}))["members"]:
+            if member["peerURLs"] == ours:
+                await other.call("cluster/member/remove", {"ID": member["ID"]})
+        added = await other.call("cluster/member/add", {"peerURLs": ours, "isLearner": True})
+        # The disk is given up only now that the others have committed without it.
+        self._member.wipe()
+        urls = [member["peerURLs"] for member in added["members"]]
+        self._member.start([head for head in self._heads if [peer_url(head)] in urls])
+        await self._become_voter(other, added["member"]["ID"])
+        self._member.mark_as_voter()
+        self.standing = Standing("serving")
+
+    async def _become_voter(self, other: Gateway, member_id: Any) -> None:
+        supported = time.monotonic()
+        while self._member.running and time.monotonic() - supported < _PATIENCE_SECONDS:
+            await asyncio.sleep(_POLL_SECONDS)
+            with contextlib.suppress(StoreUnavailable):
+                # It answers only once it has loaded the others' data. Promotion checks the log.
+                await self._own.call("maintenance/status", {}, seconds=_ANSWER_SECONDS)
+                await other.call("cluster/member/promote", {"ID": member_id})
+            members = (await other.call("cluster/member/list", {}))["members"]
+            if any(one["ID"] == member_id and not one.get("isLearner") for one in members):
+                return
+            if await other.has_quorum(_ANSWER_SECONDS):
+                supported = time.monotonic()
+        raise StoreUnavailable("the new member stopped, or the others lost their majority")
+
+    async def _watch(self, jobs: Jobs) -> None:
+        """Return when the member has died, or should stop."""
+        supported = time.monotonic()
+        while self._member.running:
+            if await self._own.has_quorum(_ANSWER_SECONDS):
+                if jobs.damage and await self._all_serving():
+                    return self._note(jobs.damage)
+                await self._serve()
+                supported = time.monotonic()
+            elif time.monotonic() - supported > _PATIENCE_SECONDS:
+                heads = await self._standings()
+                absent = [name for name, standing in heads.items() if standing is None]
+                self._note(f"etcd has no majority; out of reach: {', '.join(absent) or 'none'}")
+                if should_stand_down(self._plan.name, heads, self._current_order()):
+                    return None
+            await asyncio.sleep(_POLL_SECONDS)
+        self._failed_starts += self.standing.phase == "electing"
+        self._note("etcd has exited; see this head's log")
+
+    async def _serve(self) -> None:
+        if not self._founded_mark.exists():
+            write_durably(self._founded_mark, b"")
+        self.standing, self._order, self._failed_starts = Standing("serving"), None, 0
+        self._note(self.store.nearly_full)
+        try:
+            await self._upkeep.run_once()
+        except StoreUnavailable as error:
+            log.info("etcd's upkeep is put off: %s", error)
+        await asyncio.sleep(_SERVING_POLL_SECONDS)
+
+    async def _standings(self) -> dict[str, Standing | None]:
+        answers = await self._peers.ask_all(AskStanding(), _ANSWER_SECONDS)
+        heads = {name: one if isinstance(one, Standing) else None for name, one in answers.items()}
+        return heads | {self._plan.name: self.standing}
+
+    async def _all_serving(self) -> bool:
+        heads = await self._standings()
+        return all(one is not None and one.phase == "serving" for one in heads.values())
+
+    def _current_order(self) -> Recover | None:
+        return self._order[0] if self._order and time.monotonic() < self._order[1] else None
+
+    def _note(self, problem: str) -> None:
+        if problem != self.problem:
+            self.problem = problem
+            log.info("%s", problem or "etcd is in service")

@@ -1,0 +1,75 @@
+"""When a head's etcd member may start, and from which disk.
+
+Raft assumes that no member forgets. A disk that is old, empty or corrupt breaks that, and a head
+cannot tell from its own disk that it is old. So a member never simply restarts:
+
+- If the others have a majority without it, it drops its identity and its disk, joins as a learner,
+  and votes only once it has caught up.
+- If they have none, every head must be present and say where its log ends. The two whose logs end
+  latest start, and the third then joins as above. Each commit was on two disks, so with at most one
+  bad disk the latest log holds them all; and of two voters, no leader can be behind either.
+
+A head caught half-way through joining has no log, and counts as the one bad disk.
+This module decides the second case. `tessel.head.keeper` acts.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from tessel.wire.heads import Recover, Standing
+
+NO_DISK = "too few sound disks for etcd"  #: Starts the reasons that call for an operator.
+_FOUNDING_TERM = 1  # Of the entries that list the first members. The first leader has a later one.
+
+
+class Start(Enum):
+    FOUND = auto()  #: Set etcd up for the first time.
+    RESUME = auto()  #: Start from our disk.
+    ALONE = auto()  #: Start from our disk, as the only member.
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+def decide(me: str, heads: Mapping[str, Standing | None], order: Recover | None) -> Start | Wait:
+    """Say what a waiting head does while there is no majority. None is a head out of reach."""
+    present = {name: standing for name, standing in heads.items() if standing is not None}
+    if order is None and (absent := sorted(heads.keys() - present.keys())):
+        return Wait(
+            f"etcd has no majority, and waits for {' and '.join(absent)}, whose disk may hold the"
+            " latest records; if that is lost for good, run `tessel recover`"
+        )
+    if unready := [name for name, one in present.items() if one.phase in ("busy", "serving")]:
+        return Wait(f"etcd has no majority yet, and waits for {' and '.join(sorted(unready))}")
+    logs = {name: one.log_end for name, one in present.items() if one.log_end is not None}
+    if order is not None and order.alone is not None:
+        if order.alone not in logs:
+            return Wait(f"{order.alone} has no sound disk to recover from")
+        return Start.ALONE if order.alone == me else Wait(f"{order.alone} is recovering")
+    if all(term <= _FOUNDING_TERM for term, _ in logs.values()):
+        if order is None and any(one.founded for one in present.values()):
+            return Wait(
+                f"{NO_DISK}: no head has its records; put their data directories back, or run"
+                " `tessel recover` to start with none"
+            )
+        return Start.FOUND
+    latest = sorted(logs, key=lambda name: (logs[name], name))[-2:]
+    if len(latest) < 2:
+        return Wait(
+            f"{NO_DISK}: only {latest[0]} has one, and it may lack the latest records; to carry on"
+            f" from it, run `tessel recover --from {latest[0]}`"
+        )
+    return Start.RESUME if me in latest else Wait(f"{' and '.join(latest)} start etcd first")
+
+
+def should_stand_down(me: str, heads: Mapping[str, Standing | None], order: Recover | None) -> bool:
+    """Say whether a running member that has no majority should stop, for logs to be compared."""
+    others = [standing for name, standing in heads.items() if name != me]
+    if order is not None and order.alone is not None:
+        return True
+    if any(one is not None and one.phase in ("electing", "serving") for one in others):
+        return False  # The two of us are a majority as soon as we can hear each other.
+    return order is not None or None not in others

@@ -1,0 +1,96 @@
+"""Finding the etcd program, and the command lines of one head's member."""
+
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from tessel.launch.network import listening_address
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
+from tessel.wire.tls import AUTHORITY, CERTIFICATE, KEY
+
+_OLDEST_VERSION = (3, 4)  # The first with learners.
+_HOW_TO_INSTALL = (
+    "Install it with `apt install etcd-server` or `conda install -c conda-forge etcd`, and put it"
+    " on PATH or name it in TESSEL_ETCD. One head (--heads 1) needs no etcd."
+)
+
+
+def find_etcd() -> str:
+    named = os.environ.get("TESSEL_ETCD")
+    path = os.pathsep.join([*os.get_exec_path(), os.path.dirname(sys.executable)])
+    program = shutil.which(named or "etcd", path=path)
+    if program is None:
+        missing = f"TESSEL_ETCD names {named}, which is not a program" if named else "it is missing"
+        raise ClusterError(f"several heads need etcd, but {missing}. {_HOW_TO_INSTALL}")
+    said = subprocess.run([program, "--version"], capture_output=True, env=environment()).stdout
+    version = re.search(rb"etcd Version: (\d+)\.(\d+)", said)
+    if version is None or tuple(map(int, version.groups())) < _OLDEST_VERSION:
+        raise ClusterError(f"{program} is not etcd 3.4 or later. {_HOW_TO_INSTALL}")
+    return os.path.abspath(program)
+
+
+def environment() -> dict[str, str]:
+    """Return ours, without the variables from which etcd would take settings or a proxy."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if not name.upper().endswith("_PROXY")
+        and (not name.startswith("ETCD_") or name == "ETCD_UNSUPPORTED_ARCH")
+    }
+
+
+def client_url(head: HeadPlan) -> str:
+    return f"https://{head.host}:{head.etcd_client_port}"
+
+
+def peer_url(head: HeadPlan) -> str:
+    return f"https://{head.host}:{head.etcd_peer_port}"
+
+
+def member_options(
+    cluster: Cluster, head: HeadPlan, folder: Path, members: list[HeadPlan], *, new: bool
+) -> list[str]:
+    """`members` and `new` count only while `folder` is empty."""
+    settings, address = cluster.settings(), listening_address(head.host)
+    options = [
+        *_common_options(head, folder),
+        f"--listen-client-urls=https://{address}:{head.etcd_client_port}",
+        f"--listen-peer-urls=https://{address}:{head.etcd_peer_port}",
+        f"--advertise-client-urls={client_url(head)}",
+        f"--initial-advertise-peer-urls={peer_url(head)}",
+        "--initial-cluster=" + ",".join(f"{one.name}={peer_url(one)}" for one in members),
+        f"--initial-cluster-state={'new' if new else 'existing'}",
+        f"--initial-cluster-token={settings.id}",
+        f"--quota-backend-bytes={settings.etcd_quota}",
+        # The check would hold every return up for 5 s. A head removes only its own member, and
+        # only after the others have shown a majority without it.
+        "--strict-reconfig-check=false",
+        "--snapshot-count=5000",  # That many entries, each of up to 1 MB, stay in memory.
+        "--log-level=error",
+    ]
+    for side in "--", "--peer-":  # TLS even on loopback: nothing else keeps other users out.
+        options += [
+            f"{side}client-cert-auth",
+            f"{side}trusted-ca-file={cluster.tls_folder / AUTHORITY}",
+            f"{side}cert-file={cluster.tls_folder / CERTIFICATE}",
+            f"{side}key-file={cluster.tls_folder / KEY}",
+        ]
+    return options
+
+
+def isolated_options(head: HeadPlan, folder: Path) -> list[str]:
+    """For a start that only reads the disk: with no certificate and no port, it cannot vote."""
+    return [
+        *_common_options(head, folder),
+        "--listen-client-urls=unix://client:0",
+        "--advertise-client-urls=unix://client:0",
+        "--listen-peer-urls=unix://peer:0",
+        "--initial-cluster-state=existing",
+    ]
+
+
+def _common_options(head: HeadPlan, folder: Path) -> list[str]:
+    return [f"--name={head.name}", f"--data-dir={folder}", "--pre-vote", "--logger=zap"]

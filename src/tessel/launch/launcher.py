@@ -1,0 +1,53 @@
+"""How members are started on this machine. Those for ssh and Slurm change some of it."""
+
+import subprocess
+import sys
+
+from tessel.launch import processes
+from tessel.launch.etcd import find_etcd
+from tessel.launch.hosts import Machine
+from tessel.launch.network import lasting_ports
+from tessel.wire.cluster import LOOPBACK, Cluster, ClusterError, HeadPlan
+
+
+class Launcher:
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+
+    def plan_heads(self, machines: list[Machine], with_etcd: bool) -> list[HeadPlan]:
+        """Plan a head on each of these machines, which may repeat."""
+        if not with_etcd:
+            return [HeadPlan(f"head{i}") for i in range(len(machines))]
+        find_etcd()
+        ports = lasting_ports(2 * len(machines), LOOPBACK)
+        return [
+            HeadPlan(f"head{i}", LOOPBACK, 0, ports.pop(), ports.pop())
+            for i in range(len(machines))
+        ]
+
+    def start(self) -> None:
+        """Start the members that are not running, and return once each is marked as running."""
+        self.start_here(list(self.cluster.settings().members))
+
+    def start_here(self, names: list[str]) -> None:
+        # Each member holds the output pipes until it is marked, and `run` reads them to the end.
+        result = subprocess.run(
+            processes.members_command(self.cluster, "start", *names),
+            cwd=self.cluster.path,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        if result.returncode:
+            raise ClusterError(f"the members could not be started: {result.stderr.strip()}")
+        sys.stderr.write(result.stderr)
+
+    def stop(self) -> None:
+        processes.stop(self.cluster)
+
+    def is_running(self, name: str) -> bool:
+        return processes.is_running(self.cluster, name)
+
+    def logs(self, names: list[str], lines: int, containing: str = "") -> dict[str, list[str]]:
+        """Return the end of each member's log."""
+        return {name: processes.log_tail(self.cluster, name, lines, containing) for name in names}

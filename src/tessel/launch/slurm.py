@@ -1,0 +1,92 @@
+"""Members on the machines of the Slurm allocation that we are in, as one job step.
+
+The cluster's directory must be on a filesystem that they share. Nothing in it is tied to a machine
+or a port, so the next allocation takes over the same members, with their data, wherever it runs.
+"""
+
+import os
+import subprocess
+import time
+
+from tessel.launch import processes
+from tessel.launch.hosts import Machine
+from tessel.launch.launcher import Launcher
+from tessel.launch.supervisor import STARTED
+from tessel.wire.cluster import ClusterError, HeadPlan
+
+_START_SECONDS = 300.0
+
+
+def allocation() -> tuple[str, list[Machine]]:
+    """Return the id and the machines of the allocation that we are in."""
+    job, machines = os.environ.get("SLURM_JOB_ID"), os.environ.get("SLURM_JOB_NODELIST")
+    if not job or not machines:
+        raise ClusterError("--slurm works inside an allocation; run it under sbatch or salloc")
+    return job, [Machine(name) for name in _run("scontrol", "show", "hostnames", machines).split()]
+
+
+class SlurmLauncher(Launcher):
+    def plan_heads(self, machines: list[Machine], with_etcd: bool) -> list[HeadPlan]:
+        if with_etcd:
+            raise ClusterError(
+                "etcd cannot move from one allocation to the next; with --slurm, use one head,"
+                " or name your site's etcd with --etcd"
+            )
+        return [HeadPlan(f"head{i}", "", machine=one.name) for i, one in enumerate(machines)]
+
+    def start(self) -> None:
+        log_file = self.cluster.log_file("srun")
+        log_file.parent.mkdir(mode=0o700, exist_ok=True)
+        log_file.unlink(missing_ok=True)  # An earlier step may still be writing to it.
+        with log_file.open("wb") as log:
+            step = subprocess.Popen(
+                self._step("step"),
+                cwd=self.cluster.path,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+        deadline = time.monotonic() + _START_SECONDS
+        while True:
+            ended, said = step.poll() is not None, log_file.read_text(errors="replace")
+            if said.count(STARTED) >= len(self._machines()):
+                return
+            if ended or time.monotonic() > deadline:
+                step.terminate()
+                raise ClusterError(f"srun did not start the members: {said.strip()[-2000:]}")
+            time.sleep(0.05)
+
+    def stop(self) -> None:
+        running = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A").split()
+        if self.cluster.settings().allocation in running:
+            _run(*self._step("stop"))
+        super().stop()
+
+    def _machines(self) -> set[str]:
+        return {plan.machine for plan in self.cluster.settings().members.values()}
+
+    def _step(self, action: str) -> list[str]:
+        machines = self._machines()
+        return [
+            "srun",
+            f"--jobid={self.cluster.settings().allocation}",
+            "--job-name=tessel",
+            f"--nodelist={','.join(sorted(machines))}",
+            f"--nodes={len(machines)}",
+            f"--ntasks={len(machines)}",
+            "--ntasks-per-node=1",
+            # All that the allocation has on each machine, without keeping other steps out.
+            *("--whole", "--overlap", "--cpu-bind=none"),
+            # The loss of one machine or task must not end the rest.
+            *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
+            *("--export=ALL", "--mpi=none"),
+            *processes.members_command(self.cluster, action),
+        ]
+
+
+def _run(*command: str) -> str:
+    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    if result.returncode:
+        raise ClusterError(f"{command[0]} failed: {result.stderr.strip()}")
+    return result.stdout

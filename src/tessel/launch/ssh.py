@@ -1,0 +1,103 @@
+"""Members on other machines, started over ssh.
+
+Each machine needs Tessel under the same Python path as here. It gets a copy of the cluster's
+directory at the same path, unless it shares ours. Requests go to `tessel.launch.remote` on standard
+input, so keys never appear on a command line, and the remote shell sees only fixed words.
+"""
+
+import os
+import shlex
+import subprocess
+import sys
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import msgspec
+
+from tessel.launch import remote
+from tessel.launch.hosts import Machine
+from tessel.launch.launcher import Launcher
+from tessel.launch.network import is_loopback
+from tessel.wire.cluster import ClusterError, HeadPlan
+
+_MOST_AT_ONCE = 32
+_COMMAND_SECONDS = 120
+T = TypeVar("T")
+
+
+class SshLauncher(Launcher):
+    def plan_heads(self, machines: list[Machine], with_etcd: bool) -> list[HeadPlan]:
+        names = [machine.name for machine in machines]
+        found = self._inspect(names, ports=3 * len(names), etcd=with_etcd)
+        plans = []
+        for number, name in enumerate(names):
+            port, *etcd_ports = found[name].ports[3 * number : 3 * number + 3]
+            client_port, peer_port = etcd_ports if with_etcd else (0, 0)
+            host = found[name].address
+            plans.append(HeadPlan(f"head{number}", host, port, client_port, peer_port, name))
+        return plans
+
+    def start(self) -> None:
+        folder, etcd = self.cluster.path, os.environ.get("TESSEL_ETCD")
+        files = {str(f.relative_to(folder)): f.read_bytes() for f in self.cluster.shared_files()}
+        members = self._by_machine(self.cluster.settings().members)
+        self._call({one: remote.Start(files, names, etcd) for one, names in members.items()}, bool)
+
+    def stop(self) -> None:
+        machines = self._by_machine(self.cluster.settings().members)
+        try:
+            self._call(dict.fromkeys(machines, remote.Stop()), bool)
+        finally:
+            super().stop()
+
+    def is_running(self, name: str) -> bool:
+        requests = dict.fromkeys(self._by_machine([name]), remote.IsRunning(name))
+        return all(self._call(requests, bool).values())
+
+    def logs(self, names: list[str], lines: int, containing: str = "") -> dict[str, list[str]]:
+        members = self._by_machine(names)
+        requests = {one: remote.Logs(names, lines, containing) for one, names in members.items()}
+        replies = self._call(requests, dict[str, list[str]])
+        return {name: log for reply in replies.values() for name, log in reply.items()}
+
+    def _inspect(self, machines: list[str], ports: int, etcd: bool) -> dict[str, remote.Findings]:
+        request = remote.Inspect(ports, etcd, os.environ.get("TESSEL_ETCD"))
+        found = self._call(dict.fromkeys(machines, request), remote.Findings)
+        # One of the machines may be this one, reached over loopback. The others know it better.
+        outside = [one.caller for one in found.values() if not is_loopback(one.caller)]
+        for one in found.values():
+            if outside and is_loopback(one.address):
+                one.address = outside[0]
+        return found
+
+    def _by_machine(self, names: Iterable[str]) -> dict[str, list[str]]:
+        plans = self.cluster.settings().members
+        members: dict[str, list[str]] = {}
+        for name in names:
+            members.setdefault(plans[name].machine, []).append(name)
+        return members
+
+    def _call(self, requests: Mapping[str, remote.Request], reply: type[T]) -> dict[str, T]:
+        """Make each machine's request. If some fail, the others are still made."""
+        with ThreadPoolExecutor(_MOST_AT_ONCE) as pool:
+            calls = {one: pool.submit(self._ssh, one, requests[one], reply) for one in requests}
+        if failed := [f"{one}: {e}" for one, call in calls.items() if (e := call.exception())]:
+            heading = f"ssh failed on {len(failed)} of {len(calls)} machines:"
+            raise ClusterError("\n  ".join([heading, *failed[:20]]))
+        return {machine: call.result() for machine, call in calls.items()}
+
+    def _ssh(self, machine: str, request: remote.Request, reply: Any) -> Any:
+        ssh = shlex.split(os.environ.get("TESSEL_SSH") or "ssh")
+        command = shlex.join([sys.executable, "-P", "-m", remote.__name__])
+        result = subprocess.run(
+            [*ssh, "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "--", machine, command],
+            input=msgspec.json.encode(remote.Call(remote.VERSION, str(self.cluster.path), request)),
+            capture_output=True,
+            timeout=_COMMAND_SECONDS,
+        )
+        if result.returncode or not result.stdout:
+            said = result.stderr.decode(errors="replace").strip().splitlines()
+            raise ClusterError(" ".join(said[-3:]) or f"exit status {result.returncode}")
+        # Only the last line is ours: login scripts print too.
+        return msgspec.json.decode(result.stdout.splitlines()[-1], type=reply)

@@ -1,0 +1,75 @@
+"""The store of a cluster with several heads. Its keys share a prefix, so etcd can be shared."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import msgspec
+
+from tessel.records.gateway import Gateway
+from tessel.records.store import Span, StoreUnavailable
+
+
+class _Pair(msgspec.Struct):
+    key: bytes
+    value: bytes = b""
+
+
+class _Range(msgspec.Struct):
+    kvs: list[_Pair] = []
+
+
+class _Response(msgspec.Struct):
+    response_range: _Range = msgspec.field(default_factory=_Range)
+
+
+class _Transaction(msgspec.Struct):
+    succeeded: bool = False
+    responses: list[_Response] = []
+
+
+class EtcdStore:
+    def __init__(self, gateway: Gateway, cluster_id: str) -> None:
+        #: While this is set, only commits that delete are let through. At its quota, etcd would
+        #: refuse those too, and no job could be finished or discarded to make room.
+        self.nearly_full = ""
+        self._gateway = gateway
+        self._prefix = f"tessel/{cluster_id}/".encode()
+
+    async def get(self, *keys: str) -> list[bytes | None]:
+        reads = [{"request_range": {"key": self._key(key)}} for key in keys]
+        reply: _Transaction = await self._gateway.call("kv/txn", {"success": reads}, _Transaction)
+        found = [response.response_range.kvs for response in reply.responses]
+        return [pairs[0].value if pairs else None for pairs in found]
+
+    async def scan(self, span: Span) -> dict[str, bytes]:
+        reply: _Range = await self._gateway.call("kv/range", self._range(span), _Range)
+        start = len(self._prefix)
+        return {pair.key[start:].decode(errors="replace"): pair.value for pair in reply.kvs}
+
+    async def commit(
+        self,
+        expect: Mapping[str, bytes | None],
+        put: Mapping[str, bytes],
+        delete: Sequence[Span] = (),
+    ) -> bool:
+        if self.nearly_full and not delete:
+            raise StoreUnavailable(self.nearly_full)
+        writes: list[Any] = [{"request_delete_range": self._range(span)} for span in delete]
+        writes += [{"request_put": {"key": self._key(key), "value": put[key]}} for key in put]
+        request = {"compare": [self._compare(*pair) for pair in expect.items()], "success": writes}
+        reply: _Transaction = await self._gateway.call("kv/txn", request, _Transaction)
+        return reply.succeeded
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    def _compare(self, key: str, value: bytes | None) -> dict[str, Any]:
+        if value is None:
+            return {"key": self._key(key), "target": "VERSION", "version": 0}
+        return {"key": self._key(key), "target": "VALUE", "value": value}
+
+    def _range(self, span: Span) -> dict[str, bytes]:
+        return {"key": self._key(span[0]), "range_end": self._key(span[1])}
+
+    def _key(self, key: str) -> bytes:
+        return self._prefix + key.encode()
