@@ -112,6 +112,7 @@ class Link:
         """Snapshot the joined buffers as a blob, and return its number, to be dropped in time."""
         part = make_part(buffers, self.ready().spool)
         self._send(wire.Put(part))
+        self._flush_at = 0  # Blobs count against the window too, so look at it again.
         return next(self._blobs)
 
     def submit(
@@ -150,12 +151,15 @@ class Link:
         values = self._values[request] = [b""] * len(versions)
         try:
             self._ask(wire.Fetch(request, versions, partial), request)
+            return [
+                read_private(value.path, value.start, value.size)
+                if isinstance(value, Region)
+                else value
+                for value in values
+            ]
         finally:
             del self._values[request]
-        return [
-            read_private(value.path, value.start, value.size) if type(value) is Region else value  # type: ignore[misc]
-            for value in values
-        ]
+            self._send(wire.Release(request))
 
     def wait(self, ticket: int | None = None) -> None:
         """Wait until every task up to `ticket`, or every task so far, has settled."""

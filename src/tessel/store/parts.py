@@ -1,5 +1,6 @@
 """Turning buffers into something that a store can keep, and mapping it back."""
 
+import contextlib
 import mmap
 import os
 import tempfile
@@ -21,10 +22,10 @@ def checksum_all(buffers: Iterable[Buffer]) -> int:
     return digest.intdigest()
 
 
-def make_part(buffers: Sequence[Buffer], folder: str) -> Part:
+def make_part(buffers: Sequence[Buffer], folder: str, *, to_file: bool = False) -> Part:
     """Snapshot the joined buffers: in memory if small, and otherwise in a new file in `folder`."""
     size = sum(map(len, buffers))
-    if size < LARGE_BYTES:
+    if size < LARGE_BYTES and not to_file:
         data = b"".join(buffers)
         return Part(size, checksum(data), data)
     descriptor, path = tempfile.mkstemp(dir=folder)
@@ -35,6 +36,24 @@ def make_part(buffers: Sequence[Buffer], folder: str) -> Part:
         os.unlink(path)
         raise
     return Part(size, checksum_all(buffers), path=path)
+
+
+def move_to_part(path: str, folder: str) -> Part:
+    """Move a large file into `folder`, which is on the same file system."""
+    descriptor, target = tempfile.mkstemp(dir=folder)
+    os.close(descriptor)
+    os.replace(path, target)
+    os.chmod(target, 0o600)
+    size = os.path.getsize(target)
+    return Part(size, checksum(read_private(target, 0, size)), path=target)
+
+
+def remove_files(parts: Iterable[Part]) -> None:
+    """Remove the files of parts that no store will take."""
+    for part in parts:
+        if part.path:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(part.path)
 
 
 def read_private(path: str, start: int, size: int) -> memoryview:

@@ -44,6 +44,12 @@ class Fetch(Message):
     partial: bool  #: Give what a task that raised left in its outputs, not its failure.
 
 
+class Release(Message):
+    """The script has opened the regions that a Fetch gave it."""
+
+    request: int
+
+
 class Note(Message):
     """Records a few bytes in the ledger, for the job's later runs."""
 
@@ -63,7 +69,7 @@ class End(Message):
     finished: bool  #: The job is over, and everything that it stored can go.
 
 
-ToMaster = Start | Define | Site | Put | Submit | Fetch | Note | Fence | End
+ToMaster = Start | Define | Site | Put | Submit | Fetch | Release | Note | Fence | End
 
 
 class Ready(Message):
@@ -93,7 +99,7 @@ class Region(Record, tag=True):
 
 
 class Values(Message):
-    """Part of the answer to a Fetch, from position `first` on. A Report is the failure behind it."""
+    """Part of the answer to a Fetch, from position `first` on. A Report stands for a failure."""
 
     request: int
     first: int
@@ -109,7 +115,7 @@ class Answer(Message):
 class Progress(Message):
     settled: int  #: Every task with a lower ticket is done, has failed or follows a failure.
     reports: list[Report]  #: Those not yet sent of the settled tasks, in program order.
-    released: int  #: Bytes given back to the window so far.
+    released: int  #: Bytes given back to the window so far, less a charge for unread blobs.
 
 
 class Notice(Message):
@@ -135,6 +141,6 @@ class Summary(Message):
 ToScript = Ready | Values | Answer | Progress | Notice | Stopped | Summary
 
 
-def window_cost(arguments: int, inputs: int, outputs: int) -> int:
-    """Return what one unfinished task takes of the window."""
-    return TASK_BYTES + arguments + INPUT_BYTES * inputs + VERSION_BYTES * (1 + outputs)
+def window_cost(arguments: int, inputs: int, outputs: int, tasks: int = 1) -> int:
+    """Return what unfinished tasks take of the window."""
+    return TASK_BYTES * tasks + arguments + INPUT_BYTES * inputs + VERSION_BYTES * (tasks + outputs)

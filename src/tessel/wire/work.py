@@ -46,6 +46,7 @@ class Body(Record):
     inline: dict[int, bytes]  #: Inputs, by version.
     #: The other inputs, by version: index into the unit's extents, start, size, checksum.
     places: dict[int, tuple[int, int, int, int]]
+    seconds: float  #: After this long, no more calls start.
 
 
 class Define(Message):
@@ -78,6 +79,7 @@ class Outcome(Record):
 
     count: int  #: How many of the calls ran. A unit that takes too long is cut short.
     failed: bool  #: Whether the last of those raised.
+    continuing: int  #: How many calls after those the worker keeps, for a later Outcome.
     stored: list[Stored]
     seconds: list[float]  #: Each call's own time.
     busy_seconds: float  #: The whole unit's time, with loading and storing.
@@ -94,3 +96,9 @@ class Corrupt(Message):
     """Worker to node: an input did not have its checksum, so the unit was abandoned."""
 
     extent: int
+
+
+class Full(Message):
+    """Worker to node: an output could not be written, so the unit was abandoned."""
+
+    reason: str

@@ -1,11 +1,13 @@
 """A unit's view of the node's store: where its inputs are, and where its outputs go."""
 
+import math
 from collections.abc import Sequence
 
-from tessel.store.parts import Buffer, checksum, make_part, read_private
+from tessel.store.parts import Buffer, checksum, make_part, move_to_part, read_private, remove_files
 from tessel.wire.work import LARGE_BYTES, SMALL_BYTES, Body, Part, Stored
 
 _MAX_REMEMBERED = 4096
+_MAX_MESSAGE_BYTES = 16 * 2**20  # Past this, even modest outputs reach the node as files.
 
 
 class CorruptInput(BaseException):
@@ -51,21 +53,43 @@ class Outputs:
     """The versions that a unit stores."""
 
     def __init__(self, folder: str) -> None:
-        self.stored: list[Stored] = []
         self._folder = folder
-        self._small = bytearray()
-        self._parts: list[Part] = []
+        self._bytes = 0
+        self._added: list[tuple[int, bytes | Part]] = []
 
     def add(self, version: int, buffers: Sequence[Buffer]) -> None:
         """Store the joined buffers as `version`. They may be changed once this returns."""
         if sum(map(len, buffers)) <= SMALL_BYTES:
-            data = b"".join(buffers)
-            self.stored.append((version, 0, len(self._small), len(data), checksum(data)))
-            self._small += data
+            self._added.append((version, b"".join(buffers)))
         else:
-            part = make_part(buffers, self._folder)
-            self._parts.append(part)
-            self.stored.append((version, len(self._parts), 0, part.size, part.checksum))
+            part = make_part(buffers, self._folder, to_file=self._bytes > _MAX_MESSAGE_BYTES)
+            self._bytes += len(part.data)
+            self._added.append((version, part))
 
-    def parts(self) -> list[Part]:
-        return [make_part([self._small], self._folder), *self._parts]
+    def add_file(self, version: int, path: str) -> None:
+        """Store a file of at least LARGE_BYTES as `version`, by moving it. It must be closed."""
+        self._added.append((version, move_to_part(path, self._folder)))
+
+    def take(self, below: float = math.inf) -> tuple[list[Stored], list[Part]]:
+        """Remove the versions numbered below `below`, and return them as the node takes them.
+
+        Another thread may be adding later versions meanwhile.
+        """
+        added = self._added[:]
+        stored: list[Stored] = []
+        small, parts = bytearray(), []
+        for version, content in added:
+            if version >= below:
+                continue
+            if isinstance(content, bytes):
+                stored.append((version, 0, len(small), len(content), checksum(content)))
+                small += content
+            else:
+                parts.append(content)
+                stored.append((version, len(parts), 0, content.size, content.checksum))
+        parts.insert(0, make_part([small], self._folder))
+        self._added[: len(added)] = [entry for entry in added if entry[0] >= below]
+        return stored, parts
+
+    def abandon(self) -> None:
+        remove_files(content for _, content in self._added if isinstance(content, Part))

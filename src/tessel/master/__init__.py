@@ -1,0 +1,1 @@
+"""The process that runs one job: its window, placement, commits and copies."""

@@ -1,0 +1,85 @@
+"""One pass of repair for a job that has no master: `python -m tessel.master.caretaker DIR JOB`.
+
+It only reads the ledger and adds copies, so it needs no epoch, and can't disturb a master that was
+merely paused or that starts meanwhile.
+"""
+
+import asyncio
+import contextlib
+import sys
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from tessel.master.copies import Copies
+from tessel.master.dialer import Dialer
+from tessel.master.extents import Extents
+from tessel.master.hosts import Host
+from tessel.master.ledger import read_batches
+from tessel.master.resume import load_packs
+from tessel.wire.cluster import Cluster
+from tessel.wire.head_client import Fenced, HeadClient
+from tessel.wire.heads import Member
+from tessel.wire.loop import run_and_exit
+from tessel.wire.nodes import Attach, Attached, FromNode, Held
+
+_SURVEY_SECONDS = 10.0
+_TICK_SECONDS = 0.1
+
+
+class Caretaker:
+    def __init__(self, entries: Iterable[bytes], now: float) -> None:
+        self.now = self._began = now
+        extents = Extents()
+        self._copies = Copies(extents)
+        self._members: set[str] = set()
+        for batch in read_batches(entries):
+            load_packs(batch, extents, self._copies, now)
+        for pack in self._copies.packs.values():
+            pack.wanted = 3  # What a job leaves behind lives long.
+
+    def on_members(self, members: list[Member]) -> None:
+        self._members = {member.name for member in members}
+
+    def on_attached(self, host: Host, message: Attached) -> None:
+        self._copies.join(host, message.packs)
+
+    def on_node(self, host: Host, message: FromNode) -> None:
+        if isinstance(message, Held):
+            self._copies.on_held(host, message, self.now)
+
+    def on_lost(self, host: Host) -> None:
+        host.alive = False
+        self._copies.leave(host)
+
+    def tick(self) -> bool:
+        """Return whether there is more to do."""
+        copies = self._copies
+        connected = bool(self._members) and self._members <= copies.hosts.keys()
+        if not connected and self.now - self._began < _SURVEY_SECONDS:
+            return True
+        copies.tick(self.now)
+        copies.review(self.now, may_copy=True)
+        return not copies.at_rest()
+
+
+async def main(cluster: Cluster, job: str) -> None:
+    heads = HeadClient(cluster)
+    with contextlib.suppress(Fenced):  # The job has ended.
+        caretaker = Caretaker(await heads.read(job), time.monotonic())
+        dialer = Dialer(cluster.credentials(), Attach(job, "", 0, None), caretaker, print)
+
+        def on_members(members: list[Member]) -> None:
+            caretaker.on_members(members)
+            dialer.on_members(members)
+
+        heads.watch_members(on_members)
+        working = True
+        while working:
+            caretaker.now = time.monotonic()
+            working = caretaker.tick()
+            await asyncio.sleep(_TICK_SECONDS)
+
+
+if __name__ == "__main__":
+    run_and_exit(main(Cluster(Path(sys.argv[1])), sys.argv[2]))

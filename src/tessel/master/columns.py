@@ -1,0 +1,50 @@
+"""Tables of numbers, kept as columns in memory-mapped temporary files.
+
+A row is never removed, so any task can be looked at, or run again, by its number alone. Memory
+still follows the window: `evict` hands every page back to the kernel, and only those that are in
+use return.
+"""
+
+import mmap
+import os
+import struct
+import tempfile
+from typing import Any, ClassVar
+
+_FIRST_ROWS = 4096
+_MAX_STEP_ROWS = 2**21
+
+Column = memoryview
+
+
+class Table:
+    """A subclass lists its columns in `LAYOUT`, by name and `struct` format. Cells start as 0.
+
+    Growing replaces the columns, so don't keep one in a variable across a call of `reserve`.
+    """
+
+    LAYOUT: ClassVar[dict[str, Any]]
+
+    def __init__(self) -> None:
+        self._files = {name: tempfile.TemporaryFile(buffering=0) for name in self.LAYOUT}  # noqa: SIM115
+        self.maps: dict[str, mmap.mmap] = {}
+        self._rows = 0
+        self.reserve(_FIRST_ROWS)
+
+    def reserve(self, rows: int) -> None:
+        """Make rows below `rows` usable. Raises OSError if the disk is full."""
+        if rows <= self._rows:
+            return
+        rows += min(rows, _MAX_STEP_ROWS)
+        for name, code in self.LAYOUT.items():
+            descriptor, size = self._files[name].fileno(), rows * struct.calcsize(code)
+            # Without blocks behind it, a write to the map of a full disk would be a SIGBUS.
+            os.posix_fallocate(descriptor, 0, size)
+            self.maps[name] = mmap.mmap(descriptor, size)
+            self.maps[name].madvise(mmap.MADV_RANDOM)
+            setattr(self, name, memoryview(self.maps[name]).cast(code))
+        self._rows = rows
+
+    def evict(self) -> None:
+        for mapped in self.maps.values():
+            mapped.madvise(mmap.MADV_DONTNEED)

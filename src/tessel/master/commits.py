@@ -1,0 +1,303 @@
+"""The life of a unit: sent, ran, stored on two nodes, recorded in the ledger.
+
+A unit may read what another has only *ran*. It then commits only with or after that one, and is
+squashed with it if that attempt is lost. So one attempt of each task becomes done, and it read only
+attempts that are done. A unit in a ledger batch is never squashed: the append may have landed.
+"""
+
+import heapq
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from functools import partial
+
+from tessel.master.copies import Copies, Pack
+from tessel.master.graph import Graph
+from tessel.master.hosts import Host
+from tessel.master.ledger import Done, Ledger
+from tessel.master.lineage import Lineage
+from tessel.master.tables import RAN, WAITING
+from tessel.wire.nodes import Extent, Ran
+from tessel.wire.work import Stored
+
+_REPAIR_ATTEMPTS = 2  # After these, it is quicker to run the unit again than to keep trying.
+
+
+class Stage(Enum):
+    SENT = auto()
+    RAN = auto()
+    STORED = auto()
+    RECORDING = auto()
+    SQUASHED = auto()
+
+
+@dataclass(eq=False, slots=True)
+class Unit:
+    tasks: list[int]
+    number: int = 0
+    host: Host | None = None
+    cores: int = 0
+    stage: Stage = Stage.SENT
+    blockers: int = 0  #: Units that it read from, and that are not yet in a ledger batch.
+    dependents: list["Unit"] = field(default_factory=list)
+    failed: bool = False  #: Its last task did.
+    cut: bool = False
+    numbers: range = range(0)  #: Of its extents.
+    extents: list[Extent] = field(default_factory=list)
+    stored: list[Stored] = field(default_factory=list)
+    mirroring: bool = False  #: Its node is still sending its extents to the partner.
+
+
+@dataclass
+class _Open:
+    """A pack's units that are not yet in a ledger batch."""
+
+    units: dict[Unit, None] = field(default_factory=dict)
+    mirroring: deque[Unit] = field(default_factory=deque)
+    mirrored: int = 0
+
+
+class Commits:
+    def __init__(self, graph: Graph, copies: Copies, ledger: Ledger, lineage: Lineage) -> None:
+        self.on_cancel: Callable[[Unit], None] = lambda unit: None
+        self.executed = 0
+        self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
+        self._makers: dict[int, Unit] = {}  # By extent, until the unit is in a ledger batch.
+        self._open: dict[int, _Open] = {}  # By pack.
+        self._recorded_packs = set(copies.packs)
+        self._unproven: dict[Unit, None] = {}
+        copies.on_change = self._on_pack_change
+        graph.extents.on_dead = self._on_dead
+
+    def sent(self, unit: Unit, read: set[int]) -> None:
+        for maker in {self._makers[extent]: None for extent in read if extent in self._makers}:
+            _depend(unit, maker)
+
+    def split(self, unit: Unit, count: int) -> Unit:
+        """Return a unit's first tasks as a unit of their own, which the rest then follows."""
+        head = Unit(unit.tasks[:count])
+        del unit.tasks[:count]
+        # It read some of what the whole did. The whole's makers don't say which, so ask the graph.
+        extent = self._graph.versions.extent
+        self.sent(head, {extent[v] for t in head.tasks for v in self._graph.inputs(t) if v > 0})
+        _depend(unit, head)
+        return head
+
+    def ran(self, unit: Unit, message: Ran) -> None:
+        """Take in a unit's outputs. A unit that was squashed meanwhile only has them freed."""
+        numbers = [self._copies.add_extent(extent) for extent in message.extents]
+        unit.numbers, unit.extents = range(numbers[0], numbers[-1] + 1), message.extents
+        unit.mirroring = True
+        opened = self._open.get(message.pack) or self._open.setdefault(message.pack, _Open())
+        opened.mirroring.append(unit)
+        if unit.stage is Stage.SQUASHED:
+            return
+        unit.stage, unit.failed = Stage.RAN, message.outcome.failed
+        opened.units[unit] = None
+        self._makers.update(dict.fromkeys(numbers, unit))
+        if message.small is not None:
+            self._graph.extents.remember(numbers[0], message.small)
+        state = self._graph.tasks.state
+        for task in unit.tasks:
+            state[task] = RAN
+        unit.stored = message.outcome.stored
+        if self._lineage.revived:
+            self._check_revived(unit)
+        self._place(unit)
+        for waiting in list(self._unproven):
+            self._record_if_able(waiting)
+
+    def crashed(self, unit: Unit, detail: str) -> None:
+        """A unit of one task has failed for good, with no outputs."""
+        (task,) = unit.tasks
+        if task in self._lineage.revived:
+            self._lineage.give_up(task, detail)
+        self._graph.crashes[task] = detail
+        self._graph.tasks.state[task] = RAN
+        unit.stage, unit.failed = Stage.STORED, True
+        self._record_if_able(unit)
+
+    def on_stored(self, pack: int, count: int) -> None:
+        opened = self._open[pack]
+        while opened.mirrored < count:
+            opened.mirrored += 1
+            unit = opened.mirroring.popleft()
+            self._end_mirroring(unit)
+            if unit.stage is Stage.RAN:
+                unit.stage = Stage.STORED
+                self._record_if_able(unit)
+
+    def on_writer_lost(self, pack: Pack) -> None:
+        """Whatever had not reached the partner is gone."""
+        if pack.number in self._open:
+            for unit in list(self._open[pack.number].mirroring):
+                self.squash(unit)
+
+    def squash(self, first: Unit) -> None:
+        """Discard an attempt, and every attempt that read from it. Their tasks will run again."""
+        graph, doomed, tasks = self._graph, [first], []
+        while doomed:
+            unit = doomed.pop()
+            if unit.stage is Stage.SQUASHED:
+                continue
+            assert unit.stage is not Stage.RECORDING
+            if unit.stage is Stage.SENT:
+                self.on_cancel(unit)
+            unit.stage = Stage.SQUASHED
+            doomed += unit.dependents
+            tasks += unit.tasks
+            self._unplace(unit)
+            self._close(unit)
+            if not unit.mirroring:
+                self._release_extents(unit)
+        for task in tasks:
+            graph.crashes.pop(task, None)
+            if task in self._lineage.revived:
+                self._lineage.set_checked(task, False)
+            graph.tasks.state[task] = WAITING
+        for task in tasks:
+            if graph.tasks.state[task] == WAITING:  # Or a failure has reached it just now.
+                graph.requeue(task)
+
+    def _check_revived(self, unit: Unit) -> None:
+        lineage, versions = self._lineage, self._graph.versions
+        if unit.failed and unit.tasks[-1] in lineage.revived:
+            lineage.give_up(unit.tasks[-1], "failed")
+        for version, _, _, _, checksum in unit.stored:
+            lineage.check(version, checksum)
+        # An output that was never lost stays where it is.
+        unit.stored = [stored for stored in unit.stored if not versions.extent[stored[0]]]
+        for task in unit.tasks:
+            if task in lineage.revived:
+                lineage.set_checked(task, True)
+
+    def _place(self, unit: Unit) -> None:
+        graph, versions, first = self._graph, self._graph.versions, unit.numbers.start
+        starts, sizes, checksums = versions.start, versions.size, versions.checksum
+        references, producer = versions.references, versions.producer
+        failed = unit.tasks[-1] if unit.failed else 0
+        for version, part, start, size, checksum in unit.stored:
+            starts[version], sizes[version], checksums[version] = start, size, checksum
+            if references[version] and producer[version] != failed:
+                graph.place(version, first + part)
+
+    def _unplace(self, unit: Unit) -> None:
+        graph, versions = self._graph, self._graph.versions
+        for version, *_ in unit.stored:
+            if versions.extent[version] in unit.numbers:
+                graph.extents.release(graph.withdraw(version))
+            versions.size[version] = 0
+            versions.checksum[version] = self._lineage.expected.get(version, 0)
+
+    def _on_pack_change(self, pack: Pack) -> None:
+        opened = self._open.get(pack.number)
+        if opened is None:
+            return
+        if pack.sealed:
+            while opened.mirroring:
+                self._end_mirroring(opened.mirroring.popleft())
+        for unit in list(opened.units):
+            if unit not in opened.units:
+                continue
+            needed = [e for e in unit.numbers if self._graph.extents.references[e]]
+            copies = min(len(self._copies.holders(extent)) for extent in needed)
+            if not copies or (unit.stage is Stage.RAN and pack.failures >= _REPAIR_ATTEMPTS):
+                self.squash(unit)
+            elif copies >= 2 and pack.sealed and unit.stage is Stage.RAN:
+                unit.stage = Stage.STORED
+                self._record_if_able(unit)
+        if pack.sealed and not opened.units:
+            self._open.pop(pack.number, None)
+
+    def _end_mirroring(self, unit: Unit) -> None:
+        unit.mirroring = False
+        if unit.stage is Stage.SQUASHED:
+            self._release_extents(unit)
+
+    def _record_if_able(self, first: Unit) -> None:
+        able = [first]
+        while able:
+            unit = able.pop()
+            if unit.stage is not Stage.STORED or unit.blockers:
+                continue
+            if not self._lineage.may_commit(unit.tasks):
+                self._unproven[unit] = None
+                continue
+            self._record(unit)
+            for dependent in unit.dependents:
+                dependent.blockers -= 1
+            able += unit.dependents
+            unit.dependents = []
+
+    def _record(self, unit: Unit) -> None:
+        unit.stage = Stage.RECORDING
+        self._close(unit)
+        batch, lineage = self._ledger.batch, self._lineage
+        fingerprint, ticket = self._graph.tasks.fingerprint, self._graph.tasks.ticket
+        revived = lineage.revived
+        tasks = [
+            (t, fingerprint[t], ticket[t], ticket[t + 1]) for t in unit.tasks if t not in revived
+        ]
+        if unit.failed:
+            tasks[-1] = (tasks[-1][0], 0, *tasks[-1][2:])
+        redone = [(t, lineage.unchecked_outputs(t)) for t in unit.tasks if revived and t in revived]
+        if unit.extents and (pack := unit.extents[0].pack) not in self._recorded_packs:
+            self._recorded_packs.add(pack)
+            holders = self._copies.packs[pack]
+            batch.packs[pack] = sorted({*holders.away, *(h.member.name for h in holders.copies)})
+        batch.units.append(Done(tasks, redone, unit.numbers.start, unit.extents, unit.stored))
+        self._ledger.then(partial(self._done, unit, [task for task, _ in redone]))
+
+    def _done(self, unit: Unit, redone: list[int]) -> None:
+        graph, versions = self._graph, self._graph.versions
+        done = unit.tasks[:-1] if unit.failed else unit.tasks
+        graph.finish(done)
+        self.executed += len(unit.tasks)
+        graph.leave_window(list(set(done).difference(redone)) if redone else done)
+        failed = unit.tasks[-1] if unit.failed else 0
+        if failed:
+            graph.fail(failed)
+        producer, ticket = versions.producer, graph.tasks.ticket
+        for version, part, _, _, _ in unit.stored:
+            task = producer[version]
+            if task == failed:
+                if versions.references[version]:  # Only the script can ask for what it left.
+                    versions.extent[version] = unit.numbers.start + part
+                    graph.extents.references[unit.numbers.start + part] += 1
+            elif version == ticket[task] and task not in redone:
+                heapq.heappush(graph.reporting, task)
+        for task in redone:
+            self._lineage.finished(task)
+        self._release_extents(unit)
+        for task in done if unit.cut else redone:
+            self._remake_if_needed(task)
+
+    def _remake_if_needed(self, task: int) -> None:
+        """An output that the unit had no reason to store may have gained a reader since."""
+        graph = self._graph
+        for version in graph.outputs(task):
+            if not graph.versions.extent[version] and any(
+                graph.tasks.state[reader] < RAN for reader in graph.readers(version)
+            ):
+                self._lineage.need(version)
+
+    def _close(self, unit: Unit) -> None:
+        self._unproven.pop(unit, None)
+        for extent in unit.numbers:
+            self._makers.pop(extent, None)
+        if unit.extents and (opened := self._open.get(unit.extents[0].pack)):
+            opened.units.pop(unit, None)
+
+    def _release_extents(self, unit: Unit) -> None:
+        for extent in unit.numbers:
+            self._graph.extents.release(extent)
+
+    def _on_dead(self, extent: int) -> None:
+        self._ledger.batch.freed.append(extent)
+        self._ledger.then(partial(self._copies.free, extent))
+
+
+def _depend(unit: Unit, maker: Unit) -> None:
+    maker.dependents.append(unit)
+    unit.blockers += 1

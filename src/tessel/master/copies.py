@@ -1,0 +1,323 @@
+"""Which nodes have each pack, and keeping enough of them.
+
+The ledger says what is live, and only the nodes can say where it is. So a copy counts once its node
+has checked it against the live extents' checksums, on the present connection. One order, Hold, does
+every job: it checks a returning node, catches up an old disk, and makes a new copy. Adding a copy
+is always safe, so a caretaker runs this same logic while the job has no master.
+"""
+
+from array import array
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from tessel.master.extents import FREED, Extents
+from tessel.master.hosts import Host
+from tessel.wire.framing import Address
+from tessel.wire.nodes import Extent, Free, Held, Hold, Vacate, Want
+from tessel.wire.work import LARGE_BYTES
+
+THIRD_COPY_SECONDS = 120.0
+_REPAIRS_A_NODE = 4
+_RETRY_SECONDS = 0.5
+
+
+@dataclass(eq=False)
+class Pack:
+    number: int
+    born: float
+    sealed: bool = True
+    wanted: int = 2
+    extents: "array[int]" = field(default_factory=lambda: array("i"))
+    live: int = 0
+    #: The checked copies, each with the offsets of the extents that it lacks.
+    copies: dict[Host, set[int]] = field(default_factory=dict)
+    unchecked: dict[Host, None] = field(default_factory=dict)
+    asked: dict[Host, bool] = field(default_factory=dict)  #: Open Holds: true if with sources.
+    visitors: dict[Host, None] = field(default_factory=dict)  #: Left with a log that they read.
+    away: set[str] = field(default_factory=set)  #: Nodes that had it, and haven't been seen since.
+    doubted: set[int] = field(default_factory=set)
+    failures: int = 0  #: Repairs in a row that fell short.
+    retry_at: float = 0.0
+
+    def hosts(self) -> Iterable[Host]:
+        return {**self.copies, **self.unchecked, **self.asked}
+
+    def holders(self, offset: int) -> list[Host]:
+        return [host for host, missing in self.copies.items() if offset not in missing]
+
+
+class Copies:
+    def __init__(self, extents: Extents, origin: Address | None = None) -> None:
+        self.hosts: dict[str, Host] = {}
+        self.packs: dict[int, Pack] = {}
+        self.on_change: Callable[[Pack], None] = lambda pack: None
+        self.position = 0  #: The ledger's length.
+        self.caretaker = origin is None  #: It erases nothing, except from a drained node.
+        self._extents, self._origin = extents, origin
+        self._packs_of: defaultdict[Host, dict[Pack, None]] = defaultdict(dict)
+        self._readers: dict[int, dict[Host, Host | None]] = {}  # By extent: each one's relay.
+        self._to_review: dict[Pack, None] = {}
+        self._waiting: dict[Pack, None] = {}  # Short of copies, with nothing to be done just now.
+        self._young: deque[Pack] = deque()
+        self._repairs: Counter[Host] = Counter()
+        self._to_free: defaultdict[Host, Free] = defaultdict(lambda: Free([], [], 0))
+        self._drained: set[Host] = set()
+
+    def add_pack(self, pack: Pack) -> None:
+        self.packs[pack.number] = pack
+        self._young.append(pack)
+        for host in pack.copies:
+            self._packs_of[host][pack] = None
+        self.changed(pack)
+
+    def add_extent(self, extent: Extent, number: int = 0) -> int:
+        number = self._extents.add(extent, number)
+        pack = self.packs[extent.pack]
+        pack.extents.append(number)
+        pack.live += 1
+        return number
+
+    def packs_of(self, host: Host) -> list[Pack]:
+        return list(self._packs_of.get(host, ()))
+
+    def join(self, host: Host, has: list[int]) -> None:
+        """A node has connected. Packs that the ledger doesn't know were never committed."""
+        self.hosts[host.member.name] = host
+        for number in has:
+            if number in self.packs:
+                self.distrust(self.packs[number], host)
+            elif not self.caretaker:
+                self._to_free[host].packs.append(number)
+        for pack in self.packs.values():
+            pack.away.discard(host.member.name)
+        self._send_frees()
+
+    def leave(self, host: Host) -> None:
+        del self.hosts[host.member.name]
+        self._repairs.pop(host, None)
+        for pack in self._packs_of.pop(host, ()):
+            pack.away.add(host.member.name)
+            self._forget(pack, host)
+            self.changed(pack)
+
+    def distrust(self, pack: Pack, host: Host) -> None:
+        """The host may have some of the pack, and must be asked how much."""
+        pack.copies.pop(host, None)
+        pack.unchecked[host] = self._packs_of[host][pack] = None
+        self._to_review[pack] = None
+
+    def doubt(self, extent: int) -> None:
+        """Somebody couldn't get an extent, so have its holders read it again."""
+        pack = self.packs.get(self._extents.pack[extent])
+        if pack:
+            pack.doubted.add(extent)
+            self._to_review[pack] = None
+
+    def changed(self, pack: Pack) -> None:
+        self._to_review[pack] = None
+        self.on_change(pack)
+
+    def holders(self, extent: int) -> list[Host]:
+        pack = self.packs.get(self._extents.pack[extent])
+        return pack.holders(self._extents.offset[extent]) if pack else []
+
+    def reachable(self, extent: int) -> bool:
+        """Blobs, whose pack isn't one of ours, always are."""
+        return self._extents.pack[extent] not in self.packs or bool(self.holders(extent))
+
+    def nearby(self, extent: int) -> Iterable[Host]:
+        """Return the hosts that have the extent, or will."""
+        return [*self.holders(extent), *self._readers.get(extent, ())]
+
+    def want(self, extent: int, host: Host | None) -> Want:
+        """Say where `host`, or else the master, should get an extent."""
+        holders = self.holders(extent)
+        relays: list[Address] = []
+        sources = [holder.member.address for holder in holders if holder is not host]
+        if self._extents.pack[extent] not in self.packs and self._origin:
+            sources = [self._origin]
+        if host and host not in holders:
+            readers = self._readers.setdefault(extent, {})
+            if host not in readers:
+                # A binary tree under the holders. A relay always came earlier, so there's no cycle.
+                relayed = self._extents.size[extent] >= LARGE_BYTES and len(readers) >= 2
+                readers[host] = list(readers)[len(readers) // 2 - 1] if relayed else None
+            relay = readers[host]
+            while relay and len(relays) < 2:
+                if relay.alive:
+                    relays.append(relay.member.address)
+                relay = readers[relay]
+            if len(readers) % 2 == 0:
+                sources.reverse()
+        return Want(self._extents[extent], relays + sources, len(relays))
+
+    def evict(self, extent: int) -> None:
+        """Have the nodes that only read an extent erase it."""
+        for host in self._readers.pop(extent, ()):
+            self._to_free[host].extents.append(self._extents[extent])
+
+    def free(self, extent: int) -> None:
+        """The ledger has recorded that the extent is dead."""
+        pack = self.packs[self._extents.pack[extent]]
+        self._extents.references[extent] = FREED
+        pack.live -= 1
+        described, hosts = self._extents[extent], pack.hosts()
+        for host in hosts:
+            self._to_free[host].extents.append(described)
+        for host in self._readers.pop(extent, ()):
+            if host not in hosts:
+                self._to_free[host].extents.append(described)
+                pack.visitors[host] = None
+        for missing in pack.copies.values():
+            missing.discard(described.offset)
+        if not pack.live:
+            self._to_review[pack] = None
+
+    def on_held(self, host: Host, held: Held, now: float) -> None:
+        pack = self.packs.get(held.pack)
+        if pack is None or host not in pack.asked:
+            return
+        live = {extent.offset for extent in self._live(pack)}
+        pack.copies[host] = live.intersection(held.missing)
+        if pack.asked.pop(host):
+            self._repairs[host] -= 1
+            self._retry_waiting()
+            pack.failures = 0 if host in self._complete(pack) else pack.failures + 1
+            if pack.failures:
+                pack.retry_at = now + _RETRY_SECONDS
+                # The fault may lie with the source.
+                lacking = pack.copies[host]
+                pack.doubted.update(e for e in pack.extents if self._extents.offset[e] in lacking)
+        self.changed(pack)
+
+    def tick(self, now: float) -> None:
+        while self._young and now - self._young[0].born >= THIRD_COPY_SECONDS:
+            pack = self._young.popleft()
+            pack.wanted = 3
+            self._to_review[pack] = None
+        self._retry_waiting()
+        for host in self.hosts.values():
+            if host.member.draining and host not in self._drained:
+                self._drain(host)
+
+    def review(self, now: float, *, may_copy: bool) -> None:
+        """Send the orders that recent events call for, packs with the fewest copies first."""
+        if self._to_review:
+            packs, self._to_review = self._to_review, {}
+            for pack in sorted(packs, key=lambda pack: len(pack.copies)):
+                if pack.sealed and pack.number in self.packs:
+                    self._review(pack, now, may_copy)
+        self._send_frees()
+
+    def at_rest(self) -> bool:
+        """Whether nothing is being checked or copied, or is about to be."""
+        return not self._to_review and not any(
+            pack.asked or (pack in self._waiting and 0 < pack.failures < 5)
+            for pack in self.packs.values()
+        )
+
+    def _review(self, pack: Pack, now: float, may_copy: bool) -> None:
+        if not pack.live:
+            self._drop(pack)
+            return
+        complete = self._complete(pack)
+        for host in [host for host in pack.unchecked if host not in pack.asked]:
+            if len(complete) >= 3 and not host.load and not self.caretaker:
+                self._to_free[host].packs.append(pack.number)
+                self._forget(pack, host)
+            else:
+                self._ask(pack, host, [], [])
+        if pack.asked:
+            return
+        if pack.doubted:
+            live = self._extents.references
+            doubted = [self._extents[extent] for extent in pack.doubted if live[extent] != FREED]
+            pack.doubted.clear()
+            for host in pack.copies:
+                self._ask(pack, host, [], doubted)
+        elif pack.copies and self._short(pack, complete):
+            target = self._target(pack, complete) if may_copy and now >= pack.retry_at else None
+            if target:
+                self._repairs[target] += 1
+                sources = [host.member.address for host in pack.copies if host is not target]
+                self._ask(pack, target, sources, [])
+            else:
+                self._waiting[pack] = None
+
+    def _complete(self, pack: Pack) -> list[Host]:
+        """Return the staying hosts that have all of the pack that anyone has."""
+        absent = set.intersection(*pack.copies.values()) if pack.copies else set()
+        return [h for h, lacks in pack.copies.items() if lacks <= absent and not h.member.draining]
+
+    def _short(self, pack: Pack, complete: list[Host]) -> bool:
+        return len(complete) < 2 or (len(complete) < pack.wanted <= len(self.hosts))
+
+    def _target(self, pack: Pack, complete: list[Host]) -> Host | None:
+        """Choose the host for one more copy: on another machine, and otherwise spread evenly."""
+        machines = {host.member.machine for host in complete}
+        hosts = [h for h in self.hosts.values() if h not in complete and not h.member.draining]
+        if not pack.failures:
+            hosts = [host for host in hosts if host.member.machine not in machines] or hosts
+        return min(
+            (
+                host
+                for host in hosts
+                if self._repairs[host] < _REPAIRS_A_NODE
+                and not (host.low_on_space and len(complete) >= 2)
+            ),
+            key=lambda host: (
+                host.low_on_space,
+                (host in pack.copies) == bool(pack.failures),
+                hash((host.rank, pack.number, pack.failures)),
+            ),
+            default=None,
+        )
+
+    def _ask(self, pack: Pack, host: Host, sources: list[Address], doubted: list[Extent]) -> None:
+        pack.unchecked.pop(host, None)
+        pack.asked[host], self._packs_of[host][pack] = bool(sources), None
+        host.send(Hold(pack.number, self._live(pack), sources, doubted))
+
+    def _live(self, pack: Pack) -> list[Extent]:
+        references = self._extents.references
+        if len(pack.extents) > pack.live:
+            pack.extents = array("i", (e for e in pack.extents if references[e] != FREED))
+        return [self._extents[extent] for extent in pack.extents]
+
+    def _drop(self, pack: Pack) -> None:
+        del self.packs[pack.number]
+        for host in {**dict.fromkeys(pack.hosts()), **pack.visitors}:
+            if not self.caretaker:
+                self._to_free[host].packs.append(pack.number)
+            self._forget(pack, host)
+
+    def _forget(self, pack: Pack, host: Host) -> None:
+        pack.copies.pop(host, None)
+        pack.unchecked.pop(host, None)
+        if pack.asked.pop(host, False) and host.alive:
+            self._repairs[host] -= 1
+        self._packs_of.get(host, {}).pop(pack, None)
+
+    def _drain(self, host: Host) -> None:
+        """Let a draining node erase everything, once nothing depends on it."""
+        packs = self.packs_of(host)
+        needed = [p for p in packs if not p.sealed or p.asked or len(self._complete(p)) < 2]
+        self._to_review.update(dict.fromkeys(needed))
+        if not needed and not host.load:
+            for pack in packs:
+                self._forget(pack, host)
+                self.changed(pack)
+            self._drained.add(host)
+            host.send(Vacate())
+
+    def _retry_waiting(self) -> None:
+        self._to_review.update(self._waiting)
+        self._waiting.clear()
+
+    def _send_frees(self) -> None:
+        while self._to_free:
+            host, order = self._to_free.popitem()
+            if host.alive:
+                order.position = self.position
+                host.send(order)

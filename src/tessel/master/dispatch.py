@@ -1,0 +1,193 @@
+"""Sending ready tasks to nodes, and dealing with units that come back."""
+
+import itertools
+from collections import Counter
+
+import msgspec
+
+from tessel.master.commits import Commits, Stage, Unit
+from tessel.master.copies import Copies
+from tessel.master.estimates import Estimates
+from tessel.master.graph import Graph
+from tessel.master.hosts import Host
+from tessel.master.lineage import Lineage
+from tessel.master.placement import Placement, weight
+from tessel.master.ready import ReadyQueue
+from tessel.master.tables import SENT, WAITING
+from tessel.master.units import Plan, Planner
+from tessel.master.writers import Writers
+from tessel.wire.nodes import Cancel, Cause, Ran, Returned, Run
+from tessel.wire.work import Define
+
+#: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
+#: killer looks the same, so a task that is killed this often has failed.
+MAX_KILLS = 8
+_REBALANCE_SECONDS_A_HOST = 2e-5
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Dispatcher:
+    def __init__(
+        self, graph: Graph, copies: Copies, writers: Writers, commits: Commits, lineage: Lineage
+    ) -> None:
+        self._graph, self._copies, self._writers = graph, copies, writers
+        self._commits, self._lineage = commits, lineage
+        self.estimates = Estimates()
+        self.ready = ReadyQueue(graph, self.estimates)
+        self.placement = Placement()
+        self.units: dict[int, Unit] = {}  #: Those that nodes have.
+        self.tight = False  #: Every node is low on space.
+        self._planner = Planner(graph, self.ready, self.estimates)
+        self._planner.stored_anyway = lineage.expected
+        self._numbers = itertools.count(1)
+        self._inputs: dict[int, dict[int, int]] = {}  # Each sent unit's extents.
+        self._failures: Counter[int] = Counter()
+        self._kills: Counter[int] = Counter()
+        self._recalled: set[int] = set()
+        self._next_rebalance = 0.0
+        commits.on_cancel = self._cancel
+
+    def add_kind(self) -> None:
+        self.estimates.add_kind()
+        self._planner.add_kind()
+
+    def dispatch(self, now: float) -> None:
+        graph, placement = self._graph, self.placement
+        if not placement.cores:
+            return
+        self.ready.refresh(now, placement.cores)
+        while graph.ready_count and placement.roomy:
+            task, priority = self.ready.first()
+            allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
+            # Short of space, only what frees some may start beside the most urgent task.
+            if not allowed or (self.tight and self.units and not self.ready.frees(task)):
+                return
+            saturated = graph.ready_count + placement.load > placement.cores
+            plan = self._planner.plan(task, placement.cores, saturated=saturated, single=self.tight)
+            if all(map(self._copies.reachable, plan.fetched)):
+                self._send(plan, priority, allowed, now)
+            else:
+                self._park(plan, now)
+        if not graph.ready_count and self.units and now >= self._next_rebalance:
+            hosts = self._copies.hosts
+            self._next_rebalance = now + _REBALANCE_SECONDS_A_HOST * len(hosts)
+            placement.rebalance(hosts.values(), now)
+
+    def on_ran(self, host: Host, message: Ran) -> None:
+        self._writers.wrote(host, message.extents)
+        outcome, unit = message.outcome, self.units.get(message.unit)
+        if unit is None:  # It was cancelled, but its outputs are in the pack all the same.
+            self._commits.ran(Unit([], stage=Stage.SQUASHED), message)
+            return
+        unrun = unit.tasks[outcome.count + outcome.continuing :]
+        del unit.tasks[outcome.count + outcome.continuing :]
+        unit.cut |= bool(unrun)
+        for task in unrun:
+            self._graph.tasks.state[task] = WAITING
+        if not outcome.continuing:
+            self._retire(unit)
+        elif outcome.count:
+            unit = self._commits.split(unit, outcome.count)
+        else:
+            unit = Unit([], stage=Stage.SQUASHED)
+        kinds = self._graph.tasks.kind
+        self.estimates.learn([kinds[task] for task in unit.tasks], outcome)
+        retry = outcome.failed and self._may_retry(unit.tasks[-1])
+        if retry:
+            self._commits.squash(unit)
+        self._commits.ran(unit, message)
+        for task in unrun:
+            if self._graph.tasks.state[task] == WAITING:
+                self._graph.requeue(task)
+
+    def on_returned(self, host: Host, message: Returned, now: float) -> None:
+        unit = self.units.get(message.unit)
+        if unit is None:
+            return
+        inputs = self._inputs[unit.number]
+        self._retire(unit)
+        first = unit.tasks[0]
+        if message.cause is Cause.RECALLED:
+            self._recalled.add(first)
+        elif message.cause in (Cause.NO_INPUT, Cause.FULL):
+            host.bench(now)
+            for extent in inputs:
+                if self._graph.extents[extent] == message.missing:
+                    self.doubt(extent)
+        elif len(unit.tasks) > 1:
+            # Nobody is blamed until the culprit has been found alone. A kill from outside is
+            # usually nobody's fault, so the tasks are parted only when it happens again.
+            if message.cause is Cause.CRASHED or self._kills[first]:
+                self._planner.alone.update(unit.tasks)
+            self._kills[first] = 1
+        elif message.cause is Cause.KILLED:
+            self._kills[first] += 1
+            if self._kills[first] >= MAX_KILLS:
+                detail = f"{message.detail} {MAX_KILLS} times, probably for lack of memory"
+                self._commits.crashed(unit, detail)
+                return
+        elif not self._may_retry(first):
+            self._commits.crashed(unit, message.detail)
+            return
+        self._commits.squash(unit)
+
+    def doubt(self, extent: int) -> None:
+        """Have an extent's copies checked, which is possible once its pack is sealed."""
+        self._copies.doubt(extent)
+        self._writers.seal(self._graph.extents.pack[extent])
+
+    def abandon(self, host: Host) -> None:
+        """Run elsewhere whatever the host has."""
+        for unit in [unit for unit in self.units.values() if unit.host is host]:
+            self._commits.squash(unit)
+
+    def _may_retry(self, task: int) -> bool:
+        self._planner.alone.add(task)
+        self._failures[task] += 1
+        return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
+
+    def _send(self, plan: Plan, priority: int, allowed: dict[Host, None], now: float) -> None:
+        graph, copies = self._graph, self._copies
+        first = plan.tasks[0]
+        kind = graph.tasks.kind[first]
+        largest = max(plan.fetched, key=graph.extents.size.__getitem__, default=0)
+        size = graph.extents.size[largest]
+        if first in self._recalled:  # It has waited for its inputs' node long enough.
+            self._recalled.remove(first)
+            size = 0
+        near = copies.nearby(largest) if largest else ()
+        seconds = self.estimates.seconds[kind] * len(plan.tasks)
+        host = self.placement.choose(allowed, near, size, seconds)
+        prepared = self._writers.prepare(host, now)
+        assert prepared, "a host is usable only while it could have a partner"
+        for number in {call[0] for call in plan.body.calls} - host.kinds:
+            host.kinds.add(number)
+            host.send(Define(number, graph.kinds[number]))
+        unit = Unit(plan.tasks, next(self._numbers), host, weight(graph.kinds[kind], host))
+        self.units[unit.number], self._inputs[unit.number] = unit, plan.fetched
+        self.placement.charge(host, unit.cores)
+        self._commits.sent(unit, plan.read)
+        wants = [copies.want(extent, host) for extent in plan.fetched]
+        host.send(Run(unit.number, priority, kind, wants, _encode(plan.body)))
+
+    def _park(self, plan: Plan, now: float) -> None:
+        graph = self._graph
+        extent = graph.versions.extent
+        absent = {number for number in plan.fetched if not self._copies.reachable(number)}
+        for task in plan.tasks:
+            lost = [v for v in graph.inputs(task) if v in plan.body.places and v > 0]
+            lost = [version for version in lost if extent[version] in absent]
+            for index, version in enumerate(lost):
+                self._lineage.await_extent(extent[version], version, now, 0 if index else task)
+            if not lost and graph.tasks.state[task] == SENT:
+                graph.requeue(task)
+
+    def _cancel(self, unit: Unit) -> None:
+        if unit.number in self.units and unit.host:
+            self._retire(unit)
+            unit.host.send(Cancel(unit.number))
+
+    def _retire(self, unit: Unit) -> None:
+        assert unit.host is not None
+        del self.units[unit.number], self._inputs[unit.number]
+        self.placement.charge(unit.host, -unit.cores)

@@ -1,0 +1,36 @@
+"""How long each kind of task takes, learned as the job runs."""
+
+from tessel.wire.work import Outcome
+
+_UNKNOWN_SECONDS = 1.0  # Long enough that a kind's first tasks get units of their own.
+_CALL_SECONDS = 15e-6  # What a worker spends on a call besides the function.
+_MEMORY_TASKS = 50
+
+
+class Estimates:
+    def __init__(self) -> None:
+        self.seconds: list[float] = []  #: A task's mean time, by kind.
+        self.overhead: list[float] = []  #: A unit's time for loading and storing, by first kind.
+        self.total_seconds = 0.0
+        self._samples: list[int] = []
+
+    def add_kind(self) -> None:
+        self.seconds.append(_UNKNOWN_SECONDS)
+        self.overhead.append(0.0)
+        self._samples.append(0)
+
+    def learn(self, kinds: list[int], outcome: Outcome) -> None:
+        """Take in the times of a unit whose tasks were of these kinds."""
+        total = sum(outcome.seconds)
+        self.total_seconds += total
+        for kind in set(kinds):
+            count = kinds.count(kind)
+            spent = total
+            if count < len(kinds):
+                spent = sum(s for k, s in zip(kinds, outcome.seconds, strict=True) if k == kind)
+            self._samples[kind] = min(self._samples[kind], _MEMORY_TASKS) + count
+            error = spent / count + _CALL_SECONDS - self.seconds[kind]
+            self.seconds[kind] += error * count / self._samples[kind]
+        if kinds:
+            overhead = max(0.0, outcome.busy_seconds - total - _CALL_SECONDS * len(kinds))
+            self.overhead[kinds[0]] += (overhead - self.overhead[kinds[0]]) / 2

@@ -1,0 +1,302 @@
+"""The job's tasks and versions, and the read-after-write edges between them.
+
+A version is available as soon as its task has run, before it is done, so readers start without
+waiting for copies or the ledger. It can become unavailable again, when that attempt is squashed or
+every copy is lost. Each unfinished task counts its unavailable inputs, and is ready at zero.
+
+Failure flows the same way: a failed task's outputs count as settled, and a reader whose inputs have
+all settled fails with the earliest cause among them, as the sequential run would have.
+"""
+
+import heapq
+import re
+from collections.abc import Callable, Iterator
+
+import msgspec
+import xxhash
+
+from tessel.master.blobs import Blobs
+from tessel.master.extents import Extents
+from tessel.master.tables import DONE, FAILED, READY, WAITING, Arguments, Edges, Tasks, Versions
+from tessel.wire.script import window_cost
+from tessel.wire.work import Kind
+
+_UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
+_encode = msgspec.msgpack.Encoder().encode
+
+Submission = tuple[int, int, bytes, list[int], int]
+
+
+class Graph:
+    def __init__(self, extents: Extents, blobs: Blobs) -> None:
+        self.tasks, self.versions, self.edges = Tasks(), Versions(), Edges()
+        self.arguments = Arguments()
+        self.extents, self.blobs = extents, blobs
+        self.kinds: list[Kind] = []
+        self.sites: list[str] = []
+        self.count = 1  #: The next task's number.
+        self.tasks.ticket[1] = self.tasks.edges[1] = 1
+        self.unfinished: list[int] = []  #: Tasks, by kind.
+        self.ready_count = 0
+        self.skipped = self.failed = 0
+        self.released = 0  #: Bytes of the window.
+        self.reporting: list[int] = []  #: A heap of the tasks that printed or failed.
+        self.crashes: dict[int, str] = {}
+        self._settled = 1
+
+        #: Called when a task becomes ready, other than by being submitted.
+        self.on_ready: Callable[[int], None] = lambda task: None
+        #: Called when a ready task gets a successor.
+        self.on_chained: Callable[[int], None] = lambda task: None
+        #: Called when a new task reads a version that was freed or never stored.
+        self.on_gone: Callable[[int], None] = lambda version: None
+        #: Asked whether a call is done already, as long as an earlier run's records go on.
+        self.recorded: Callable[[int, int, list[int]], bool] | None = None
+
+    @property
+    def next_ticket(self) -> int:
+        return self.tasks.ticket[self.count]
+
+    def define(self, kind: Kind) -> None:
+        self.kinds.append(kind)
+        self.unfinished.append(0)
+
+    def inputs(self, task: int) -> list[int]:
+        edges = self.tasks.edges
+        return self.edges.version[edges[task] : edges[task + 1]].tolist()
+
+    def outputs(self, task: int) -> range:
+        return range(self.tasks.ticket[task] + 1, self.tasks.ticket[task + 1])
+
+    def readers(self, version: int) -> Iterator[int]:
+        """Yield a task for each time that it reads the version."""
+        edge, tasks, previous = (
+            self.versions.last_edge[version],
+            self.edges.task,
+            self.edges.previous,
+        )
+        while edge:
+            yield tasks[edge]
+            edge = previous[edge]
+
+    def describe(self, task: int) -> str:
+        return f"{self.kinds[self.tasks.kind[task]].name} ({self.sites[self.tasks.site[task]]})"
+
+    def settled(self) -> int:
+        """Return the first task that is neither done nor failed."""
+        found = _UNSETTLED.search(self.tasks.maps["state"], self._settled, self.count)
+        self._settled = found.start() if found else self.count
+        return self._settled
+
+    def submit(self, calls: list[Submission]) -> None:
+        self._describe(calls)
+        tasks, blobs, digests = self.tasks, self.blobs, [kind.digest for kind in self.kinds]
+        tickets, state, fingerprints = tasks.ticket, tasks.state, tasks.fingerprint
+        producer, references = self.versions.producer, self.versions.references
+        digest, unfinished = xxhash.xxh3_64_intdigest, self.unfinished
+        for task, (kind, _, arguments, inputs, outputs) in enumerate(calls, self.count):
+            ticket = tickets[task]
+            # A blob's number can vary with garbage collection, so its content stands for it.
+            named = blobs.name(inputs) if inputs and min(inputs) < 0 else inputs
+            fingerprint = digest(_encode((arguments, named, ticket, outputs)), digests[kind])
+            skip = self.recorded is not None and self.recorded(task, fingerprint, inputs)
+            fingerprints[task] = fingerprint
+            for version in range(ticket, ticket + outputs + 1):
+                producer[version], references[version] = task, 1
+            self.count = task + 1
+            if skip:
+                self._skip(task)
+                continue
+            unfinished[kind] += 1
+            if inputs:
+                self._await_inputs(task, inputs)
+            else:
+                state[task] = READY
+                self.ready_count += 1
+
+    def place(self, version: int, extent: int) -> None:
+        """Make a version available."""
+        self.versions.extent[version] = extent
+        self.extents.references[extent] += 1
+        edge = self.versions.last_edge[version]
+        while edge:
+            task, edge = self.edges.task[edge], self.edges.previous[edge]
+            if self.tasks.state[task] < DONE:
+                self.tasks.waiting[task] -= 1
+                if self.tasks.state[task] == WAITING:
+                    self.requeue(task)
+
+    def withdraw(self, version: int) -> int:
+        """Make a version unavailable. Return its extent, whose reference passes to the caller."""
+        state = self.tasks.state
+        for task in self.readers(version):
+            if state[task] < DONE:
+                self.tasks.waiting[task] += 1
+                if state[task] == READY:
+                    state[task] = WAITING
+                    self.ready_count -= 1
+        extent, self.versions.extent[version] = self.versions.extent[version], 0
+        return extent
+
+    def requeue(self, task: int) -> None:
+        """Give a task that is in no unit the state that its inputs call for."""
+        tasks = self.tasks
+        if tasks.waiting[task]:
+            tasks.state[task] = WAITING
+        elif tasks.cause[task]:
+            self.fail(task)
+        else:
+            tasks.state[task] = READY
+            self.ready_count += 1
+            self.on_ready(task)
+
+    def release(self, versions: list[int]) -> None:
+        """Drop one reference to each version or blob."""
+        references, extent = self.versions.references, self.versions.extent
+        for version in versions:
+            if version < 0:
+                self.blobs.release(version)
+                continue
+            references[version] -= 1
+            if not references[version] and extent[version]:
+                self.extents.release(extent[version])
+                extent[version] = 0
+
+    def finish(self, finished: list[int]) -> None:
+        """The ledger has these tasks."""
+        state, kind, unfinished = self.tasks.state, self.tasks.kind, self.unfinished
+        edges, version = self.tasks.edges, self.edges.version
+        inputs: list[int] = []
+        for task in finished:
+            state[task] = DONE
+            unfinished[kind[task]] -= 1
+            if edges[task] != edges[task + 1]:
+                inputs += version[edges[task] : edges[task + 1]]
+        self.release(inputs)
+
+    def fail(self, first: int) -> None:
+        """Fail a task, and whatever then waits for nothing else.
+
+        Their inputs are kept: the job's next run will try them again.
+        """
+        tasks = self.tasks
+        if not tasks.cause[first]:
+            tasks.cause[first] = first
+            self.failed += 1
+            heapq.heappush(self.reporting, first)
+        failing = [first]
+        for task in failing:
+            tasks.state[task] = FAILED
+            self.unfinished[tasks.kind[task]] -= 1
+            self.release([version for version in self.inputs(task) if version < 0])
+            for version in self.outputs(task):
+                for reader in self.readers(version):
+                    self._taint(reader, tasks.cause[task])
+                    tasks.waiting[reader] -= 1
+                    if not tasks.waiting[reader] and tasks.state[reader] == WAITING:
+                        failing.append(reader)
+        self.leave_window(failing)
+
+    def cost(self, first: int, end: int) -> int:
+        """Return what a run of tasks takes of the window."""
+        arguments, edges, ticket = self.tasks.arguments, self.tasks.edges, self.tasks.ticket
+        outputs = ticket[end] - ticket[first] - (end - first)
+        inputs = edges[end] - edges[first]
+        return window_cost(arguments[end] - arguments[first], inputs, outputs, end - first)
+
+    def leave_window(self, leaving: list[int]) -> None:
+        """Give tasks' room back. They mostly come in runs, which cost no more than one task."""
+        first = end = 0
+        for task in leaving:
+            if task != end:
+                self.released += self.cost(first, end)
+                first = task
+            end = task + 1
+        self.released += self.cost(first, end)
+
+    def _describe(self, calls: list[Submission]) -> None:
+        """Write down what the calls are."""
+        tasks, edges, first = self.tasks, self.edges, self.count
+        ticket, position, edge = tasks.ticket[first], tasks.arguments[first], tasks.edges[first]
+        data = b"".join([call[2] for call in calls])
+        tasks.reserve(first + len(calls) + 1)
+        self.versions.reserve(ticket + sum([call[4] for call in calls]) + len(calls))
+        edges.reserve(edge + sum([len(call[3]) for call in calls]))
+        self.arguments.reserve(position + len(data))
+        self.arguments.data[position : position + len(data)] = data
+        kinds, sites, tickets = tasks.kind, tasks.site, tasks.ticket
+        positions, edge_starts = tasks.arguments, tasks.edges
+        for task, (kind, site, arguments, inputs, outputs) in enumerate(calls, first):
+            kinds[task], sites[task] = kind, site
+            ticket += outputs + 1
+            position += len(arguments)
+            for version in inputs:
+                edges.version[edge] = version
+                edge += 1
+            tickets[task + 1], positions[task + 1], edge_starts[task + 1] = ticket, position, edge
+
+    def _skip(self, task: int) -> None:
+        edges = self.tasks.edges
+        for edge in range(edges[task], edges[task + 1]):
+            if self.edges.version[edge] > 0:
+                self._link(edge, task)
+        self.tasks.state[task] = DONE
+        self.skipped += 1
+        self.released += self.cost(task, task + 1)
+        if self.versions.size[self.tasks.ticket[task]]:
+            heapq.heappush(self.reporting, task)
+
+    def _link(self, edge: int, task: int) -> None:
+        edges, last_edge = self.edges, self.versions.last_edge
+        version = edges.version[edge]
+        edges.task[edge], edges.previous[edge] = task, last_edge[version]
+        last_edge[version] = edge
+
+    def _await_inputs(self, task: int, inputs: list[int]) -> None:
+        tasks, versions = self.tasks, self.versions
+        state, depth = tasks.state, tasks.depth
+        missing = parent = 0
+        gone = []
+        for edge, version in enumerate(inputs, tasks.edges[task]):
+            if version < 0:
+                self.blobs.acquire(version)
+                continue
+            self._link(edge, task)
+            versions.references[version] += 1
+            producer = versions.producer[version]
+            if state[producer] == FAILED:
+                self._taint(task, tasks.cause[producer])
+            elif not versions.extent[version]:
+                missing += 1
+                if state[producer] == DONE:
+                    gone.append(version)
+                elif not parent or depth[producer] > depth[parent]:
+                    parent = producer
+        if missing:
+            tasks.waiting[task] = missing
+        elif tasks.cause[task]:
+            self.fail(task)
+        else:
+            state[task] = READY
+            self.ready_count += 1
+        if parent:
+            self._extend_strand(parent, task)
+        for version in gone:
+            self.on_gone(version)
+
+    def _extend_strand(self, parent: int, task: int) -> None:
+        tasks = self.tasks
+        kind, sibling = tasks.kind, tasks.successor[parent]
+        if sibling and kind[sibling] == kind[task]:
+            return  # A fan-out: the task starts a strand of its own.
+        if not sibling or kind[task] == kind[parent]:
+            tasks.successor[parent] = task
+        strand = tasks.strand[task] = tasks.strand[parent] or parent
+        depth = tasks.depth[task] = tasks.depth[parent] + 1
+        if depth > tasks.reach[strand]:
+            tasks.reach[strand] = depth
+        if tasks.state[parent] == READY:
+            self.on_chained(parent)
+
+    def _taint(self, task: int, cause: int) -> None:
+        self.tasks.cause[task] = min(cause, self.tasks.cause[task] or cause)

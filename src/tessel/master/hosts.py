@@ -1,0 +1,45 @@
+"""What a master knows of each node that it is connected to."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+import xxhash
+
+from tessel.wire.framing import Message
+from tessel.wire.heads import Member
+
+_FIRST_BENCH_SECONDS, _MAX_BENCH_SECONDS = 0.1, 8.0
+
+
+class Halt(Exception):
+    """The job cannot go on. It stays resumable, and the text tells the user why."""
+
+
+@dataclass(eq=False)
+class Host:
+    """One connection's worth of a node. A node that reconnects is a new Host."""
+
+    member: Member
+    send: Callable[[Message], None]
+    alive: bool = True
+    unfit: str = ""  #: Why it can't run this job's tasks.
+    low_on_space: bool = False
+    stored_bytes: int = 0
+    share: int = 0  #: Cores that the job can count on.
+    load: int = 0  #: Cores claimed by the units that it has.
+    kinds: set[int] = field(default_factory=set)
+    strikes: int = 0
+    benched_until: float = 0.0
+    recall_after: float = 0.0
+
+    def __post_init__(self) -> None:
+        self.share = self.member.cores
+        #: Its place on the ring that all jobs choose partners from.
+        self.rank = xxhash.xxh32_intdigest(self.member.name.encode())
+
+    def bench(self, now: float) -> None:
+        """Give the node no work for a while: longer each time, until it stores something."""
+        if now >= self.benched_until:
+            pause = min(_FIRST_BENCH_SECONDS * 2 ** min(self.strikes, 16), _MAX_BENCH_SECONDS)
+            self.benched_until = now + pause
+            self.strikes += 1

@@ -1,0 +1,224 @@
+"""One run of one job, as a state machine: events in, messages out, and no I/O of its own.
+
+Events only update state. `advance` then does whatever has become possible, so a burst of events
+costs one round of decisions and one message to each peer.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Protocol
+
+from tessel.master.blobs import Blobs
+from tessel.master.commits import Commits
+from tessel.master.copies import Copies
+from tessel.master.deliveries import Deliveries
+from tessel.master.dispatch import Dispatcher
+from tessel.master.extents import Extents
+from tessel.master.graph import Graph
+from tessel.master.hosts import Halt, Host
+from tessel.master.ledger import Ledger, read_batches
+from tessel.master.lineage import Lineage
+from tessel.master.resume import Resume, load_packs
+from tessel.master.roster import Roster
+from tessel.master.writers import Writers
+from tessel.store.shelf import Shelf
+from tessel.store.transfer import Transfers
+from tessel.wire import nodes, script
+from tessel.wire.framing import Address, Message
+from tessel.wire.heads import JobRecord, JobStatus
+from tessel.wire.work import Define
+
+FULL_DISK_SECONDS = 60.0  #: With nothing done for this long because disks are full, the job stops.
+_LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
+_MAX_BLOB_BACKLOG_BYTES = 2 * 2**30
+_MIN_CACHE_BYTES = 4 * 2**20
+
+
+class World(Protocol):
+    def to_script(self, message: Message) -> None: ...
+    def append(self, index: int, entry: bytes) -> None: ...
+
+
+@dataclass
+class Spool:
+    """The master's own store, for blobs and for values on their way to the script."""
+
+    address: Address
+    shelf: Shelf
+    transfers: Transfers
+
+
+class Master:
+    def __init__(
+        self,
+        job: JobRecord,
+        entries: Iterable[bytes],
+        window: int,
+        spool: Spool,
+        world: World,
+        now: float,
+    ) -> None:
+        self.now = now  #: The caller keeps it up to date.
+        self._window, self._spool, self._world = window, spool, world
+        extents = Extents(max(window // 16, _MIN_CACHE_BYTES))
+        blobs = Blobs(nodes.pack_number(job.epoch, 0), extents, spool.shelf)
+        self.graph = Graph(extents, blobs)
+        self.copies = Copies(extents, spool.address)
+        self.ledger = Ledger(job.epoch, job.length, world.append)
+        resume = Resume(self.graph, job.epoch, self._notify)
+        for batch in read_batches(entries):
+            load_packs(batch, extents, self.copies, now)
+            resume.load(batch)
+        self.notes = resume.notes
+        self._lineage = Lineage(self.graph, self.copies, job.epoch, self._notify)
+        self.commits = Commits(self.graph, self.copies, self.ledger, self._lineage)
+        self._writers = Writers(job.epoch, self.copies)
+        self.dispatcher = Dispatcher(
+            self.graph, self.copies, self._writers, self.commits, self._lineage
+        )
+        self.roster = Roster(job, self.copies, self.dispatcher, self._notify, now)
+        self._deliveries = Deliveries(
+            self.graph, self.copies, self._lineage, spool.shelf, spool.transfers
+        )
+        self._deliveries.hurry = self.dispatcher.ready.hurry
+        self._deliveries.doubt = self.dispatcher.doubt
+        blobs.on_unused = self.copies.evict
+        resume.begin()
+        self._taken = 0  # Bytes of the window.
+        self._progress = script.Progress(1, [], 0)
+        self._appended_at = self._reported_at = now
+        self._awaited_notes = 0
+        self._full_since: tuple[float, int] | None = None  # And how many tasks were done then.
+
+    def on_script(self, message: script.ToMaster) -> None:
+        graph = self.graph
+        match message:
+            case script.Submit(calls, dropped):
+                first = graph.count
+                graph.submit(calls)
+                self._taken += graph.cost(first, graph.count)
+                graph.release([version for version in dropped if version > 0])
+                for blob in [version for version in dropped if version < 0]:
+                    graph.blobs.drop(blob)
+            case script.Fetch():
+                self._deliveries.fetch(message)
+            case script.Release(request):
+                self._deliveries.release(request)
+            case script.Put(part):
+                graph.blobs.put(part)
+            case Define(_, kind):
+                graph.define(kind)
+                self.dispatcher.add_kind()
+                self.ledger.batch.digests[kind.name] = kind.digest
+            case script.Site(file, line):
+                graph.sites.append(f"{file}:{line}")
+            case script.Note(request, key, value):
+                self.ledger.batch.notes[key] = value
+                self._awaited_notes += 1
+                self.ledger.then(lambda: self._noted(request))
+
+    def on_attached(self, host: Host, message: nodes.Attached) -> None:
+        self.roster.join(host, message, self.ledger.length + self.ledger.busy, self.now)
+        self._writers.join(host)
+
+    def on_lost(self, host: Host) -> None:
+        host.alive = False
+        self.dispatcher.abandon(host)
+        for pack in self._writers.leave(host):
+            self.commits.on_writer_lost(pack)
+        self.roster.leave(host, self.now)
+        self._writers.tick(self.now)
+
+    def on_node(self, host: Host, message: nodes.FromNode) -> None:
+        match message:
+            case nodes.Ran():
+                self.dispatcher.on_ran(host, message)
+            case nodes.Stored(pack, count, stored_bytes):
+                host.strikes = 0
+                self.roster.set_stored_bytes(host, stored_bytes)
+                self.commits.on_stored(pack, count)
+            case nodes.Returned():
+                self.dispatcher.on_returned(host, message, self.now)
+                if message.cause is nodes.Cause.FULL:
+                    self._on_full_disk(f"{host.member.name}: {message.detail}")
+                self.roster.refresh(host, self.now)
+            case nodes.Stranded(pack):
+                self._writers.on_stranded(pack, self.now)
+                self.roster.refresh(host, self.now)
+                if any(other.low_on_space for other in self.copies.hosts.values()):
+                    self._on_full_disk("no node has room for a second copy")
+            case nodes.Sealed(pack):
+                self._writers.on_sealed(pack)
+            case nodes.Held():
+                self.copies.on_held(host, message, self.now)
+            case nodes.Usage():
+                self.roster.on_usage(host, message, self.now)
+            case nodes.Unfit(reason):
+                self.roster.on_unfit(host, reason, self.now)
+
+    def on_appended(self) -> None:
+        self.ledger.on_appended()
+        self.copies.position = self.ledger.length
+
+    def tick(self) -> None:
+        """Call several times a second."""
+        self.roster.tick(self.now, waiting=any(self.graph.unfinished))
+        self._writers.tick(self.now)
+        self.copies.tick(self.now)
+        self._spool.transfers.tick(self.now)
+        self._spool.shelf.reclaim()
+
+    def advance(self) -> None:
+        now, roster = self.now, self.roster
+        self.copies.review(now, may_copy=roster.surveyed(now))
+        self._lineage.review(now, all_connected=roster.all_connected)
+        answered = self._deliveries.answer(now, self._world.to_script)
+        self.dispatcher.dispatch(now)
+        pressed = self._taken - self._released() > self._window // 2
+        idle = not self.dispatcher.units and not self.graph.ready_count
+        ledger = self.ledger
+        if ledger.pending and not ledger.busy:
+            awaited = pressed or idle or self._deliveries.requests or self.dispatcher.tight
+            urgent = self._awaited_notes or (ledger.batch.units and awaited)
+            if urgent or now - self._appended_at >= _LAZY_SECONDS:
+                self._appended_at = now
+                ledger.flush()
+        if answered or pressed or idle or now - self._reported_at >= _LAZY_SECONDS:
+            self._report_progress()
+        for request in answered:
+            self._world.to_script(script.Answer(request))
+
+    def status(self) -> JobStatus:
+        graph = self.graph
+        submitted, running = graph.count - 1, len(self.dispatcher.units)
+        done = max(0, submitted - sum(graph.unfinished) - graph.failed)
+        running = min(running, self.dispatcher.placement.cores)
+        return JobStatus(submitted, done, graph.skipped, running, graph.failed)
+
+    def _released(self) -> int:
+        backlog = self.graph.blobs.backlog_bytes
+        return self.graph.released - self._window * backlog // _MAX_BLOB_BACKLOG_BYTES
+
+    def _report_progress(self) -> None:
+        task, reports = self._deliveries.reports(self.now)
+        progress = script.Progress(self.graph.tasks.ticket[task], reports, self._released())
+        last = self._progress
+        if reports or (progress.settled, progress.released) != (last.settled, last.released):
+            self._progress, self._reported_at = progress, self.now
+            self._world.to_script(progress)
+
+    def _noted(self, request: int) -> None:
+        self._awaited_notes -= 1
+        self._world.to_script(script.Answer(request))
+
+    def _on_full_disk(self, detail: str) -> None:
+        if self._full_since is None or self._full_since[1] != self.commits.executed:
+            self._full_since = self.now, self.commits.executed
+        elif self.now - self._full_since[0] > FULL_DISK_SECONDS:
+            raise Halt(
+                f"the nodes' disks are full ({detail}), and nothing that could free space can run."
+                " Make room or add nodes, then run the same command to resume."
+            )
+
+    def _notify(self, text: str) -> None:
+        self._world.to_script(script.Notice(text))

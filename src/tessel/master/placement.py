@@ -1,0 +1,93 @@
+"""Which node a unit goes to.
+
+Each node is kept a little over its share of cores, so that a worker never waits for the master.
+A unit goes where its largest input is if that costs no idle core, or if moving the input would cost
+more than waiting. When cores idle and nothing is ready, queued units are taken back.
+"""
+
+from collections.abc import Iterable
+
+from tessel.master.hosts import Host
+from tessel.wire.nodes import Recall
+from tessel.wire.work import Kind
+
+_TRANSFER_BYTES_A_SECOND = 500e6
+_RECALL_SECONDS = 0.02
+
+
+def weight(kind: Kind, host: Host) -> int:
+    """Return the cores that a task keeps from others, by its claim on cores or on memory."""
+    cores = host.member.cores
+    if not kind.memory:
+        return min(kind.cores, cores)
+    return min(max(kind.cores, cores // max(1, host.member.memory // kind.memory)), cores)
+
+
+class Placement:
+    def __init__(self) -> None:
+        self.cores = 0  #: The shares of the hosts in use.
+        self.load = 0
+        self.usable: dict[Host, None] = {}
+        self.roomy: dict[Host, None] = {}  #: Those that can take another unit.
+        self._idle: dict[Host, None] = {}  # Those that could start it now.
+        self._shares: dict[Host, int] = {}
+
+    def update(self, host: Host, usable: bool) -> None:
+        """Call whenever a host's share or health may have changed."""
+        self.cores -= self._shares.pop(host, 0)
+        if usable:
+            self.usable[host], self._shares[host] = None, host.share
+            self.cores += host.share
+        else:
+            self.usable.pop(host, None)
+        self.charge(host, 0)
+
+    def charge(self, host: Host, cores: int) -> None:
+        host.load += cores
+        self.load += cores
+        usable = host in self.usable
+        for hosts, limit in (self._idle, host.share), (self.roomy, 2 * host.share):
+            hosts.pop(host, None)  # So that the longest unused comes first.
+            if usable and host.load < limit:
+                hosts[host] = None
+
+    def fitting(self, kind: Kind) -> dict[Host, None]:
+        """Return the hosts with room that are large enough for a task, if any host is."""
+        if kind.cores == 1 and not kind.memory:
+            return self.roomy
+        large = {
+            host: None
+            for host in self.usable
+            if host.member.cores >= kind.cores and host.member.memory >= kind.memory
+        }
+        return {host: None for host in self.roomy if host in large} if large else self.roomy
+
+    def choose(
+        self, allowed: dict[Host, None], near: Iterable[Host], size: int, seconds: float
+    ) -> Host:
+        """Choose for a unit of `seconds`, whose largest input has `size` bytes and is `near`."""
+        local = [host for host in near if host in allowed]
+        for host in local:
+            if host in self._idle:
+                return host
+        if local and size / _TRANSFER_BYTES_A_SECOND > seconds:
+            return local[0]
+        for host in self._idle:
+            if host in allowed:
+                return host
+        return local[0] if local else next(iter(allowed))
+
+    def rebalance(self, hosts: Iterable[Host], now: float) -> None:
+        """Nothing is ready, so take queued units back for the cores that idle."""
+        if not self._idle:
+            return
+        spare = [host.share - host.load for host in self._idle]
+        left, widest = sum(spare), max(spare)
+        for host in hosts:
+            queued = host.load - host.share if host in self.usable else host.load
+            if queued > 0 and now >= host.recall_after:
+                host.recall_after = now + _RECALL_SECONDS
+                host.send(Recall(min(queued, left), widest))
+                left -= queued
+                if left <= 0:
+                    return

@@ -1,0 +1,112 @@
+"""Picking a job up from its ledger.
+
+The script submits everything again. A call is skipped if the ledger has a task at the same place
+with the same fingerprint, and that task read the very inputs that the call would. Within one epoch
+a task is done only once, so the last test needs only epochs: no input may have been decided in a
+later run than the one that recorded its reader.
+"""
+
+from collections.abc import Callable
+
+from tessel.master.copies import Copies, Pack
+from tessel.master.extents import FREED, Extents
+from tessel.master.graph import Graph
+from tessel.master.ledger import Batch, Done
+
+
+def load_packs(batch: Batch, extents: Extents, copies: Copies, now: float) -> None:
+    """Replay what a batch says of packs and extents."""
+    for number, holders in batch.packs.items():
+        copies.add_pack(Pack(number, now, away=set(holders)))
+    for unit in batch.units:
+        for number, extent in enumerate(unit.extents, unit.first_extent):
+            copies.add_extent(extent, number)
+    for number in batch.freed:
+        # The extents of squashed units are freed without ever having been recorded.
+        if number < extents.count and extents.references[number] > 0:
+            copies.free(number)
+
+
+class Resume:
+    def __init__(self, graph: Graph, epoch: int, notify: Callable[[str], None]) -> None:
+        self.notes: dict[str, bytes] = {}
+        self._graph, self._epoch, self._notify = graph, epoch, notify
+        self._digests: dict[str, int] = {}
+        self._end_task = self._end_version = 0
+        self._explained: set[tuple[int, str]] = set()
+
+    def load(self, batch: Batch) -> None:
+        self.notes.update(batch.notes)
+        self._digests.update(batch.digests)
+        for unit in batch.units:
+            self._load_unit(unit, batch.epoch)
+
+    def begin(self) -> None:
+        """Count the references to what was loaded, and start comparing calls with it."""
+        graph, extents = self._graph, self._graph.extents
+        extent, references = graph.versions.extent, extents.references
+        for version in range(1, self._end_version):
+            if number := extent[version]:
+                if references[number] == FREED:
+                    extent[version] = 0
+                else:
+                    references[number] += 1
+        for number in range(1, extents.count):
+            if references[number] > 0:
+                extents.release(number)
+        if self._end_task:
+            graph.recorded, graph.blobs.keep_all = self._matches, True
+
+    def _load_unit(self, unit: Done, epoch: int) -> None:
+        tasks, versions = self._graph.tasks, self._graph.versions
+        if unit.tasks:
+            self._end_task = max(self._end_task, max(unit.tasks)[0] + 1)
+            self._end_version = max(self._end_version, max(unit.tasks)[3])
+            tasks.reserve(self._end_task)
+            versions.reserve(self._end_version)
+        for task, fingerprint, ticket, end in unit.tasks:
+            tasks.fingerprint[task], tasks.epoch[task] = fingerprint, epoch
+            for version in range(ticket, end):
+                if versions.producer[version]:
+                    versions.extent[version] = versions.size[version] = 0
+                    versions.checksum[version] = 0
+                versions.producer[version], versions.epoch[version] = task, epoch
+        for task, unchecked in unit.redone:
+            tasks.epoch[task] = epoch
+            for version in unchecked:
+                versions.epoch[version] = epoch
+        for version, part, start, size, checksum in unit.stored:
+            versions.extent[version], versions.start[version] = unit.first_extent + part, start
+            versions.size[version], versions.checksum[version] = size, checksum
+
+    def _matches(self, task: int, fingerprint: int, inputs: list[int]) -> bool:
+        graph, tasks, versions = self._graph, self._graph.tasks, self._graph.versions
+        own = range(tasks.ticket[task], tasks.ticket[task + 1])
+        if task >= self._end_task and own.start >= self._end_version:
+            graph.recorded, graph.blobs.keep_all = None, False
+            return False
+        if tasks.fingerprint[task] == fingerprint:
+            epoch = tasks.epoch[task]
+            if all(versions.producer[version] == task for version in own) and all(
+                version < 0 or versions.epoch[version] <= epoch for version in inputs
+            ):
+                return True
+            self._explain(task, "a task that it depends on has run again")
+        elif tasks.fingerprint[task]:
+            kind = graph.kinds[tasks.kind[task]]
+            if self._digests.get(kind.name, kind.digest) != kind.digest:
+                self._explain(task, "its code, or code that it calls, has changed")
+            else:
+                self._explain(task, "its arguments, inputs or place in the script have changed")
+        for version in own:
+            if versions.extent[version]:
+                graph.extents.release(versions.extent[version])
+            versions.extent[version] = versions.size[version] = versions.checksum[version] = 0
+            versions.epoch[version] = self._epoch
+        return False
+
+    def _explain(self, task: int, reason: str) -> None:
+        key = self._graph.tasks.site[task], reason
+        if key not in self._explained:
+            self._explained.add(key)
+            self._notify(f"{self._graph.describe(task)} runs again: {reason}")

@@ -1,0 +1,126 @@
+"""Which nodes the job can use just now."""
+
+from collections.abc import Callable
+
+from tessel.master.copies import Copies
+from tessel.master.dispatch import Dispatcher
+from tessel.master.hosts import Halt, Host
+from tessel.wire.heads import JobRecord, Member
+from tessel.wire.nodes import Attached, Usage
+
+_GATHER_SECONDS = 0.5  # Work waits this long for every member, so that partners are well chosen.
+_SURVEY_SECONDS = 10.0  # Repair waits this long: a pack's holders may simply not have connected.
+_NOTICE_SECONDS = 10.0
+
+
+class Roster:
+    def __init__(
+        self,
+        job: JobRecord,
+        copies: Copies,
+        dispatcher: Dispatcher,
+        notify: Callable[[str], None],
+        now: float,
+    ) -> None:
+        self.all_connected = False
+        self.stored_peak_bytes = 0
+        self._job, self._copies, self._dispatcher, self._notify = job, copies, dispatcher, notify
+        self._hosts = copies.hosts
+        self._members: set[str] = set()
+        self._began = self._last_usable = now
+        self._gathered = self._surveyed = self._enough = False
+        self._stored_bytes = 0
+
+    def on_members(self, members: list[Member], now: float) -> None:
+        self._members = {member.name for member in members}
+        for member in members:
+            host = self._hosts.get(member.name)
+            if host and host.member.address == member.address:
+                host.member = member
+        self._review(now)
+
+    def join(self, host: Host, attached: Attached, ledger_length: int, now: float) -> None:
+        name = host.member.name
+        if attached.epoch > self._job.epoch:
+            raise Halt(f"a later run has taken this job over, says node {name}")
+        if attached.position > ledger_length:
+            raise Halt(
+                f"node {name} has seen {attached.position} entries of the job's ledger, and the"
+                f" heads have {ledger_length}: they have lost records. Restore them, or use"
+                " --fresh."
+            )
+        self._copies.join(host, attached.packs)
+        if not self._review(now):
+            self.refresh(host, now)
+
+    def leave(self, host: Host, now: float) -> None:
+        self.set_stored_bytes(host, 0)
+        self.refresh(host, now)
+        self._copies.leave(host)
+        self._review(now)
+
+    def on_usage(self, host: Host, usage: Usage, now: float) -> None:
+        changed = host.low_on_space != usage.low_on_space
+        host.share, host.low_on_space = usage.share, usage.low_on_space
+        self.set_stored_bytes(host, usage.stored_bytes)
+        if changed:
+            self._review(now)
+        self.refresh(host, now)
+
+    def on_unfit(self, host: Host, reason: str, now: float) -> None:
+        if not host.unfit:
+            host.unfit = f"node {host.member.name} cannot run this job's tasks: {reason}"
+            if self.all_connected and all(other.unfit for other in self._hosts.values()):
+                raise Halt(host.unfit)
+            self._notify(host.unfit)
+        self._review(now)
+        self.refresh(host, now)
+        self._dispatcher.abandon(host)
+
+    def set_stored_bytes(self, host: Host, stored_bytes: int) -> None:
+        self._stored_bytes += stored_bytes - host.stored_bytes
+        host.stored_bytes = stored_bytes
+        self.stored_peak_bytes = max(self.stored_peak_bytes, self._stored_bytes)
+
+    def surveyed(self, now: float) -> bool:
+        return now - self._began > _SURVEY_SECONDS or self._surveyed
+
+    def refresh(self, host: Host, now: float) -> None:
+        usable = (
+            self._enough
+            and host.alive
+            and not (host.unfit or host.member.draining or now < host.benched_until)
+            and (self._dispatcher.tight or not host.low_on_space)
+        )
+        self._dispatcher.placement.update(host, usable)
+
+    def tick(self, now: float, *, waiting: bool) -> None:
+        if not self._review(now):
+            for host in self._hosts.values():
+                if host.benched_until or host.member.draining:
+                    if now >= host.benched_until:
+                        host.benched_until = 0.0
+                    self.refresh(host, now)
+        if self._enough or not waiting:
+            self._last_usable = now
+        elif now - self._last_usable > _NOTICE_SECONDS:
+            self._last_usable = float("inf")
+            self._notify(
+                f"waiting for nodes: outputs need two, and {len(self._hosts)} can be reached"
+            )
+
+    def _review(self, now: float) -> bool:
+        """Work out what depends on all hosts. Return whether each had to be looked at again."""
+        hosts = self._hosts
+        self.all_connected = len(hosts) >= 2 and self._members <= hosts.keys()
+        self._surveyed |= self.all_connected
+        self._gathered |= self.all_connected or now - self._began > _GATHER_SECONDS
+        staying = [host for host in hosts.values() if not host.member.draining]
+        enough = self._gathered and len(staying) >= 2
+        tight = all(host.low_on_space or host.unfit for host in staying)
+        if (enough, tight) == (self._enough, self._dispatcher.tight):
+            return False
+        self._enough, self._dispatcher.tight = enough, tight
+        for host in hosts.values():
+            self.refresh(host, now)
+        return True

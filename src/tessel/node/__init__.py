@@ -1,0 +1,1 @@
+"""The process that runs a machine's workers and holds its packs."""

@@ -1,0 +1,76 @@
+"""One job's data on this node. It outlives the job's masters, and serves peers without one."""
+
+from collections.abc import Callable
+
+from tessel.store.disk import Disk
+from tessel.store.parts import checksum
+from tessel.store.shelf import Shelf
+from tessel.store.transfer import Answer, Network, Transfers
+from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want
+from tessel.wire.work import Part
+
+
+class JobData:
+    def __init__(self, job: str, disk: Disk, network: Network) -> None:
+        self.id = job
+        self.shelf = Shelf(disk)
+        self.transfers = Transfers(job, self.shelf, network)
+        self.epoch, self.position = disk.load_mark()
+
+    def obey(self, epoch: int, position: int) -> None:
+        """Remember how far the job's records had got, so that older ones can be recognised."""
+        if epoch > self.epoch or position > self.position:
+            self.epoch, self.position = max(epoch, self.epoch), max(position, self.position)
+            self.shelf.disk.save_mark(self.epoch, self.position)
+
+    def free(self, order: Free) -> None:
+        self.obey(self.epoch, order.position)
+        self.transfers.free(order.extents, order.packs)
+
+    def vacate(self) -> None:
+        self.transfers.free([], list(self.shelf.packs()))
+
+    def keep(self, request: Keep, answer: Answer) -> None:
+        """Mirror a round of another node's outcomes."""
+        try:
+            for extent, data in zip(request.extents, request.data, strict=True):
+                if data is not None and checksum(data) == extent.checksum:
+                    self.shelf.add(extent, Part(extent.size, extent.checksum, data))
+        except OSError as error:
+            self.transfers.write_error = error
+            answer(None)
+            return
+        wants = [Want(extent, [request.writer]) for extent in request.extents]
+        self._make_durable(wants, lambda missing: answer(None if missing else b""), urgent=True)
+
+    def hold(self, order: Hold, answer: Callable[[Held], None], *, trim: bool) -> None:
+        def finish(missing: list[Extent]) -> None:
+            answer(Held(order.pack, [extent.offset for extent in missing]))
+
+        for extent in order.doubted:
+            self.shelf.doubt(extent)
+        if trim:
+            self.shelf.trim(order.pack, order.extents)
+        wants = [Want(extent, order.sources) for extent in order.extents]
+        self._make_durable(wants, finish, urgent=False, account=order.pack if trim else None)
+
+    def _make_durable(
+        self,
+        wants: list[Want],
+        done: Callable[[list[Extent]], None],
+        *,
+        urgent: bool,
+        account: int | None = None,
+    ) -> None:
+        extents = [want.extent for want in wants]
+
+        def gathered(_: list[Extent]) -> None:
+            if account is not None:
+                self.shelf.account_for(account, self.transfers.arriving(account))
+            # Only what was here before the sync, and is still here after it, counts.
+            here = {extent for extent in extents if extent in self.shelf}
+            self.shelf.disk.sync(
+                here, lambda: done([e for e in extents if e not in here or e not in self.shelf])
+            )
+
+        self.transfers.gather(wants, gathered, urgent=urgent)

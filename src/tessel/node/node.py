@@ -1,0 +1,147 @@
+"""A node's decisions, apart from its sockets, files and processes: who may do what to which job."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol
+
+from tessel.node.cores import Cores
+from tessel.node.job import JobData
+from tessel.node.session import Line, Session, Workers
+from tessel.store.disk import Disk
+from tessel.store.transfer import Network
+from tessel.wire import nodes as wire
+from tessel.wire.framing import ProtocolError
+from tessel.wire.heads import Member, NodeStatus
+
+
+class Machine(Protocol):
+    """What a node needs of the world."""
+
+    def stored_jobs(self) -> list[str]: ...
+    def open_disk(self, job: str) -> Disk: ...
+    def make_workers(self, session: Session) -> Workers: ...
+    def low_on_space(self, stored_bytes: int) -> bool: ...
+
+
+class Node:
+    def __init__(self, member: Member, machine: Machine, network: Network) -> None:
+        self._name, self._address = member.name, member.address
+        self._cores = Cores(member.cores, member.memory)
+        self._machine, self._network = machine, network
+        self._jobs: dict[str, JobData] = {}
+        self._finished: set[str] = set()
+        self._sessions: dict[Line, Session] = {}
+        self._caretakers: dict[Line, JobData] = {}
+        self._sent_bytes = 0  # By jobs that have finished.
+        self._now = 0.0
+        for job in machine.stored_jobs():
+            self._data(job)
+
+    def on_message(self, line: Line, message: wire.ToNode) -> None:
+        if isinstance(message, wire.Read | wire.Keep):
+            self._serve_peer(line, message)
+        elif isinstance(message, wire.Attach):
+            self._attach(line, message)
+        elif session := self._sessions.get(line):
+            if isinstance(message, wire.Discard):
+                del self._sessions[line]
+                session.end()
+                self._discard(session.data.id, line.close)
+            else:
+                session.on_message(message)
+        elif line in self._caretakers and isinstance(message, wire.Hold):
+            self._caretakers[line].hold(message, line.send, trim=False)
+        elif line in self._caretakers and isinstance(message, wire.Vacate):
+            data = self._caretakers[line]
+            # A master that has come back may have stored what the caretaker never heard of.
+            if all(session.data is not data for session in self._sessions.values()):
+                data.vacate()
+        else:
+            raise ProtocolError(
+                f"{type(message).__name__} from a peer that is not the job's master"
+            )
+
+    def on_close(self, line: Line) -> None:
+        self._caretakers.pop(line, None)
+        if session := self._sessions.pop(line, None):
+            session.end()
+
+    def on_finished(self, jobs: list[str]) -> None:
+        """The heads say that these jobs are over."""
+        for job in jobs:
+            self._discard(job, lambda: None)
+
+    def tick(self, now: float) -> None:
+        self._now = now
+        for data in self._jobs.values():
+            data.transfers.tick(now)
+            data.shelf.reclaim()
+        if self._sessions:
+            low_on_space = self._machine.low_on_space(self._stored_bytes())
+            for session in self._sessions.values():
+                session.report(low_on_space)
+
+    def status(self) -> NodeStatus:
+        sent = self._sent_bytes + sum(data.transfers.sent_bytes for data in self._jobs.values())
+        return NodeStatus(self._stored_bytes(), sent, self._cores.busy_cores, list(self._jobs))
+
+    def _stored_bytes(self) -> int:
+        return sum(data.shelf.stored_bytes for data in self._jobs.values())
+
+    def _data(self, job: str) -> JobData:
+        if job not in self._jobs:
+            self._jobs[job] = JobData(job, self._machine.open_disk(job), self._network)
+            self._jobs[job].transfers.tick(self._now)
+        return self._jobs[job]
+
+    def _serve_peer(self, line: Line, message: wire.Read | wire.Keep) -> None:
+        answer = partial(_reply, line, message.request)
+        if message.job in self._finished:
+            answer(None)
+        elif isinstance(message, wire.Read):
+            self._data(message.job).transfers.serve(message, answer)
+        else:
+            self._data(message.job).keep(message, answer)
+
+    def _attach(self, line: Line, attach: wire.Attach) -> None:
+        if attach.job in self._finished or attach.node != self._name:
+            line.close()
+            return
+        data = self._data(attach.job)
+        line.send(wire.Attached(sorted(data.shelf.packs()), data.epoch, data.position))
+        if attach.setup is None:
+            self._caretakers[line] = data
+        elif attach.epoch < data.epoch:
+            line.close()
+        else:
+            self._disconnect(data, caretakers=False)
+            data.obey(attach.epoch, data.position)
+            self._sessions[line] = Session(
+                attach,
+                line,
+                data,
+                self._cores,
+                self._address,
+                self._network,
+                self._machine.make_workers,
+            )
+
+    def _disconnect(self, data: JobData, *, caretakers: bool) -> None:
+        lines = [line for line, session in self._sessions.items() if session.data is data]
+        if caretakers:
+            lines += [line for line, tended in self._caretakers.items() if tended is data]
+        for line in lines:
+            self.on_close(line)
+            line.close()
+
+    def _discard(self, job: str, done: Callable[[], None]) -> None:
+        if data := self._jobs.pop(job, None):
+            self._finished.add(job)
+            self._disconnect(data, caretakers=True)
+            self._sent_bytes += data.transfers.sent_bytes
+            data.transfers.stop()
+            data.shelf.disk.destroy(done)
+
+
+def _reply(line: Line, request: int, data: bytes | None) -> None:
+    line.send(wire.Reply(request, data))

@@ -1,0 +1,181 @@
+"""One master's use of this node, for as long as their connection lasts.
+
+A unit's inputs are gathered as soon as it arrives, while others run. It then queues for cores, runs
+on a worker, and its outputs go into the open pack. When the connection ends all units are dropped:
+the master assumes nothing of a node that it has lost.
+"""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Protocol
+
+from tessel.node.cores import Booking, Cores, Tenant
+from tessel.node.job import JobData
+from tessel.node.writer import PackWriter
+from tessel.store.parts import remove_files
+from tessel.store.transfer import Network
+from tessel.wire import nodes as wire
+from tessel.wire.framing import Address, Message
+from tessel.wire.nodes import Cause, Extent, Ran, Returned, Usage
+from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
+
+_SMALL_PART_BYTES = 256 * 1024
+
+
+class Line(Protocol):
+    """The connection to a master."""
+
+    def send(self, message: Message) -> None: ...
+    def close(self) -> None: ...
+
+
+class Workers(Protocol):
+    """The job's worker processes. They report to `Session.on_worker`, never from within a call."""
+
+    def define(self, definition: Define) -> None: ...
+    def start(self, unit: int, kind: Kind, work: Work) -> None: ...
+    def kill(self, unit: int) -> None: ...
+    def close(self) -> None: ...
+
+
+class Session:
+    def __init__(
+        self,
+        attach: wire.Attach,
+        line: Line,
+        data: JobData,
+        cores: Cores,
+        address: Address,
+        network: Network,
+        make_workers: Callable[["Session"], Workers],
+    ) -> None:
+        self.attach, self.line, self.data = attach, line, data
+        self._cores, self._address, self._network = cores, address, network
+        self._tenant = Tenant(attach.user, self._start)
+        self._workers = make_workers(self)
+        self._kinds: dict[int, Kind] = {}
+        self._bookings: dict[int, Booking] = {}
+        self._writer: PackWriter | None = None
+        self._usage: Usage | None = None
+        cores.tenants.append(self._tenant)
+
+    def on_message(self, message: wire.FromMaster) -> None:
+        match message:
+            case wire.Run():
+                self._book(message)
+            case wire.Free():
+                self.data.free(message)
+            case wire.Cancel(unit):
+                if unit in self._bookings:
+                    self._abandon(unit)
+                    self._cores.fill()
+            case wire.Recall(cores, widest):
+                self._give_back(cores, widest)
+            case Define(number, kind):
+                self._kinds[number] = kind
+                self._workers.define(message)
+            case wire.Open():
+                if self._writer:
+                    self._writer.seal()
+                self._writer = PackWriter(
+                    self.data.id,
+                    message,
+                    self._address,
+                    self.data.shelf,
+                    self._network,
+                    self.line.send,
+                )
+            case wire.Vacate():
+                self.data.vacate()
+            case wire.Hold():
+                self.data.hold(message, self.line.send, trim=True)
+
+    def on_worker(self, unit: int, news: Finished | Corrupt | Full | Returned) -> None:
+        booking = self._bookings[unit]
+        if not (isinstance(news, Finished) and news.outcome.continuing):
+            # The worker gets its next unit before anything else is done.
+            self._release(unit)
+            self._cores.fill()
+        match news:
+            case Finished():
+                self._store(unit, news)
+            case Corrupt(index):
+                extent = booking.run.inputs[index].extent
+                self.data.shelf.doubt(extent)
+                self.line.send(Returned(unit, Cause.NO_INPUT, missing=extent))
+            case Full(reason):
+                self.line.send(Returned(unit, Cause.FULL, reason))
+            case Returned():
+                self.line.send(news)
+
+    def report(self, low_on_space: bool) -> None:
+        usage = Usage(self._cores.share(self._tenant), self.data.shelf.stored_bytes, low_on_space)
+        if usage != self._usage:
+            self._usage = usage
+            self.line.send(usage)
+
+    def end(self) -> None:
+        for unit in list(self._bookings):
+            self._release(unit)
+        self._workers.close()
+        self._cores.tenants.remove(self._tenant)
+        self._cores.fill()
+
+    def _book(self, run: wire.Run) -> None:
+        kind, cores = self._kinds[run.kind], self._cores
+        booking = Booking(run, min(kind.cores, cores.cores), min(kind.memory, cores.memory))
+        self._bookings[run.unit] = booking
+        self.data.transfers.gather(run.inputs, partial(self._gathered, booking))
+
+    def _gathered(self, booking: Booking, missing: list[Extent]) -> None:
+        if booking.withdrawn:
+            return
+        if not missing:
+            self._cores.enqueue(self._tenant, booking)
+            return
+        unit, transfers = booking.run.unit, self.data.transfers
+        self._release(unit)
+        if transfers.write_error:
+            self.line.send(Returned(unit, Cause.FULL, str(transfers.write_error)))
+            transfers.write_error = None
+        else:
+            self.line.send(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
+
+    def _start(self, booking: Booking) -> None:
+        run, locate = booking.run, self.data.shelf.disk.locate
+        work = Work(run.body, [locate(want.extent) for want in run.inputs])
+        self._workers.start(run.unit, self._kinds[run.kind], work)
+
+    def _store(self, unit: int, finished: Finished) -> None:
+        assert self._writer, "the master opens a pack before it sends work"
+        parts = finished.parts
+        try:
+            extents = self._writer.append(parts)
+        except OSError as error:
+            remove_files(parts)
+            if unit in self._bookings:
+                self._abandon(unit)
+                self._cores.fill()
+            self.line.send(Returned(unit, Cause.FULL, str(error)))
+            return
+        small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
+        self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
+        self._writer.commit()
+
+    def _give_back(self, cores: int, widest: int) -> None:
+        waiting = [b for b in self._bookings.values() if not b.started and b.cores <= widest]
+        for booking in sorted(waiting, key=lambda booking: -booking.run.priority):
+            if cores <= 0:
+                break
+            cores -= booking.cores
+            self._release(booking.run.unit)
+            self.line.send(Returned(booking.run.unit, Cause.RECALLED))
+        self._cores.fill()
+
+    def _abandon(self, unit: int) -> None:
+        if self._bookings[unit].started:
+            self._workers.kill(unit)
+        self._release(unit)
+
+    def _release(self, unit: int) -> None:
+        self._cores.release(self._tenant, self._bookings.pop(unit))

@@ -1,0 +1,262 @@
+"""One job's worker processes on this node, and the limits that they are held to."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass, field
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from tessel.node.session import Session
+from tessel.store.parts import remove_files
+from tessel.wire import template
+from tessel.wire.connection import Connection, adopt
+from tessel.wire.framing import Message
+from tessel.wire.nodes import Cause, Returned, Stderr, Unfit
+from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
+
+_IDLE_SECONDS = 60.0
+_MEMORY_POLL_SECONDS = 0.1
+_OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
+
+
+@dataclass(eq=False)
+class _Worker:
+    number: int
+    connection: Connection | None = None
+    unsent: list[Message] = field(default_factory=list)
+    pid: int = 0
+    defined: int = 0  # How many definitions it has been sent.
+    unit: int | None = None
+    kind: Kind | None = None
+    timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
+    idle_since: float = 0.0
+
+    def send(self, message: Message) -> None:
+        if self.connection:
+            self.connection.send(message)
+        else:
+            self.unsent.append(message)
+
+
+class WorkerPool:
+    def __init__(self, session: Session, root: Path) -> None:
+        self._session, self._root = session, root
+        self._loop = asyncio.get_running_loop()
+        self._definitions: list[Define] = []
+        self._numbers = itertools.count()
+        self._workers: dict[int, _Worker] = {}
+        self._idle: list[_Worker] = []
+        self._by_unit: dict[int, _Worker] = {}
+        self._control: socket.socket | None = None
+        self._tasks: set[asyncio.Task[object]] = set()
+        self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
+
+    def define(self, definition: Define) -> None:
+        self._definitions.append(definition)
+
+    def start(self, unit: int, kind: Kind, work: Work) -> None:
+        try:
+            worker = self._idle.pop() if self._idle else self._fork()
+        except OSError as error:
+            worker = self._by_unit[unit] = _Worker(-1, unit=unit)
+            self._loop.call_soon(self._lose, worker, Cause.FULL, f"cannot start a worker: {error}")
+            return
+        worker.unit, worker.kind = unit, kind
+        self._by_unit[unit] = worker
+        for definition in self._definitions[worker.defined :]:
+            worker.send(definition)
+        worker.defined = len(self._definitions)
+        worker.send(work)
+        if worker.connection:
+            worker.connection.flush()
+        if worker.pid:
+            self._enforce_limits(worker)
+
+    def kill(self, unit: int) -> None:
+        self._end(self._by_unit[unit])
+
+    def close(self) -> None:
+        self._sweep.cancel()
+        for worker in [*self._workers.values(), *self._by_unit.values()]:
+            self._forget(worker)
+        self._close_control()
+
+    def _fork(self) -> _Worker:
+        control = self._control or self._start_template()
+        worker = _Worker(next(self._numbers))
+        ours, theirs = socket.socketpair()
+        # If the template has died, reading its socket will tell.
+        with theirs, contextlib.suppress(ConnectionError):
+            order = template.encode(template.Fork(worker.number))
+            socket.send_fds(control, [order], [theirs.fileno()])
+
+        def opened(connection: Connection) -> None:
+            worker.connection = connection
+            connection.on_message = partial(self._on_news, worker)
+            for message in worker.unsent:
+                connection.send(message)
+            worker.unsent.clear()
+            if worker.number not in self._workers:
+                connection.close()
+
+        task: asyncio.Task[object] = asyncio.create_task(
+            adopt(ours, Finished | Corrupt | Full, opened)
+        )
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        self._workers[worker.number] = worker
+        return worker
+
+    def _start_template(self) -> socket.socket:
+        setup = self._session.attach.setup
+        assert setup is not None
+        folder = Path(tempfile.mkdtemp(dir=self._root))
+        (folder / "setup").write_bytes(msgspec.msgpack.encode(setup))
+        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with theirs:
+            process = subprocess.Popen(
+                [sys.executable, "-P", "-m", "tessel.worker", str(theirs.fileno()), str(folder)],
+                env=os.environ | setup.environment,
+                pass_fds=[theirs.fileno()],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,
+                process_group=0,  # So that it outlives a kill of the node's group, to clean up.
+            )
+        assert process.stderr is not None
+        self._loop.add_reader(process.stderr.fileno(), self._on_stderr, process, folder)
+        self._loop.add_reader(ours.fileno(), self._on_template, ours)
+        self._control = ours
+        return ours
+
+    def _close_control(self) -> None:
+        if self._control:
+            self._loop.remove_reader(self._control.fileno())
+            self._control.close()
+            self._control = None
+
+    def _on_stderr(self, process: "subprocess.Popen[bytes]", folder: Path) -> None:
+        assert process.stderr is not None
+        if data := os.read(process.stderr.fileno(), 2**16):
+            self._session.line.send(Stderr(data))
+            return
+        # The template and all its workers have gone.
+        self._loop.remove_reader(process.stderr.fileno())
+        process.stderr.close()
+        self._loop.run_in_executor(None, process.wait)
+        self._loop.run_in_executor(None, partial(shutil.rmtree, folder, ignore_errors=True))
+
+    def _on_template(self, control: socket.socket) -> None:
+        try:
+            packet = control.recv(template.MAX_PACKET_BYTES)
+        except ConnectionResetError:  # It left orders unread. What it said last is still there.
+            return
+        match template.decode_news(packet) if packet else None:
+            case template.Forked(number, pid) if number in self._workers:
+                self._workers[number].pid = pid
+                self._enforce_limits(self._workers[number])
+            case template.Exited(number, status) if number in self._workers:
+                cause = Cause.KILLED if status in _OUTSIDE_SIGNALS else Cause.CRASHED
+                self._lose(self._workers[number], cause, _describe_exit(status))
+            case template.Unprepared(reason):
+                self._session.line.send(Unfit(reason))
+            case None:
+                self._close_control()
+                self._idle.clear()
+                for worker in list(self._workers.values()):
+                    if worker.pid:
+                        with contextlib.suppress(ProcessLookupError):
+                            os.killpg(worker.pid, signal.SIGKILL)
+                    self._lose(worker, Cause.KILLED, "lost its template process")
+
+    def _on_news(self, worker: _Worker, news: Finished | Corrupt | Full) -> None:
+        unit = worker.unit
+        if unit is None:
+            remove_files(news.parts if isinstance(news, Finished) else [])
+            return
+        if not (isinstance(news, Finished) and news.outcome.continuing):
+            self._vacate(worker)
+            worker.idle_since = self._loop.time()
+            self._idle.append(worker)
+        self._session.on_worker(unit, news)
+
+    def _enforce_limits(self, worker: _Worker) -> None:
+        kind = worker.kind
+        if kind and kind.timeout:
+            detail = f"ran past its timeout of {kind.timeout:g} s"
+            worker.timers["time"] = self._loop.call_later(
+                kind.timeout, self._lose, worker, Cause.CRASHED, detail
+            )
+        if kind and kind.memory:
+            self._watch_memory(worker, kind.memory, None)
+
+    def _watch_memory(self, worker: _Worker, limit: int, baseline: int | None) -> None:
+        used = _private_bytes(worker.pid)
+        if baseline is not None and used - baseline > limit:
+            detail = f"ran out of memory: it used {used - baseline:,} bytes and asked for {limit:,}"
+            self._lose(worker, Cause.CRASHED, detail)
+            return
+        worker.timers["memory"] = self._loop.call_later(
+            _MEMORY_POLL_SECONDS, self._watch_memory, worker, limit, baseline or used
+        )
+
+    def _lose(self, worker: _Worker, cause: Cause, detail: str) -> None:
+        unit = worker.unit
+        self._end(worker)
+        if unit is not None:
+            self._session.on_worker(unit, Returned(unit, cause, detail))
+
+    def _end(self, worker: _Worker) -> None:
+        self._forget(worker)
+        if self._control:
+            with contextlib.suppress(ConnectionError):
+                self._control.send(template.encode(template.Kill(worker.number)))
+
+    def _forget(self, worker: _Worker) -> None:
+        self._vacate(worker)
+        self._workers.pop(worker.number, None)
+        if worker in self._idle:
+            self._idle.remove(worker)
+        if worker.connection:
+            worker.connection.close()
+
+    def _vacate(self, worker: _Worker) -> None:
+        if worker.unit is not None:
+            del self._by_unit[worker.unit]
+        worker.unit = worker.kind = None
+        while worker.timers:
+            worker.timers.popitem()[1].cancel()
+
+    def _retire_idle(self) -> None:
+        for worker in list(self._idle):
+            if worker.idle_since < self._loop.time() - _IDLE_SECONDS:
+                self._end(worker)
+        self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
+
+
+def _describe_exit(status: int) -> str:
+    if status >= 0:
+        return f"ended its process with exit status {status}"
+    return f"was ended by {signal.Signals(-status).name} ({signal.strsignal(-status)})"
+
+
+def _private_bytes(pid: int) -> int:
+    """Return what a process and its descendants have in memory, apart from mapped files."""
+    try:
+        usage = psutil.Process(pid).memory_info()
+        # psutil finds children by reading every process on the machine, which is too slow here.
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except (psutil.Error, OSError):
+        return 0
+    return int(usage.rss - usage.shared) + sum(_private_bytes(int(child)) for child in children)

@@ -1,0 +1,86 @@
+"""Requests to other members, over connections that are made when needed and closed when idle."""
+
+import asyncio
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from tessel.store.transfer import Answer
+from tessel.wire.connection import Connection, Credentials, connect
+from tessel.wire.framing import Address, ProtocolError
+from tessel.wire.nodes import Keep, Read, Reply
+
+_IDLE_SECONDS = 30.0
+_RETRY_SECONDS = 1.0
+
+
+@dataclass
+class _Peer:
+    connection: Connection | None = None
+    unsent: list[Read | Keep] = field(default_factory=list)
+    answers: dict[int, Answer] = field(default_factory=dict)
+    used: bool = True
+    failed: bool = False
+
+
+class Peers:
+    def __init__(
+        self, credentials: Credentials, on_answer: Callable[[], None] = lambda: None
+    ) -> None:
+        self._credentials, self._on_answer = credentials, on_answer
+        self._peers: dict[Address, _Peer] = {}
+        self._requests = itertools.count()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
+        peer = self._peers.get(address)
+        if peer is None:
+            peer = self._peers[address] = _Peer()
+            task = asyncio.create_task(self._serve(address, peer))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+        if peer.failed:
+            asyncio.get_running_loop().call_soon(answer, None)
+            return
+        message.request = next(self._requests)
+        peer.answers[message.request], peer.used = answer, True
+        if peer.connection:
+            peer.connection.send(message)
+        else:
+            peer.unsent.append(message)
+
+    async def _serve(self, address: Address, peer: _Peer) -> None:
+        closed = asyncio.Event()
+
+        def answered(reply: Reply) -> None:
+            peer.answers.pop(reply.request)(reply.data)
+            self._on_answer()
+
+        def opened(connection: Connection) -> None:
+            peer.connection = connection
+            connection.on_message = answered
+            connection.on_close = closed.set
+            for message in peer.unsent:
+                connection.send(message)
+            peer.unsent.clear()
+
+        try:
+            connection = await connect(address, self._credentials, Reply, opened)
+            while not closed.is_set():
+                if not peer.used and not peer.answers:
+                    del self._peers[address]
+                    connection.close()
+                    return
+                peer.used = False
+                try:
+                    await asyncio.wait_for(closed.wait(), _IDLE_SECONDS)
+                except TimeoutError:
+                    continue
+        except (OSError, ProtocolError):
+            pass  # Each asker hears of it below, and turns to another source.
+        # For a moment, further requests fail at once instead of each waiting for a timeout.
+        peer.failed = True
+        loop = asyncio.get_running_loop()
+        for answer in peer.answers.values():
+            loop.call_soon(answer, None)
+        loop.call_later(_RETRY_SECONDS, self._peers.pop, address)

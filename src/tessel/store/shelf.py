@@ -1,0 +1,108 @@
+"""Which of a job's extents this member has, and the space that they take.
+
+An extent is on the shelf once its bytes are known to match its checksum. After a restart the shelf
+is empty, whatever the files hold: those packs are *inherited*, and their extents come back one by
+one as somebody who knows their checksums asks for them.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from itertools import groupby
+
+from tessel.store.disk import Disk
+from tessel.store.layout import PAGE_BYTES, pages
+from tessel.wire.nodes import Extent
+from tessel.wire.work import LARGE_BYTES, Part
+
+
+class Shelf:
+    def __init__(self, disk: Disk) -> None:
+        self.disk = disk
+        #: Packs with files that nobody has accounted for, and the size of those.
+        self.inherited = disk.usage(disk.packs())
+        self._bytes = 0
+        self._extents: defaultdict[int, set[Extent]] = defaultdict(set)
+        self._sharers: defaultdict[int, Counter[int]] = defaultdict(Counter)  # By pack and page.
+        self._dead_pages: defaultdict[int, set[int]] = defaultdict(set)
+
+    def __contains__(self, extent: Extent) -> bool:
+        return extent in self._extents.get(extent.pack, ())
+
+    @property
+    def stored_bytes(self) -> int:
+        return self._bytes + sum(self.inherited.values())
+
+    def packs(self) -> set[int]:
+        return {*self._extents, *self.inherited}
+
+    def add(self, extent: Extent, part: Part) -> None:
+        """Store a part that was made on this machine. Raises OSError if the disk is full."""
+        if part.path:
+            self.disk.adopt(extent, part.path)
+        else:
+            self.disk.write(extent, 0, part.data)
+        self.enter(extent)
+
+    def enter(self, extent: Extent) -> None:
+        """Record that the extent's bytes are on the disk."""
+        if extent in self:
+            return
+        self._extents[extent.pack].add(extent)
+        self._bytes += extent.size
+        if extent.size < PAGE_BYTES:
+            self._sharers[extent.pack][extent.offset // PAGE_BYTES] += 1
+        if extent.size < LARGE_BYTES and extent.pack in self._dead_pages:
+            self._dead_pages[extent.pack].difference_update(pages(extent))
+
+    def doubt(self, extent: Extent) -> None:
+        """Take an extent off the shelf, but leave its bytes to be checked again."""
+        if self._forget(extent):
+            self.inherited.setdefault(extent.pack, 0)
+
+    def erase(self, extent: Extent) -> None:
+        self._forget(extent)
+        if extent.size >= LARGE_BYTES:
+            self.disk.erase_large(extent)
+        elif extent.size >= PAGE_BYTES or not (
+            # An inherited page may be shared with extents that we have not heard of.
+            extent.pack in self.inherited
+            or extent.offset // PAGE_BYTES in self._sharers.get(extent.pack, ())
+        ):
+            self._dead_pages[extent.pack].update(pages(extent))
+
+    def trim(self, pack: int, live: Iterable[Extent]) -> None:
+        """Erase all of a pack but `live`, each of which has been looked for already."""
+        for extent in self._extents.get(pack, set()).difference(live):
+            self.erase(extent)
+
+    def account_for(self, pack: int, keep: set[Extent]) -> None:
+        """Erase what an inherited pack holds besides `keep` and what is on the shelf."""
+        if self.inherited.pop(pack, None) is not None:
+            self.disk.trim(pack, keep | self._extents.get(pack, set()))
+
+    def drop(self, packs: list[int]) -> None:
+        for pack in packs:
+            self._bytes -= sum(extent.size for extent in self._extents.pop(pack, ()))
+            for table in self.inherited, self._sharers, self._dead_pages:
+                table.pop(pack, None)
+        self.disk.drop(packs)
+
+    def reclaim(self) -> None:
+        """Give dead pages back to the file system. Batched, since neighbours tend to die too."""
+        while self._dead_pages:
+            pack, dead = self._dead_pages.popitem()
+            groups = groupby(enumerate(sorted(dead)), lambda pair: pair[1] - pair[0])
+            runs = ([page for _, page in group] for _, group in groups)
+            self.disk.punch(pack, [range(run[0], run[-1] + 1) for run in runs])
+
+    def _forget(self, extent: Extent) -> bool:
+        if extent not in self:
+            return False
+        self._extents[extent.pack].remove(extent)
+        self._bytes -= extent.size
+        if extent.size < PAGE_BYTES:
+            sharers, page = self._sharers[extent.pack], extent.offset // PAGE_BYTES
+            sharers[page] -= 1
+            if not sharers[page]:
+                del sharers[page]
+        return True

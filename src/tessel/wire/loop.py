@@ -1,0 +1,36 @@
+"""Running a process's event loop so that a bug stops it, instead of being logged and survived."""
+
+import asyncio
+import os
+import sys
+import traceback
+from collections.abc import Coroutine
+from typing import Any, NoReturn
+
+import uvloop
+
+
+def _crash(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    error = context.get("exception")
+    if error is None or "transport" in context:  # The network's errors close their connection.
+        return
+    traceback.print_exception(error)
+    _exit(70)
+
+
+def _exit(status: int) -> NoReturn:
+    # Members are built to be killed, so there is nothing to wait for, least of all a stuck disk.
+    sys.stderr.flush()
+    os._exit(status)
+
+
+def run_and_exit(main: Coroutine[Any, Any, None]) -> NoReturn:
+    """Run `main`, then end the process."""
+
+    async def guarded() -> None:
+        asyncio.get_running_loop().set_exception_handler(_crash)
+        await main
+        _exit(0)
+
+    uvloop.run(guarded())
+    raise AssertionError("unreachable")

@@ -1,0 +1,204 @@
+"""What masters and nodes say to nodes, and what nodes answer."""
+
+from enum import Enum
+
+import msgspec
+
+from tessel.wire.framing import Address, Message, Record
+from tessel.wire.work import Define, Outcome, Setup
+
+
+class Extent(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """A run of stored bytes: one version, or all of a unit's small ones.
+
+    A pack's number holds the epoch that made it, and offsets are never reused, so the name stands
+    for the same bytes on every node and for all time.
+    """
+
+    pack: int
+    offset: int
+    size: int
+    checksum: int
+
+
+class Want(Record):
+    """An extent, and who to ask for it."""
+
+    extent: Extent
+    sources: list[Address]
+    relays: int = 0  #: How many of the first sources may themselves still be fetching it.
+
+
+def pack_number(epoch: int, counter: int) -> int:
+    return epoch << 32 | counter
+
+
+def pack_epoch(pack: int) -> int:
+    return pack >> 32
+
+
+class Attach(Message):
+    """A master's first message. A caretaker has no setup, and only ever adds copies."""
+
+    job: str
+    user: str
+    epoch: int
+    setup: Setup | None
+    node: str = ""  #: Who is meant. Another node may have come to listen at its address.
+
+
+class Open(Message):
+    """Seal the pack that outputs go to, and start this one."""
+
+    pack: int
+    partner: Address
+
+
+class Run(Message):
+    unit: int
+    priority: int  #: Lowest first.
+    kind: int  #: Whose claims and limits apply.
+    inputs: list[Want]
+    body: bytes
+
+
+class Cancel(Message):
+    unit: int
+
+
+class Recall(Message):
+    """Give back units that have not started, up to this many cores' worth."""
+
+    cores: int
+    widest: int  #: The most cores that one of them may claim.
+
+
+class Hold(Message):
+    """Make these extents of a sealed pack durable, fetching those that are absent or damaged."""
+
+    pack: int
+    extents: list[Extent]  #: All that are live. A master's Hold erases the rest.
+    sources: list[Address]
+    doubted: list[Extent]  #: Read these again, even if they were checked before.
+
+
+class Free(Message):
+    """Erase extents and whole packs."""
+
+    extents: list[Extent]
+    packs: list[int]
+    position: int  #: The length of the ledger that allows it.
+
+
+class Vacate(Message):
+    """To a draining node: all that it has of the job is safe elsewhere, so erase it."""
+
+
+class Discard(Message):
+    """The job has finished. The node closes the connection when its data is gone."""
+
+
+class Read(Message):
+    """Ask for one chunk of an extent."""
+
+    request: int
+    job: str
+    extent: Extent
+    position: int
+    patient: bool  #: Wait a little even if the extent is not yet on its way.
+
+
+class Keep(Message):
+    """Writer to partner: make these extents durable. Those without data are to be fetched."""
+
+    request: int
+    job: str
+    extents: list[Extent]
+    data: list[bytes | None]
+    writer: Address
+
+
+class Reply(Message):
+    """Answers a Read with the chunk, or a Keep with no bytes. None means that it failed."""
+
+    request: int
+    data: bytes | None
+
+
+FromMaster = Define | Open | Run | Cancel | Recall | Hold | Free | Vacate | Discard
+ToNode = Attach | FromMaster | Read | Keep
+
+
+class Attached(Message):
+    packs: list[int]  #: Those of which the node has anything, checked or not.
+    epoch: int  #: The highest that the node has seen,
+    position: int  #: and the longest ledger that it has obeyed.
+
+
+class Unfit(Message):
+    """The node cannot run this job's tasks. It can still hold its data."""
+
+    reason: str
+
+
+class Ran(Message):
+    unit: int
+    outcome: Outcome
+    pack: int
+    extents: list[Extent]  #: One for each part.
+    small: bytes | None  #: The first part, if it is short, for the master to pass on.
+
+
+class Cause(Enum):
+    RECALLED = 0
+    NO_INPUT = 1  #: No source gave the input.
+    FULL = 2  #: The disk is full.
+    KILLED = 3  #: Something outside killed the worker.
+    CRASHED = 4  #: The task ended its process, or broke its own limits.
+
+
+class Returned(Message):
+    """A unit left no outcome."""
+
+    unit: int
+    cause: Cause
+    detail: str = ""
+    missing: Extent | None = None
+
+
+class Stored(Message):
+    """The first `count` outcomes written to the pack are synced on both of its holders."""
+
+    pack: int
+    count: int
+    stored_bytes: int
+
+
+class Stranded(Message):
+    """The pack's partner has failed to keep something, and will be sent no more."""
+
+    pack: int
+
+
+class Sealed(Message):
+    """Nothing more will be written to the pack, and the writer's copy is synced."""
+
+    pack: int
+
+
+class Held(Message):
+    pack: int
+    missing: list[int]  #: Offsets.
+
+
+class Usage(Message):
+    share: int  #: Cores that the job can count on.
+    stored_bytes: int
+    low_on_space: bool
+
+
+class Stderr(Message):
+    data: bytes
+
+
+FromNode = Attached | Unfit | Ran | Returned | Stored | Stranded | Sealed | Held | Usage | Stderr

@@ -1,0 +1,36 @@
+"""The conversation between a node and a job's template process, one message a packet."""
+
+import msgspec
+
+from tessel.wire.framing import Message
+
+MAX_PACKET_BYTES = 2**16
+
+
+class Fork(Message):
+    """Start a worker. Its socket comes with the packet."""
+
+    worker: int
+
+
+class Kill(Message):
+    worker: int
+
+
+class Forked(Message):
+    worker: int
+    pid: int
+
+
+class Exited(Message):
+    worker: int
+    status: int  #: Negative for a signal.
+
+
+class Unprepared(Message):
+    reason: str
+
+
+encode = msgspec.msgpack.encode
+decode_order = msgspec.msgpack.Decoder(Fork | Kill).decode
+decode_news = msgspec.msgpack.Decoder(Forked | Exited | Unprepared).decode

@@ -1,0 +1,117 @@
+"""A job's template on one node: it loads the job's imports once, and forks workers from that state.
+
+Each worker leads a process group, so whatever a task starts ends with it. When the node goes, the
+template ends them all.
+"""
+
+import contextlib
+import ctypes
+import gc
+import os
+import select
+import shutil
+import signal
+import socket
+import sys
+import traceback
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from tessel.wire import template as wire
+from tessel.wire.work import Setup
+from tessel.worker.executor import prepare
+from tessel.worker.process import Worker
+
+_PR_SET_PDEATHSIG = 1
+
+
+class Template:
+    def __init__(self, node: socket.socket, folder: Path) -> None:
+        self._node, self._folder = node, folder
+        self._workers: dict[int, int] = {}  # Process ids, by worker.
+        self._wake, self._waker = socket.socketpair()
+        self._waker.setblocking(False)
+
+    def serve(self) -> None:
+        signal.set_wakeup_fd(self._waker.fileno(), warn_on_full_buffer=False)
+        signal.signal(signal.SIGCHLD, lambda *_: None)
+        try:
+            while True:
+                readable, _, _ = select.select([self._node, self._wake], [], [])
+                if self._wake in readable:
+                    self._wake.recv(4096)
+                    self._reap()
+                if self._node in readable and not self._obey():
+                    return
+        except ConnectionError:
+            return
+        finally:
+            for pid in self._workers.values():
+                _kill_group(pid)
+            for pid in self._workers.values():
+                os.waitpid(pid, 0)
+
+    def _obey(self) -> bool:
+        packet, descriptors, _, _ = socket.recv_fds(self._node, wire.MAX_PACKET_BYTES, 1)
+        match wire.decode_order(packet) if packet else None:
+            case wire.Fork(worker):
+                pid = os.fork() or self._become_worker(worker, descriptors[0])
+                os.setpgid(pid, pid)
+                os.close(descriptors[0])
+                self._workers[worker] = pid
+                self._node.send(wire.encode(wire.Forked(worker, pid)))
+            case wire.Kill(worker) if worker in self._workers:
+                _kill_group(self._workers[worker])
+        return bool(packet)
+
+    def _reap(self) -> None:
+        for worker, pid in list(self._workers.items()):
+            ended, status = os.waitpid(pid, os.WNOHANG)
+            if ended:
+                _kill_group(pid)
+                del self._workers[worker]
+                self._node.send(wire.encode(wire.Exited(worker, os.waitstatus_to_exitcode(status))))
+                shutil.rmtree(self._folder / str(worker), ignore_errors=True)
+
+    def _become_worker(self, worker: int, descriptor: int) -> NoReturn:
+        try:
+            ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            os.setpgid(0, 0)
+            os.set_inheritable(descriptor, False)
+            signal.set_wakeup_fd(-1)
+            signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+            for sock in self._node, self._wake, self._waker:
+                sock.close()
+            folder = self._folder / str(worker)
+            folder.mkdir()
+            Worker(socket.socket(fileno=descriptor), folder, self._folder).serve()
+        except BaseException:
+            traceback.print_exc()
+            os._exit(70)
+        os._exit(0)
+
+
+def _kill_group(pid: int) -> None:
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(pid, signal.SIGKILL)
+
+
+def main() -> None:
+    node, folder = socket.socket(fileno=int(sys.argv[1])), Path(sys.argv[2])
+    node.set_inheritable(False)
+    try:
+        prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
+    except Exception as error:
+        with contextlib.suppress(ConnectionError):
+            node.send(wire.encode(wire.Unprepared(str(error)[:4000] or repr(error))))
+    else:
+        gc.freeze()  # Or each worker's collector would touch, and so copy, every inherited page.
+        Template(node, folder).serve()
+    shutil.rmtree(folder, ignore_errors=True)
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,125 @@
+"""A worker: it takes units from its node, one at a time.
+
+The master sizes a unit by how long its functions usually take. When one call takes far longer, a
+watchdog thread hands over the calls that have finished and gives up those that have not started, so
+neither waits behind it.
+"""
+
+import socket
+import threading
+import time
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from tessel.wire.framing import Channel, Message
+from tessel.wire.work import Body, Corrupt, Define, Finished, Full, Outcome, Work
+from tessel.worker.executor import Executor
+from tessel.worker.storage import CorruptInput, Inputs, Outputs
+
+_WATCH_SECONDS = 0.02
+_decode_body = msgspec.msgpack.Decoder(Body).decode
+
+
+@dataclass
+class _Unit:
+    body: Body
+    outputs: Outputs
+    began: float = field(default_factory=time.monotonic)
+    current: int = 0
+    cut: bool = False  # No more calls may start.
+    handed_over: int = 0
+
+
+class Worker:
+    def __init__(self, node: socket.socket, folder: Path, outbox: Path) -> None:
+        self._channel = Channel(node, Define | Work)
+        self._executor = Executor(folder)
+        self._outbox = str(outbox)
+        self._verified: set[str] = set()
+        self._lock = threading.Lock()
+        self._watched: _Unit | None = None
+        self._busy = threading.Event()
+        self._watchdog = threading.Thread(target=self._watch, name="tessel", daemon=True)
+
+    def serve(self) -> None:
+        for message in self._channel:
+            if isinstance(message, Define):
+                self._executor.define(message.number, message.kind)
+            else:
+                self._channel.send(self._run(message))
+
+    def _run(self, work: Work) -> Message:
+        body = _decode_body(work.body)
+        unit = _Unit(body, Outputs(self._outbox))
+        if len(body.calls) > 1:
+            self._watched = unit
+            self._busy.set()
+            if not self._watchdog.is_alive():
+                self._watchdog.start()
+
+        def may_start(index: int) -> bool:
+            with self._lock:
+                if not unit.cut:
+                    unit.current = index
+                return unit.current == index
+
+        inputs = Inputs(body, work.extents, self._verified)
+        try:
+            try:
+                seconds, failed = self._executor.run(
+                    body.calls, set(body.unstored), inputs, unit.outputs, may_start
+                )
+            finally:
+                with self._lock:
+                    self._watched = None
+            stored, parts = unit.outputs.take()
+        except CorruptInput as error:
+            unit.outputs.abandon()
+            return Corrupt(error.extent)
+        except OSError as error:
+            unit.outputs.abandon()
+            return Full(str(error))
+        del seconds[: unit.handed_over]
+        busy = time.monotonic() - unit.began
+        return Finished(Outcome(len(seconds), failed, 0, stored, seconds, busy), parts)
+
+    def _watch(self) -> None:
+        while True:
+            self._busy.wait()
+            time.sleep(_WATCH_SECONDS)
+            self._busy.clear()
+            with self._lock:
+                unit = self._watched
+                if unit and not unit.cut:
+                    self._look_at(unit)
+
+    def _look_at(self, unit: _Unit) -> None:
+        elapsed = time.monotonic() - unit.began
+        if elapsed < unit.body.seconds:
+            self._busy.set()
+            return
+        unit.cut = True
+        count = _separable(unit.body, unit.current)
+        try:
+            stored, parts = unit.outputs.take(below=unit.body.calls[count][1])
+        except OSError:
+            return  # The unit's own end will meet the full disk too, and report it.
+        unit.handed_over, unit.began = count, time.monotonic()
+        seconds = [elapsed / (count + 1)] * count
+        outcome = Outcome(count, False, unit.current + 1 - count, stored, seconds, elapsed)
+        self._channel.send(Finished(outcome, parts))
+
+
+def _separable(body: Body, limit: int) -> int:
+    """Return how many of the first `limit` calls can commit without any of the later ones."""
+    unstored = set(body.unstored)
+    last_reader = {version: index for index, call in enumerate(body.calls) for version in call[4]}
+    count = needed_until = 0
+    for index, (_, ticket, outputs, _, _) in enumerate(body.calls[:limit]):
+        for version in unstored.intersection(range(ticket + 1, ticket + 1 + outputs)):
+            needed_until = max(needed_until, last_reader.get(version, 0))
+        if needed_until <= index:
+            count = index + 1
+    return count
