@@ -102,6 +102,16 @@ class Packed(Sequence[Buffer]):
         index = marshal.dumps(self.items, 2)  # Later versions depend on reference counts.
         self._pieces.append(index + _FOOTER.pack(len(index), _FORMAT))
 
+    def complete_in_place(self) -> bool:
+        """Turn a lone large file into its packed bytes, with no copy. Return whether it was one."""
+        path, end = self._pieces[0], self._pieces[-1]
+        if not isinstance(path, str) or isinstance(end, str) or lstat(path).st_nlink > 1:
+            return False
+        os.chmod(path, 0o600)
+        with open(path, "ab") as file:
+            file.write(end)
+        return True
+
     def __len__(self) -> int:
         return len(self._pieces)
 

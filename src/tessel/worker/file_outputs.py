@@ -18,10 +18,13 @@ class OpenFiles:
 
     def __init__(self) -> None:
         self._known = 0
+        self.unfinished = False  #: Whether an output may still be open, and so may change.
 
     def finish(self, is_output: Callable[[str], bool]) -> None:
         descriptors = os.listdir("/proc/self/fd")
-        if len(descriptors) > self._known and any(map(is_output, map(_path_of, descriptors))):
+        opened = descriptors if len(descriptors) > self._known else ()
+        self.unfinished = any(map(is_output, map(_path_of, opened)))
+        if self.unfinished:
             gc.collect()
             for item in gc.get_objects():
                 if issubclass(type(item), io.TextIOWrapper | io.BufferedWriter | io.BufferedRandom):

@@ -12,6 +12,8 @@ from functools import lru_cache
 
 from tessel.values import tree
 
+_MAX_SPARE = 256
+
 
 @lru_cache(maxsize=1024)
 def _with_parents(folder: str) -> frozenset[str]:
@@ -32,6 +34,7 @@ class Mirror:
         self._calls = 0
         self.root = f"{folder}/{self._name}0"
         self._folders: set[str] = set()
+        self._spare: list[str] = []
         self._relative_root = self._directory = ""
 
     def renew(self, folders: set[str], without: set[str]) -> None:
@@ -45,11 +48,23 @@ class Mirror:
         if without:
             wanted = {folder for folder in wanted if without.isdisjoint(_with_parents(folder))}
         if wanted != self._folders:
-            for folder in sorted(self._folders - wanted, reverse=True):
-                os.rmdir(self.root + folder)
-            for folder in sorted(wanted - self._folders):
+            self._rearrange(wanted)
+
+    def _rearrange(self, wanted: set[str]) -> None:
+        # Taken from the end, so each is empty by the time it moves.
+        surplus = [self.root + folder for folder in sorted(self._folders - wanted)]
+        for folder in sorted(wanted - self._folders):
+            if source := surplus or self._spare:
+                os.rename(source.pop(), self.root + folder)
+            else:
                 os.mkdir(self.root + folder)
-            self._folders = wanted
+        for path in reversed(surplus):
+            if len(self._spare) < _MAX_SPARE:
+                self._spare.append(f"{self._folder}/spare-{len(self._spare)}")
+                os.rename(path, self._spare[-1])
+            else:
+                os.rmdir(path)
+        self._folders = wanted
 
     def spell(self, directory: str, spelling: str) -> str:
         """Return the private form of a path that the script, in `directory`, spelled this way."""

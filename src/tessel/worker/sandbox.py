@@ -314,9 +314,14 @@ class Sandbox:
             packed, fault = Packed(""), self._mirror.restore(str(error))
         if failed or fault:
             self._unstored.discard(version)
+        needed = version in self._shelf.readers
         if version not in self._unstored:
-            self._outputs.add(version, packed)
-        if version in self._shelf.readers:
+            movable = not (needed or self._nested or self._open_files.unfinished)
+            if movable and packed.complete_in_place():
+                self._outputs.add_file(version, path)
+            else:
+                self._outputs.add(version, packed)
+        if needed:
             place = self._shelf.hold(version)
             if self._nested:
                 Tree(packed).extract(place)

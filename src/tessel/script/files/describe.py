@@ -120,8 +120,16 @@ class Describer:
             return self._path(mode, PATH, text := str(value), self._cache.get(text))
         if kind is ScratchPath:
             text, claim = unwrap(value)
-            name = None if claim.number in self._scratch.on_disk else Name(text, None)
-            return self._path(mode, PATH, text, name)
+            if claim.number in self._scratch.on_disk:
+                return self._path(mode, PATH, text, None)
+            if (
+                mode & READ
+                or claim.folder in self._below
+                or text.rpartition("/")[0] != claim.folder
+            ):
+                return self._path(mode, PATH, text, Name(text, None))
+            self.writes.append((Name(text, None), mode))  # The first use of its folder.
+            return mode, PATH, text, None, ()
         if value is None:
             return None
         if kind in (list, tuple):

@@ -176,7 +176,7 @@ class Disk:
                 if not name.endswith(".log"):
                     continue
                 earlier = Journal.read(f"{self._home}/{name}")
-                earlier.seal(witnessed=False)
+                earlier.seal()
                 if name.startswith(job):
                     resumed = True
                     for path in earlier.restore():

@@ -1,5 +1,6 @@
 """The one object through which the rest of the script's process deals with files."""
 
+import heapq
 import marshal
 import os
 import threading
@@ -22,6 +23,8 @@ from tessel.values import tree
 from tessel.wire.script import Report
 
 _MAX_LISTINGS = 100_000
+# A pending path takes about 400 bytes. Past this many, the script waits for the oldest.
+_MAX_PENDING = 500_000
 
 
 class Files:
@@ -43,6 +46,8 @@ class Files:
         self._lock = threading.RLock()
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
+        self._failed: list[int] = []
+        self._publish_at = _MAX_PENDING
         self._fault: str | None = None
         self._checked = False
         self._listings: OrderedDict[str, bytes] = OrderedDict()  # Hashes of the names in folders.
@@ -78,11 +83,15 @@ class Files:
             if self._describer.writes:
                 self.active = True
                 self._describer.commit(ticket, ticket + outputs + 1)
+                if len(self._table.entries) > self._publish_at:
+                    self._publish_oldest()
             while self._unneeded:
                 self._link.drop(self._unneeded.pop())
 
     def scratch(self, name: str = "data") -> Path:
         self.active = True
+        if len(self._scratch.due) > _MAX_PENDING:
+            self._link.wait(self._scratch.due[_MAX_PENDING // 8][0] - 1)
         with self._lock, unwatched:
             return self._scratch.new(name)
 
@@ -100,6 +109,7 @@ class Files:
 
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
+        self._failed += failed
         for ticket, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
@@ -141,6 +151,18 @@ class Files:
         with unwatched:
             self._disk.close(finished)
             self._scratch.close()
+
+    def _publish_oldest(self) -> None:
+        """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""
+        entries, root = self._table.entries, self._scratch.root
+        paths = (path for path in entries if not path.startswith(root))
+        oldest = heapq.nsmallest(_MAX_PENDING // 4, paths, key=lambda path: entries[path].ticket)
+        if oldest:
+            self._link.wait(last := entries[oldest[-1]].ticket)
+            if self._publisher.caught.issuperset(each for each in self._failed if each <= last):
+                with unwatched:
+                    self._publisher.publish(oldest, last + 1)
+        self._publish_at = max(_MAX_PENDING, len(entries) + _MAX_PENDING // 4)
 
     def _left_out(self, folder: str, names: bytes, overlaid: bool) -> str | None:
         """Say what is wrong if a WriteDir lacks files that an earlier task left in the folder."""

@@ -15,6 +15,7 @@ that dies too, the job's next run does it.
 
 import fcntl
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -31,6 +32,8 @@ from tessel.values import tree
 
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 _FORMAT = 1
+# Waits for a line, or else for the script's death, whose time it stamps on the journal.
+_WATCH = """read line || { [ -e "$0" ] && echo '["died"]' >> "$0" && exec "$@"; }"""
 
 
 def exists(path: str) -> bool:
@@ -84,7 +87,8 @@ class Journal:
         self.states: dict[str, str] = {}  #: Of those two kinds, as this job left them.
         self._stashes: list[str] = []
         self._litter: set[str] = set()
-        self._sealed = False
+        self._sealed = self._died = False
+        self._ended_ns: float = math.inf  # 0 if nobody saw when the run ended.
         self._items = 0
         self._log: int | None = None
         self._watcher: subprocess.Popen[bytes] | None = None
@@ -94,9 +98,11 @@ class Journal:
     def read(cls, file: str) -> "Journal":
         journal = cls(file)
         with open(file, "rb") as lines:
+            written_ns = os.fstat(lines.fileno()).st_mtime_ns
             for line in lines:
                 with suppress(json.JSONDecodeError):  # The last line may have been cut short.
                     journal._apply(*json.loads(line))
+        journal._ended_ns = written_ns if journal._died else 0
         journal._log = os.open(file, os.O_WRONLY | os.O_APPEND)
         os.write(journal._log, b"\n")
         return journal
@@ -161,19 +167,24 @@ class Journal:
                 copy(path, item, follow_symlinks=False)
         self.record("original", path, item)
 
-    def seal(self, *, witnessed: bool = True) -> None:
-        """Undo what was left half done. A `witnessed` end was just now: nobody has edited since."""
+    def seal(self) -> None:
+        """Undo what was left half done, and note what the script itself went on to change."""
         if self._log is None or self._sealed or not exists(self.file):
             return
         for path in self._litter:
             tree.remove(path)
+        unedited = [
+            path
+            for path in {*self.originals, *self.made}
+            if self._ended_ns and all(item[4] <= self._ended_ns for item in tree.signature(path))
+        ]
         for path in reversed(list(self.aside)):
             self.put_back(path)
-        if witnessed:
-            for path in {*self.originals, *self.made}:
-                self.note_state(path)
+        for path in unedited:
+            self.note_state(path)
+        if self._ended_ns:
             self.record("sealed")
-            self.sync()
+        self.sync()
 
     def restore(self) -> set[str]:
         """Put the originals back. Return the folders that this job made and nobody has changed."""
@@ -212,7 +223,7 @@ class Journal:
         sync_path(os.path.dirname(self.file))
         seal = [sys.executable, "-P", "-c", f"import {__name__} as j; j.seal_dead_run()", self.file]
         self._watcher = subprocess.Popen(
-            ["/bin/sh", "-c", 'read line || exec "$@"', "sh", *seal],
+            ["/bin/sh", "-c", _WATCH, self.file, *seal],
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             cwd="/",
@@ -257,6 +268,8 @@ class Journal:
                 self._stashes.append(path)
             case "litter":
                 self._litter.add(path)
+            case "died":
+                self._died = True
             case "sealed":
                 self._sealed = True
 

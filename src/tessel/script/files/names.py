@@ -36,7 +36,7 @@ class Name:
 
 
 class Names:
-    """Resolves spellings. Paths whose content is pending are never looked for on disk."""
+    """Resolves spellings. A link on disk is not followed if a task is replacing it."""
 
     def __init__(self, is_pending: Callable[[str], bool]) -> None:
         self._is_pending = is_pending
@@ -66,7 +66,9 @@ class Names:
             reached = self._follow(start, folder, links, passed)
             if not links and not passed:
                 self._folders[folder + slash] = reached
-        real = self._follow(reached, last, links, passed)
+        real = f"{reached}/{last}"
+        if last in ("", ".", "..") or self._target(real) is not None:
+            real = self._follow(reached, last, links, passed)
         plain = not links and real == (spelling if spelling[:1] == "/" else f"{start}/{spelling}")
         name = Name(real, None if plain else (real, tuple(links), tuple(passed)))
         if len(self.cache) + len(self._folders) >= _MAX_CACHED:
@@ -92,7 +94,7 @@ class Names:
         return at
 
     def _target(self, path: str) -> str | None:
-        if self._is_pending(path) or not access(path, os.F_OK, follow_symlinks=False):
+        if not access(path, os.F_OK, follow_symlinks=False) or self._is_pending(path):
             return None
         try:
             target = readlink(path)

@@ -73,7 +73,7 @@ class Publisher:
                     if values[group[0]] is not None:
                         self._place(group, values)
         for top, *inside in undone:
-            self._link.drop(self._table.remove(top).version)
+            self._snapshots.discard(self._table.remove(top).version)
             self._disk.unguard(top)
             self.publish(path for path in inside if path in entries)
 
@@ -97,7 +97,7 @@ class Publisher:
         ]
         entry, index = table.entries[top], layers[0][1].items
         if not index and not entry.mode & READ and (fault := self.unwritten(top, entry.ticket)):
-            self._link.drop(table.remove(top).version)
+            self._snapshots.discard(table.remove(top).version)
             self._disk.unguard(top)
             raise RuntimeError(fault)
         self._disk.publish(top, layers, entry.guarded, self.umask if entry.fresh else None)
@@ -111,7 +111,7 @@ class Publisher:
             ):
                 self._snapshots.remember(path, version, checksum(value))
             else:
-                self._link.drop(version)
+                self._snapshots.discard(version)
         self._names.forget()  # There may be new links.
 
     def unwritten(self, path: str, ticket: int) -> str | None:

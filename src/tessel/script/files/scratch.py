@@ -118,7 +118,7 @@ class Scratch:
         self.ended: deque[int] = deque()
         self._count = 0
         self._parked: dict[int, list[tuple[str, Entry]]] = {}
-        self._due: deque[tuple[int, int]] = deque()  # Ticket that has to settle, folder number.
+        self.due: deque[tuple[int, int]] = deque()  # Ticket that has to settle, folder number.
         self._named: set[int] = set()
 
     def new(self, name: str) -> Path:
@@ -156,7 +156,7 @@ class Scratch:
             paths = list(table.inside(f"{self.root}{number}"))
             if paths or number in self.on_disk:
                 self._parked[number] = [(path, table.remove(path)) for path in paths]
-                self._due.append((self._link.next_ticket, number))
+                self.due.append((self._link.next_ticket, number))
 
     def name(self, number: int) -> None:
         """A task has handed this folder's text to the script."""
@@ -165,8 +165,8 @@ class Scratch:
     def free(self, settled: int) -> list[int]:
         """Free what no task can hand back any more. Return the folders that are on disk too."""
         on_disk = []
-        while self._due and self._due[0][0] <= settled:
-            number = self._due.popleft()[1]
+        while self.due and self.due[0][0] <= settled:
+            number = self.due.popleft()[1]
             if number not in self._named and (parked := self._parked.pop(number, None)) is not None:
                 for _, entry in parked:
                     self._link.drop(entry.version)

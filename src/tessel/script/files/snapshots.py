@@ -26,7 +26,7 @@ class Snapshots:
     """The version that each path held when it was last read or published."""
 
     def __init__(self, link: Link, discard: Callable[[int], None]) -> None:
-        self._link, self._discard = link, discard
+        self._link, self.discard = link, discard
         self.known: dict[str, _Snapshot] = {}
         #: Inodes of files that the script has mapped: writing to those need not change their times.
         self.mapped: set[int] = set()
@@ -75,4 +75,4 @@ class Snapshots:
 
     def forget(self, path: str) -> None:
         if snapshot := self.known.pop(path, None):
-            self._discard(snapshot.version)
+            self.discard(snapshot.version)

@@ -1,0 +1,128 @@
+"""The user's files when a run is killed, paused or overtaken."""
+
+import os
+import signal
+
+import psutil
+import pytest
+
+from tests.support.commands import wait_until
+from tests.support.scripts import SCRIPT, read_files, write_files
+
+PRELUDE = """
+import os, time
+from pathlib import Path
+from tessel import *
+
+def hold():
+    while os.path.exists("../hold"):
+        time.sleep(0.01)
+
+def pause():
+    if os.path.exists("../hold"):
+        Path("../paused").touch()
+    hold()
+
+@task
+def append(path: ReadWriteFile, text):
+    with open(path, "a") as file:
+        file.write(text)
+
+@task
+def fill(folder: WriteDir):
+    os.mkdir(folder)
+    Path(folder, "a").write_text("a")
+
+@task
+def write_deep(path: WriteFile):
+    os.mkdir(os.path.dirname(path))
+    Path(path).write_text("deep")
+"""
+
+
+@pytest.fixture
+def work(tmp_path):
+    return tmp_path / "work"
+
+
+def start_paused(cluster, work, lines, **how):
+    write_files(work, {SCRIPT: PRELUDE + lines, "state": "0"})
+    (work / "../hold").touch()
+    running = cluster.runner.start(work, **how)
+    running.wait_for((work / "../paused").exists, "the pause")
+    return running
+
+
+def finish(cluster, work, **how):
+    (work / "../hold").unlink(missing_ok=True)
+    outcome = cluster.runner.run(work, **how)
+    assert outcome.status == 0, str(outcome)
+    return outcome
+
+
+def kill_with_watcher(running):
+    """As a power cut would: nothing is left to tidy up."""
+    children = psutil.Process(running.pid).children()
+    (watcher,) = [child for child in children if child.cmdline()[:1] == ["/bin/sh"]]
+    watcher.kill()
+    running.kill()
+    running.wait()
+
+
+def test_old_file_is_back_soon_after_a_kill(cluster, work):
+    with start_paused(cluster, work, 'append("state", "1"); pause()') as running:
+        assert not (work / "state").exists()
+        running.kill()
+    wait_until((work / "state").is_file, "the old file")
+    assert sorted(read_files(work)) == [SCRIPT, "state"]
+    assert (work / "state").read_text() == "0"
+
+
+@pytest.mark.parametrize("options", [[], ["--fresh"]])
+def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
+    with start_paused(cluster, work, 'append("state", "1"); pause()') as running:
+        kill_with_watcher(running)
+    assert finish(cluster, work, options=options).files["state"][1] == b"01"
+
+
+def test_update_is_applied_once_after_a_power_cut(cluster, work):
+    lines = 'append("state", "1"); barrier(); append("state", "2"); pause()'
+    with start_paused(cluster, work, lines) as running:
+        kill_with_watcher(running)
+    assert finish(cluster, work).files["state"][1] == b"012"
+
+
+def test_other_job_is_told_where_the_old_file_is(cluster, work):
+    with start_paused(cluster, work, 'append("state", "1"); pause()'):
+        write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
+        outcome = cluster.runner.run(work, "other.py")
+    assert outcome.status != 0
+    assert "another Tessel job is writing" in outcome.stderr
+
+
+def test_edit_between_runs_is_respected(cluster, work):
+    with start_paused(cluster, work, 'append("state", "1"); barrier(); pause()') as running:
+        running.interrupt()
+        running.wait()
+    (work / "state").write_text("edited")
+    assert finish(cluster, work).files["state"][1] == b"edited1"
+
+
+def test_published_folders_do_not_make_their_tasks_run_again(cluster, work):
+    with start_paused(cluster, work, 'fill("a"); write_deep("b/c"); barrier(); pause()') as running:
+        running.interrupt()
+        running.wait()
+    outcome = finish(cluster, work)
+    assert (outcome.report["executed"], outcome.files["b/c"][1]) == (0, b"deep")
+
+
+def test_overtaken_run_publishes_nothing(cluster, work):
+    lines = 'sync(append("state", os.environ.pop("MARK"))); pause(); barrier()'
+    with start_paused(cluster, work, lines, env={"MARK": "old"}) as old:
+        os.killpg(old.pid, signal.SIGSTOP)
+        assert finish(cluster, work, env={"MARK": "new"}).files["state"][1] == b"0new"
+        os.killpg(old.pid, signal.SIGCONT)
+        outcome = old.finish()
+    assert outcome.status != 0
+    assert sorted(outcome.files) == [SCRIPT, "state"]
+    assert outcome.files["state"][1] == b"0new"
