@@ -1,0 +1,96 @@
+"""Run a sequential script across a cluster, with the result that it gives line by line.
+
+Tessel's own processes import this package too, so the API is only loaded when it is asked for.
+"""
+
+import sys
+
+TYPE_CHECKING = False  # `typing` is slow to import.
+if TYPE_CHECKING:
+    from tessel.script.api import barrier, put, scratch, sync
+    from tessel.script.failures import TaskCrashed
+    from tessel.script.modes import (
+        Accumulate,
+        Read,
+        ReadDir,
+        ReadFile,
+        ReadWrite,
+        ReadWriteDir,
+        ReadWriteFile,
+        Write,
+        WriteDir,
+        WriteFile,
+    )
+    from tessel.script.tasks import task
+    from tessel.values.errors import CannotTravel, TaskMisuse
+
+__all__ = [
+    "Accumulate",
+    "CannotTravel",
+    "Read",
+    "ReadDir",
+    "ReadFile",
+    "ReadWrite",
+    "ReadWriteDir",
+    "ReadWriteFile",
+    "TaskCrashed",
+    "TaskMisuse",
+    "Write",
+    "WriteDir",
+    "WriteFile",
+    "barrier",
+    "put",
+    "scratch",
+    "sync",
+    "task",
+]
+
+_HOMES = {
+    "task": "script.tasks",
+    "TaskCrashed": "script.failures",
+    **dict.fromkeys(("barrier", "put", "scratch", "sync"), "script.api"),
+    **dict.fromkeys(("CannotTravel", "TaskMisuse"), "values.errors"),
+}
+_joined = False
+
+
+def _join() -> None:
+    """Put the gate in place, in a script or a notebook."""
+    global _joined
+    _joined = True
+    from tessel.script import engine
+    from tessel.values import hooks
+
+    if not hooks.in_worker and engine.current is None:
+        from tessel.script.hosted import gate_notebook
+        from tessel.script.takeover import take_over_if_script
+
+        gate_notebook()
+        take_over_if_script()
+
+
+def _is_imported_for_itself() -> bool:
+    """Say whether this is `import tessel`, and not a step on the way to one of its modules."""
+    frame, depth = sys._getframe(2), 0
+    while frame.f_code.co_filename.startswith("<frozen importlib") and frame.f_back is not None:
+        depth += frame.f_code.co_name == "_find_and_load"
+        frame = frame.f_back
+    return depth == 1 and frame.f_globals.get("__name__") != "runpy"
+
+
+def _load(name: str) -> object:
+    if name not in __all__:
+        raise AttributeError(f"module 'tessel' has no attribute {name!r}")
+    if not _joined:
+        _join()
+    from importlib import import_module
+
+    globals()[name] = getattr(import_module(f"tessel.{_HOMES.get(name, 'script.modes')}"), name)
+    return globals()[name]
+
+
+if not TYPE_CHECKING:
+    __getattr__ = _load
+
+if _is_imported_for_itself():
+    _join()

@@ -1,0 +1,281 @@
+"""Submitting calls. This is the hot path: what can be is worked out once per task or per site."""
+
+import threading
+import time
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from tessel.script import loader, sources
+from tessel.script.cell import Cell
+from tessel.script.escapes import has_escapes
+from tessel.script.files import Files
+from tessel.script.future import Future, make_future, set_value, set_version
+from tessel.script.link import Link
+from tessel.script.modes import Mode, Shape, Use
+from tessel.script.objects import Objects
+from tessel.script.output import Output
+from tessel.script.plan import (
+    Aliased,
+    NeedsCell,
+    NeedsRelease,
+    NeedsReplay,
+    Plan,
+    Reader,
+    for_each_written,
+)
+from tessel.script.sites import Site, Sites
+from tessel.script.tasks import Task
+from tessel.values import builtin, tree
+from tessel.values.calls import PackedTask, Packer
+from tessel.values.marks import Ref, Slot
+
+#: Updates are replayed when one accumulator has this many, and after this many in all. Counts, not
+#: times or sizes, so that every run of a script submits the same tasks.
+_LOGS_PER_REPLAY, _LOGS_IN_ALL = 64, 2048
+_NO_USES = Shape([], [], (), {}, {})
+_WRITES_FIRST = _NO_USES._replace(objects=[Use(0, "target", Mode.READ_WRITE, each=False)])
+_PATH_MODES = {
+    Mode.READ_FILE: tree.READ,
+    Mode.WRITE_FILE: tree.WRITE,
+    Mode.READ_WRITE_FILE: tree.READ | tree.WRITE,
+    Mode.READ_DIR: tree.READ | tree.DIRECTORY,
+    Mode.WRITE_DIR: tree.WRITE | tree.DIRECTORY,
+    Mode.READ_WRITE_DIR: tree.READ | tree.WRITE | tree.DIRECTORY,
+}
+
+
+class Prepared:
+    """What all calls of one task share."""
+
+    __slots__ = ("packed", "results", "returned", "shapes", "sites")
+
+    def __init__(self, task: Task, packer: Packer) -> None:
+        cores, memory, timeout, retries, returns = task.options
+        #: How many futures a call gives as a tuple, or 0 if it gives a single one.
+        self.results = returns if returns and returns > 1 else 0
+        self.packed = packer.task(
+            task.function,
+            results=self.results or 1,
+            split=bool(self.results),
+            cores=cores,
+            memory=memory,
+            timeout=timeout,
+            retries=retries,
+        )
+        code = getattr(task.function, "__code__", None)
+        self.returned = sources.returned_parameter(code) if code and not self.results else None
+        self.shapes: dict[object, Shape] = {}
+        self.sites: dict[int, Site] = {}  # By offset in the calling code.
+
+
+class Caller:
+    def __init__(
+        self,
+        link: Link,
+        objects: Objects,
+        sites: Sites,
+        files: Files,
+        output: Output,
+        lock: threading.RLock,
+    ) -> None:
+        self.helper_tasks = 0  #: How many of the submitted tasks are not the user's.
+        self.first_call = self.last_call = 0.0
+        #: Releases objects. Waits for a call and raises its exception. Both are set by the session.
+        self.release: Callable[[list[object]], None]
+        self.wait_for: Callable[[Any, int, list[Cell]], Any]
+        self._link, self._objects, self._sites = link, objects, sites
+        self._files, self._output, self._lock = files, output, lock
+        self._reader = Reader(objects)
+        self._packer = Packer(link, self._reader.refer)
+        self._replay = self._packer.task(builtin.replay, results=0)
+        self._identity = self._packer.task(builtin.identity)
+        self._unreplayed: dict[Cell, None] = {}
+        self._logs = 0
+
+    def call(
+        self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
+    ) -> Any:
+        with self._lock:
+            prepared = task.prepared or self._prepare(task)
+            site = prepared.sites.get(caller.f_lasti)
+            if site is None or site.code is not caller.f_code:
+                site = prepared.sites[caller.f_lasti] = self._sites.find(caller, task.name)
+                loader.notice_if_ungated(caller)
+            key = (len(args), *kwargs) if kwargs else len(args)
+            shape = prepared.shapes.get(key) or prepared.shapes.setdefault(
+                key, task.shape(args, kwargs)
+            )
+            ticket, plan = self._submit(prepared.packed, site, shape, args, kwargs)
+            result: Any
+            if prepared.results:
+                result = tuple(map(make_future, range(ticket + 1, ticket + 1 + prepared.results)))
+            else:
+                result = make_future(ticket + 1)
+                if prepared.returned is not None and prepared.returned in shape.keys:
+                    place = shape.keys[prepared.returned]
+                    set_value(result, args[place] if type(place) is int else kwargs[str(place)])
+            cells: list[Cell] = []
+            waits = False
+            if plan is not None:
+                waits = self._rename(plan, ticket + 1 + (prepared.results or 1), site, cells)
+            self.last_call = time.perf_counter()
+            if site.may_wait and not waits:
+                waits = site.from_library or self._waits_for_try(site, caller)
+        return self.wait_for(result, ticket, cells) if waits else result
+
+    def put(self, value: object, caller: FrameType) -> Future:
+        """Snapshot a value that has futures or written objects in it."""
+        site = self._sites.find(caller, "put")
+        self.helper_tasks += 1
+        return make_future(self._submit(self._identity, site, _NO_USES, (value,), {})[0] + 1)
+
+    def replay(self, cells: list[Cell] | None = None) -> None:
+        """Submit the tasks that apply pending `Accumulate` updates: these cells', or all."""
+        for cell in list(self._unreplayed) if cells is None else cells:
+            if not (logs := cell.logs):
+                continue
+            self._output.before_call()
+            args = (Ref(cell.version), *map(Ref, logs))
+            ticket = self._replay.submit(cell.site, args, None, [cell.version])
+            for version in cell.version, *logs:
+                self._link.drop(version)
+            cell.version, cell.logs = ticket + 1, []
+            del self._unreplayed[cell]
+            self.helper_tasks += 1
+
+    def _prepare(self, task: Task) -> Prepared:
+        self.first_call = self.first_call or time.perf_counter()
+        task.prepared = Prepared(task, self._packer)
+        return task.prepared
+
+    def _submit(
+        self,
+        packed: PackedTask,
+        site: Site,
+        shape: Shape,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+    ) -> tuple[int, Plan | None]:
+        aliased: list[object] | None = None  # Once known to be: the read arguments involved.
+        reader = self._reader
+        while True:
+            try:
+                try:
+                    if shape.objects or shape.paths:
+                        return self._submit_with_modes(packed, site, shape, args, kwargs, aliased)
+                    self._output.before_call()
+                    return packed.submit(site.number, args, kwargs), None
+                finally:
+                    if reader.lent or reader.plan:
+                        reader.end_call()
+            except NeedsReplay:
+                self.replay()
+            except NeedsRelease as need:
+                if need.shared:
+                    self._advise_on_sharing(site, need.instances[0])
+                self.release(need.instances)
+            except NeedsCell as need:
+                self._start_accumulator(need.instance, site)
+            except Aliased as need:
+                aliased = [*(aliased or ()), *need.readers]
+
+    def _submit_with_modes(
+        self,
+        packed: PackedTask,
+        site: Site,
+        shape: Shape,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        aliased: list[object] | None,
+    ) -> tuple[int, Plan | None]:
+        positional: Any = [*args, *shape.more_args]
+        keywords: Any = {**kwargs, **shape.more_kwargs} if kwargs or shape.more_kwargs else None
+        uses = []
+        for key, _, mode, _ in shape.paths:
+            box = positional if type(key) is int else keywords
+            uses.append((_PATH_MODES[mode], box[key]))
+            box[key] = Slot(len(uses) - 1)
+        files = None
+        if uses:
+            inputs: list[int] = []
+            description, outputs = self._files.describe(uses, inputs)
+            files = description, inputs, outputs
+        plan = Plan(self._objects, aliased)
+        for key, _, mode, each in shape.objects:
+            box = positional if type(key) is int else keywords
+            box[key] = for_each_written(box[key], mode, each, plan.write)
+        if plan.finish():
+            self._reader.plan = plan
+        self._output.before_call()
+        ticket = packed.submit(site.number, tuple(positional), keywords, plan.writes, files)
+        if files:
+            self._files.commit(ticket, self._link.next_ticket - ticket - 1)
+        return ticket, plan
+
+    def _rename(self, plan: Plan, version: int, site: Site, cells: list[Cell]) -> bool:
+        """Give what a call writes its new versions. Return whether the call must wait."""
+        drop, escapes, logged = self._link.drop, False, False
+        for output in plan.outputs:
+            if type(output) is Future:
+                drop(output._tessel_version)
+                set_version(output, version)
+            elif type(output) is Cell:
+                drop(output.version)
+                output.version = version
+                cells.append(output)
+            else:
+                cell, members = output  # type: ignore[misc]
+                cells.append(cell)
+                if members is None:
+                    self._log(cell, version, site)
+                    logged = True
+                else:
+                    cell.version = version
+                    escapes = has_escapes(site, members) or escapes
+                    self._objects.add(cell, members)
+            version += 1
+        if logged:
+            self._replay_if_due(cells)
+        return escapes or site.has_escapes
+
+    def _log(self, cell: Cell, version: int, site: Site) -> None:
+        if not cell.logs:
+            cell.site = site.number
+            self._unreplayed[cell] = None
+        cell.logs.append(version)
+        self._logs += 1
+
+    def _replay_if_due(self, cells: list[Cell]) -> None:
+        if self._logs >= _LOGS_IN_ALL:
+            self._logs = 0
+            self.replay()
+        for cell in cells:
+            if len(cell.logs) >= _LOGS_PER_REPLAY:
+                self.replay([cell])
+
+    def _start_accumulator(self, instance: object, site: Site) -> None:
+        """Put an object on the cluster, by a task that writes it and changes nothing."""
+        ticket, plan = self._submit(self._replay, site, _WRITES_FIRST, (instance,), {})
+        assert plan is not None
+        self.helper_tasks += 1
+        self._rename(plan, ticket + 1, site, [])
+
+    def _waits_for_try(self, site: Site, caller: FrameType) -> bool:
+        if not self._sites.is_in_try(caller):
+            return False
+        site.waits += 1
+        if site.waits == 3:
+            site.advise(
+                f"each call of {site.name} waits, so that the `try` around it can catch its"
+                " exception. To run them in parallel, put the `try` around tessel.sync instead."
+            )
+        return True
+
+    def _advise_on_sharing(self, site: Site, instance: object) -> None:
+        site.waits += 1
+        if site.waits == 3:
+            site.advise(
+                f"calls of {site.name} wait for each other, since the objects that they write share"
+                f" a {instance.__class__.__name__}. Give each its own copy, or pass it separately."
+            )

@@ -1,0 +1,53 @@
+"""Whatever carries out the public functions in this process: a cluster session, or plain Python."""
+
+import copy
+from pathlib import Path
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+from tessel.values import hooks
+
+if TYPE_CHECKING:
+    from tessel.script.tasks import Task
+
+#: None until the first use, unless the script's runner has set it.
+current: "Engine | None" = None
+
+
+class Engine:
+    """Runs each task where it is called. Workers and forked children use this as it is."""
+
+    def call(
+        self, task: "Task", args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
+    ) -> Any:
+        return task.function(*args, **kwargs)
+
+    def sync(self, value: Any) -> Any:
+        return value
+
+    def barrier(self) -> None:
+        pass
+
+    def put(self, value: Any) -> Any:
+        return copy.deepcopy(value)
+
+    def scratch(self, name: str) -> Path:
+        from tessel.script.files import sequential_scratch
+
+        return sequential_scratch(name)
+
+    def finish(self, error: BaseException | None) -> BaseException | None:
+        """End the run, given what the script raised. Return what to report in its place."""
+        return error
+
+
+def get() -> Engine:
+    global current
+    if current is None:
+        if hooks.in_worker:
+            current = Engine()
+        else:
+            from tessel.script.hosted import start_hosted
+
+            current = start_hosted()
+    return current

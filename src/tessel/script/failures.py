@@ -1,0 +1,79 @@
+"""Tasks' exceptions, on their way to the script.
+
+A failure is *seen* once it has been raised in the script. The earliest one that has not comes out of
+the next barrier, or ends the run.
+"""
+
+import threading
+from collections.abc import Callable
+from typing import NoReturn
+
+from tessel.script.sites import Sites
+from tessel.values.errors import TaskMisuse
+from tessel.values.report import read_report
+from tessel.wire.script import Report
+
+_ADVICE = (
+    "No sync saw this exception. To catch it, put `try` straight around the call, inside any loop,"
+    " or around a tessel.sync of its result."
+)
+
+
+class TaskCrashed(RuntimeError):
+    """A task's process ended under it: it crashed, or went over its memory or its timeout."""
+
+
+class Failures:
+    def __init__(self, sites: Sites, on_raise: Callable[[int], None]) -> None:
+        self.raised: list[int] = []  #: Tickets that the script may or may not have caught.
+        self._sites, self._on_raise = sites, on_raise
+        self._unseen: dict[int, Report] = {}
+        self._errors: dict[int, BaseException] = {}
+        self._lock = threading.Lock()
+
+    def add(self, report: Report) -> None:
+        with self._lock:
+            if report.ticket not in self._errors:
+                self._unseen[report.ticket] = report
+
+    def raise_error(self, report: Report) -> NoReturn:
+        ticket = report.ticket
+        if ticket not in self._errors:
+            error = self._rebuild(report)
+            with self._lock:
+                self._errors[ticket] = error
+                self._unseen.pop(ticket, None)
+            self._on_raise(ticket)
+            self.raised.append(ticket)
+        raise self._errors[ticket].with_traceback(None)
+
+    def earliest_unseen(self) -> Report | None:
+        with self._lock:
+            return next(iter(self._unseen.values()), None)
+
+    def ticket_of(self, error: BaseException | None) -> int | None:
+        return next((ticket for ticket, known in self._errors.items() if known is error), None)
+
+    def earliest_fatal(self, ending: BaseException | None) -> tuple[int, BaseException] | None:
+        """Return the first failure that a sequential run would not have got past.
+
+        A wrong declaration counts even if the script caught it, since it is not the task's own.
+        """
+        found = [
+            (ticket, error)
+            for ticket, error in self._errors.items()
+            if error is ending or isinstance(error, TaskMisuse)
+        ]
+        if (report := self.earliest_unseen()) is not None:
+            error = self._rebuild(report)
+            if not isinstance(error, TaskMisuse | TaskCrashed):
+                error.add_note(_ADVICE)
+            found.append((report.ticket, error))
+        return min(found, key=lambda pair: pair[0], default=None)
+
+    def _rebuild(self, report: Report) -> BaseException:
+        site = self._sites.by_number[report.site]
+        error = read_report(report.data).error if report.data else None
+        error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
+        error.add_note(f"The task {site.name} was called here:\n{site}")
+        return error

@@ -1,0 +1,70 @@
+"""The result of a call. Using it in any way waits for it, and from then on it acts as its value."""
+
+from collections.abc import Callable
+from typing import Any
+
+from tessel.script.forwarding import special_methods
+
+#: The value of a future that has none yet.
+PENDING: Any = object()
+
+
+class Hooks:
+    """What the running session lends to futures."""
+
+    drop: Callable[[int], None]
+    resolve: Callable[[list["Future"]], None]
+
+
+class Future:
+    """Beware: `isinstance`, `==` and `hash` are uses. Test with `type(x) is Future`.
+
+    | `_tessel_version` | `_tessel_value` | The future                                              |
+    | its own           | PENDING         | waits for that version                                  |
+    | 0                 | PENDING         | is part of a written object; see `tessel.script.objects` |
+    | its own           | set             | is an argument that its task returns, if it succeeds    |
+    | 0                 | set             | has been synced                                         |
+    """
+
+    __slots__ = ("__weakref__", "_tessel_value", "_tessel_version")
+    _tessel_value: Any
+    _tessel_version: int
+
+    def __del__(self) -> None:
+        if version := self._tessel_version:
+            Hooks.drop(version)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(value_of(self), name)
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        return value_of(self).__class__  # type: ignore[no-any-return]
+
+
+set_version: Callable[[Future, int], None] = vars(Future)["_tessel_version"].__set__
+set_value: Callable[[Future, Any], None] = vars(Future)["_tessel_value"].__set__
+
+
+def make_future(version: int) -> Future:
+    future = Future()
+    set_version(future, version)
+    set_value(future, PENDING)
+    return future
+
+
+def is_settled(future: Future) -> bool:
+    return not future._tessel_version and future._tessel_value is not PENDING
+
+
+def value_of(item: Any) -> Any:
+    """Return a future's value, waiting if need be. Anything else is returned as it is."""
+    while type(item) is Future:
+        if item._tessel_version or item._tessel_value is PENDING:
+            Hooks.resolve([item])
+        item = item._tessel_value
+    return item
+
+
+for _name, _method in special_methods(value_of).items():
+    setattr(Future, _name, _method)

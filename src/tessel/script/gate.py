@@ -1,0 +1,217 @@
+"""What rewritten code calls, so that no library ever sees a future or a trapped object.
+
+The user's own functions, tasks, and built-ins that only move things about get their arguments as
+they are. Before any other call, everything inside the arguments is synced. Either way the call is
+made from the user's frame, which matters to `warnings`, `logging` and `eval`: `callee` gives a
+function that only prepares the call, and the rewritten code then calls what `finish` returns.
+"""
+
+import bisect
+import collections
+import functools
+import heapq
+import itertools
+import math
+import random
+import sys
+import types
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any
+
+from tessel.script import loader, native
+from tessel.script.containers import ATOMS, is_users_class
+from tessel.script.future import Future, is_settled, value_of
+from tessel.script.rewrite import NAME
+
+if TYPE_CHECKING:
+    from tessel.script.files import Files
+    from tessel.script.waits import Waiter
+
+_waiter: "Waiter | None" = None
+_files: "Files | None" = None
+
+_CONTAINERS = frozenset(
+    {list, dict, collections.deque, collections.defaultdict, collections.OrderedDict}
+)
+_PLUMBING: list[object] = [*_CONTAINERS, tuple, zip, enumerate, reversed, len, iter, next, range]
+_PLUMBING += [types.SimpleNamespace, heapq.heappush, heapq.heappop, bisect.bisect_left]
+_PLUMBING += [bisect.bisect_right, bisect.insort, random.choice, random.shuffle, random.sample]
+_PLUMBING += [itertools.chain, itertools.product, itertools.islice, itertools.zip_longest]
+_PLUMBING += [itertools.pairwise, itertools.combinations, itertools.repeat, itertools.cycle]
+_PASSES = frozenset(map(id, _PLUMBING))
+#: These look at their first argument, and at nothing inside it.
+_SHALLOW = frozenset(map(id, (isinstance, hasattr, getattr, setattr, callable, id)))
+_SHALLOW_RELEASING = frozenset(map(id, (type, vars, super)))
+#: These give their other arguments to their first.
+_APPLIERS = frozenset(map(id, (map, itertools.starmap, functools.reduce, functools.partial)))
+#: These take all of an iterator before they do anything that a script could see.
+_EXHAUSTING = frozenset(map(id, (sum, min, max, sorted, math.fsum, math.prod)))
+_ITERATORS = frozenset(
+    {map, filter, zip, enumerate, reversed, itertools.chain, itertools.islice}
+    | {type(iter([])), type(iter(())), type(reversed([]))}
+)
+#: Parts of the standard library that open files without raising an audit event.
+_UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
+_LOOK_AHEAD = 65536
+_FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
+_repeat, _partial, _trap_classes = itertools.repeat, functools.partial, native.real_types
+
+
+class _PreparedCall(functools.partial):  # type: ignore[type-arg]
+    __slots__ = ()
+
+
+def open_for(waiter: "Waiter", files: "Files") -> None:
+    global _waiter, _files
+    _waiter, _files = waiter, files
+
+
+def known(item: Any) -> Any:
+    return value_of(item) if type(item) is Future else item
+
+
+def value(item: Any) -> Any:
+    if type(item) is Future:
+        item = value_of(item)
+    if type(item) in _trap_classes and _waiter is not None:
+        _waiter.release([item])
+    return item
+
+
+def deep(item: Any) -> Any:
+    return item if type(item) in ATOMS or _waiter is None else _waiter.sync(item, paths=False)
+
+
+def callee(function: Any) -> Any:
+    cls = type(function)
+    if cls is _FUNCTION:
+        if NAME in function.__globals__:
+            return function
+    elif _passes_futures(function, cls):
+        return function
+    return _partial(_prepare, function)
+
+
+def finish(result: Any) -> Any:
+    return result if type(result) is _PreparedCall else _repeat(result).__next__
+
+
+def decorator(function: Any) -> Any:
+    if _package_of(function) == "numba":
+        return lambda decorated: function(loader.restore(decorated))
+    return function
+
+
+def target(container: Any) -> Any:
+    cls = type(container)
+    if cls is list or cls is dict or _keeps_futures(cls):
+        return container
+    return _Store(container)
+
+
+class _Store:
+    """Syncs what is assigned to an item or attribute of a library's object."""
+
+    __slots__ = ("container",)
+    container: Any
+
+    def __init__(self, container: object) -> None:
+        _set_container(self, container)
+
+    def __setitem__(self, key: object, item: object) -> None:
+        self.container[key] = deep(item)
+
+    def __setattr__(self, name: str, item: object) -> None:
+        setattr(self.container, name, deep(item))
+
+
+_set_container = vars(_Store)["container"].__set__
+
+
+def _passes_futures(function: Any, cls: type) -> bool:
+    if id(function) in _PASSES:
+        return True
+    if cls is _BUILTIN:
+        return type(function.__self__) in _CONTAINERS
+    if cls is _FUNCTION:
+        return NAME in function.__globals__
+    if cls is _METHOD or cls is _partial:
+        inner = function.__func__ if cls is _METHOD else function.func
+        return _passes_futures(inner, type(inner))
+    if issubclass(cls, type):
+        return _keeps_futures(function)
+    return cls is not Future and _keeps_futures(cls)
+
+
+@functools.lru_cache(maxsize=4096)
+def _keeps_futures(cls: type) -> bool:
+    """Say whether only the user's own code, or plain storage, is behind a class."""
+    plain = {*_CONTAINERS, object, tuple, types.SimpleNamespace, types.ModuleType}
+    return (
+        cls is not tuple
+        and cls is not object
+        and all(
+            base in plain or base.__module__ in ("typing", "abc") or is_users_class(base)
+            for base in native.real_types.get(cls, cls).__mro__
+        )
+    )
+
+
+def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
+    key = id(function)
+    if _waiter is None or (key in _APPLIERS and args and _passes_futures(args[0], type(args[0]))):
+        pass
+    elif key in _SHALLOW and args:
+        args = (known(args[0]), *args[1:])
+    elif key in _SHALLOW_RELEASING:
+        args = tuple(map(value, args))
+    else:
+        values = (*args, *kwargs.values()) if kwargs else args
+        assert _files is not None
+        paths = _files.active and _may_open_files(function)
+        if paths or not ATOMS.issuperset(map(type, values)):
+            values = tuple(_wrap(function, item) for item in _waiter.sync(values, paths=paths))
+            args, kwargs = values[: len(args)], dict(zip(kwargs, values[len(args) :], strict=True))
+    return _PreparedCall(function, *args, **kwargs)
+
+
+def _wrap(function: Any, item: Any) -> Any:
+    """Deal with the arguments whose futures or rewritten code only turn up later."""
+    cls = type(item)
+    if cls is _FUNCTION or cls is type:
+        return loader.restore(item) if _package_of(function) == "numba" else item
+    # A generator with a name of its own may be a coroutine, whose identity matters.
+    if cls in _ITERATORS or (
+        cls is types.GeneratorType and (item.__name__ == "<genexpr>" or type(function) is _BUILTIN)
+    ):
+        exhausts = id(function) in _EXHAUSTING or getattr(function, "__name__", "") == "join"
+        return _looking_ahead(item) if exhausts else map(deep, item)
+    return item
+
+
+def _looking_ahead(items: Iterator[Any]) -> Iterator[Any]:
+    """Yield values, but let a run of calls start together before waiting for the first."""
+    run: list[Any] = []
+    for item in items:
+        # Only a future that nothing else names is sure not to be written by a later call.
+        is_fresh = type(item) is Future and not is_settled(item) and sys.getrefcount(item) <= 2
+        if not run and type(item) in ATOMS:
+            yield item
+            continue
+        run.append(item)
+        if not is_fresh or len(run) >= _LOOK_AHEAD:
+            yield from deep(run)
+            run = []
+    yield from deep(run)
+
+
+def _package_of(function: Any) -> str:
+    owner = getattr(function, "__self__", None) if type(function) is _BUILTIN else function
+    module = getattr(function, "__module__", None) or type(owner).__module__
+    return module.partition(".")[0] if isinstance(module, str) else ""
+
+
+def _may_open_files(function: Any) -> bool:
+    """Say whether a function might open a path in a way that `tessel.script.files` cannot see."""
+    package = _package_of(function)
+    return package in _UNAUDITED or package not in sys.stdlib_module_names

@@ -1,0 +1,74 @@
+"""A job inside a program that Tessel does not run itself: a notebook, a prompt, a test runner."""
+
+import atexit
+import os
+import sys
+import time
+from collections.abc import Callable
+from typing import Any
+
+from tessel.script import engine, runner, startup
+from tessel.values.modules import is_user_file
+
+
+def start_hosted() -> engine.Engine:
+    """Start a job for this process. Only one with a lasting name can be resumed."""
+    main = getattr(sys.modules["__main__"], "__file__", None)
+    if main and is_user_file(main) and _is_run_as_script():
+        options = startup.options_from_environment(main, sys.argv[1:])
+    else:
+        options = startup.options_from_environment("", [], os.environ.get("JPY_SESSION_NAME"))
+    keep = bool(options.job or options.script.name)
+    if not keep:
+        options = options._replace(job=f"interactive {os.getpid()} {time.time_ns()}")
+    session = startup.start_session(options)
+    session.is_resumable = keep
+    if shell := _ipython():
+        shell.events.register("post_run_cell", lambda _: session.end_cell())
+    finish_at_exit(session)
+    return session
+
+
+def _is_run_as_script() -> bool:
+    """A script under a debugger is one. The launcher of a tool, such as `bin/pytest`, is not."""
+    return sys.argv[0].endswith(".py") and "multiprocessing.spawn" not in sys.modules
+
+
+def gate_notebook() -> None:
+    """Rewrite the cells that IPython runs from now on, and the modules that they import."""
+    if shell := _ipython():
+        from tessel.script import loader
+        from tessel.script.rewrite import Rewriter
+
+        loader.add_gate(shell.user_global_ns)
+        shell.events.register("pre_execute", lambda: loader.add_gate(shell.user_global_ns))
+        shell.ast_transformers.append(Rewriter())
+        loader.gate_imports()
+
+
+def _ipython() -> Any:
+    module = sys.modules.get("IPython")
+    return module.get_ipython() if module else None
+
+
+def finish_at_exit(session: engine.Engine) -> Callable[[], None]:
+    """End the job when the interpreter does. Return a function that calls this off."""
+    process = os.getpid()
+
+    def finish() -> None:
+        if os.getpid() != process:
+            return
+        is_script = not (hasattr(sys, "ps1") or _ipython() or "pytest" in sys.modules)
+        shown = getattr(sys, "last_value", None) if is_script else None
+        error = session.finish(shown)
+        if error is not None and error is not shown:
+            if isinstance(message := runner.report(error), str):
+                print(message, file=sys.stderr)
+            # An exit handler has no other way to set the status.
+            atexit.unregister(finish)
+            sys.stdout.flush()
+            sys.stderr.flush()
+            os._exit(1)
+
+    atexit.register(finish)
+    return lambda: atexit.unregister(finish)

@@ -1,0 +1,171 @@
+"""Loads the user's code with the gate in it, and finds the original for those that need it.
+
+Workers and Numba get functions as they were written. The original of a rewritten function is found
+by compiling its file again, and taking the code with the same name and place.
+"""
+
+import __future__
+
+import ast
+import functools
+import gc
+import importlib.machinery
+import importlib.util
+import sys
+import types
+import warnings
+from collections.abc import Sequence
+from types import CodeType, FrameType
+from typing import Any
+
+from tessel.script import sources
+from tessel.script.rewrite import NAME, Rewriter
+from tessel.values import hooks
+
+_FUTURE_FLAGS = __future__.annotations.compiler_flag
+_ungated: set[CodeType] = set()  # Code that was already loaded when the gate came.
+_noticed = False
+
+
+def compile_gated(tree: ast.Module, file: str, flags: int = 0) -> CodeType:
+    return compile(Rewriter().visit(tree), file, "exec", flags & _FUTURE_FLAGS, dont_inherit=True)
+
+
+def parse(file: str, data: bytes) -> ast.Module:
+    tree = ast.parse(data, file)
+    sources.texts[file] = importlib.util.decode_source(data)
+    return tree
+
+
+def add_gate(namespace: dict[str, Any]) -> None:
+    from tessel.script import gate
+
+    namespace[NAME] = gate
+
+
+class _Loader(importlib.machinery.SourceFileLoader):
+    def get_code(self, fullname: str) -> CodeType:
+        # Rewritten code never goes into `__pycache__`, where other programs would find it.
+        return compile_gated(parse(self.path, self.get_data(self.path)), self.path)
+
+    def exec_module(self, module: types.ModuleType) -> None:
+        add_gate(vars(module))
+        super().exec_module(module)
+
+
+class _Finder:
+    def find_spec(
+        self, name: str, path: Sequence[str] | None, target: types.ModuleType | None = None
+    ) -> importlib.machinery.ModuleSpec | None:
+        spec = importlib.machinery.PathFinder.find_spec(name, path, target)
+        is_source = spec and type(spec.loader) is importlib.machinery.SourceFileLoader
+        if spec and is_source and spec.origin and sources.is_users(spec.origin):
+            spec.loader = _Loader(name, spec.origin)
+        return spec
+
+
+def gate_imports() -> None:
+    finders: list[Any] = sys.meta_path
+    finders.insert(finders.index(importlib.machinery.PathFinder), _Finder())
+
+
+def users_modules() -> list[types.ModuleType]:
+    return [
+        module
+        for module in list(sys.modules.values())
+        if type(module) is types.ModuleType
+        and (file := vars(module).get("__file__"))
+        and file.endswith(".py")
+        and sources.is_users(file)
+    ]
+
+
+def gate_loaded_functions() -> None:
+    """Give rewritten code to the functions of the user's modules that were loaded without it."""
+    replacements: dict[tuple[int, CodeType], CodeType] = {}
+    for module in users_modules():
+        if not isinstance(getattr(module.__spec__, "loader", None), _Loader):
+            add_gate(vars(module))
+            for original, gated in _pairs(str(module.__file__)):
+                replacements[id(vars(module)), original] = gated
+    if replacements:
+        modules = {module for module, _ in replacements}
+        for item in gc.get_objects():
+            if type(item) is types.FunctionType and id(item.__globals__) in modules:
+                item.__code__ = replacements.get(
+                    (id(item.__globals__), item.__code__), item.__code__
+                )
+
+
+@functools.cache
+def _pairs(file: str) -> list[tuple[CodeType, CodeType]]:
+    text = sources.texts.setdefault(file, sources.text_of(file))
+    compiled = _compiled_by_numba(sources.tree_of(file)) if "numba" in text else set()
+    if not sources.tree_of(file).body:
+        return []
+    with warnings.catch_warnings(action="ignore"):
+        top = compile_gated(ast.parse(text, file), file)
+    pairs = [(original_code(code), code) for code in sources.nested_code(top)]
+    _ungated.update(original for original, gated in pairs if original is not gated)
+    return [pair for pair in pairs if compiled.isdisjoint(pair[0].co_qualname.split("."))]
+
+
+def _compiled_by_numba(tree: ast.Module) -> set[str]:
+    """Return the names that may have been handed to Numba: decorated ones, and arguments."""
+    names = set()
+    for node in ast.walk(tree):
+        if getattr(node, "decorator_list", None):
+            names.add(node.name)  # type: ignore[attr-defined]
+        elif isinstance(node, ast.Call):
+            names.update(item.id for item in node.args if isinstance(item, ast.Name))
+    return names
+
+
+def notice_if_ungated(caller: FrameType) -> None:
+    global _noticed
+    code = caller.f_code
+    is_ungated = NAME not in caller.f_globals or code in _ungated
+    if is_ungated and not _noticed and sources.is_users(code.co_filename):
+        _noticed = True
+        print(
+            f"tessel: {code.co_filename}, line {caller.f_lineno}: this code was loaded before"
+            " Tessel could check it. Call tessel.sync on a result before `is`, `type` or a library"
+            " sees it, or start the script with `tessel run`.",
+            file=sys.stderr,
+        )
+
+
+def original_code(code: CodeType) -> CodeType:
+    if not any(NAME in inner.co_names for inner in sources.nested_code(code)):
+        return code
+    originals = _originals(code.co_filename, code.co_flags & _FUTURE_FLAGS)
+    candidates = originals.get((code.co_qualname, code.co_firstlineno), [code])
+    places = set(code.co_positions())  # These tell apart two lambdas on one line.
+    return max(candidates, key=lambda other: len(places.intersection(other.co_positions())))
+
+
+@functools.cache
+def _originals(file: str, flags: int) -> dict[tuple[str, int], list[CodeType]]:
+    found: dict[tuple[str, int], list[CodeType]] = {}
+    flags |= ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
+    with warnings.catch_warnings(action="ignore"):
+        top = compile(sources.tree_of(file), file, "exec", flags, dont_inherit=True)
+    for code in sources.nested_code(top):
+        found.setdefault((code.co_qualname, code.co_firstlineno), []).append(code)
+    return found
+
+
+def restore(item: Any) -> Any:
+    """Give a function, or a class's methods, their original code for good."""
+    if isinstance(item, types.FunctionType):
+        item.__code__ = original_code(item.__code__)
+    elif isinstance(item, type):
+        for member in vars(item).values():
+            for part in "fget", "fset", "__func__":
+                restore(getattr(member, part, None))
+            if isinstance(member, types.FunctionType):
+                restore(member)
+    return item
+
+
+hooks.original_code = original_code

@@ -1,0 +1,186 @@
+"""Everything that touches the interpreter's internals, through `ctypes`.
+
+Two things are done here that Python does not offer: giving a live object another type, for traps,
+and hearing of each instance of a type as it is made, for the census of array views. Types are built
+and read through CPython's public C API. Only a few words of memory are read or written directly,
+and `self_test` checks each of them before the first use.
+"""
+
+import _ctypes
+import _thread
+import ctypes
+import itertools
+import sys
+import sysconfig
+from collections.abc import Callable
+from typing import Any
+
+_WORD = 8
+#: All of memory, as words: index it with `address >> 3`.
+_words = memoryview((ctypes.c_char * (1 << 57)).from_address(0)).cast("B").cast("Q")
+
+# Positions, in words, in PyObject, PyTypeObject and PyArrayObject.
+_OB_TYPE, _TP_ALLOC, _TP_FREE, _ARRAY_DATA, _ARRAY_BASE = 1, 38, 40, 2, 6
+# Numbers from typeslots.h, and flags from object.h.
+_SLOT_GETBUFFER, _SLOT_ALLOC, _SLOT_TRAVERSE, _SLOT_FREE = 1, 47, 71, 74
+_FLAG_GC = 1 << 14
+_FLAGS_SEQUENCE_MAPPING = (1 << 5) | (1 << 6)
+#: No live object has this many references.
+_MANY = 1 << 29
+
+_ADDRESS = ctypes.c_void_p
+_GETBUFFER = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.py_object, _ADDRESS, ctypes.c_int)
+_FREE = ctypes.PYFUNCTYPE(None, _ADDRESS)
+
+
+class _Slot(ctypes.Structure):
+    _fields_ = (("number", ctypes.c_int), ("function", _ADDRESS))
+
+
+class _Spec(ctypes.Structure):
+    _fields_ = (
+        ("name", ctypes.c_char_p),
+        ("basic_size", ctypes.c_int),
+        ("item_size", ctypes.c_int),
+        ("flags", ctypes.c_uint),
+        ("slots", ctypes.POINTER(_Slot)),
+    )
+
+
+def _api(name: str, result: Any, *parameters: Any) -> Any:
+    return ctypes.PYFUNCTYPE(result, *parameters)((name, ctypes.pythonapi))
+
+
+def _address(function: Any) -> int:
+    return ctypes.cast(function, _ADDRESS).value or 0
+
+
+_get_slot = _api("PyType_GetSlot", _ADDRESS, ctypes.py_object, ctypes.c_int)
+_from_spec = _api("PyType_FromSpec", ctypes.py_object, ctypes.POINTER(_Spec))
+_get_buffer = _GETBUFFER(("PyObject_GetBuffer", ctypes.pythonapi))
+_object_at = _ctypes.PyObj_FromPtr
+#: The real type behind each class from `make_stand_in`.
+real_types: dict[type, type] = {}
+_forever: list[object] = []  # What C code points to.
+
+
+class _Slotless:
+    """Lends its `tp_traverse`, which looks at nothing but the object's type."""
+
+    __slots__ = ()
+
+
+def set_type(instance: object, cls: type) -> None:
+    """Change an object's type. Its own type must come back before it can be freed."""
+    _words[(id(instance) >> 3) + _OB_TYPE] = id(cls)
+
+
+def array_address(array: object) -> int:
+    """Return the address of an array's first item, whatever type it has for now."""
+    return _words[(id(array) >> 3) + _ARRAY_DATA]
+
+
+def array_base(array: object) -> Any:
+    """Return an array's `base`, whatever type it has for now."""
+    address = _words[(id(array) >> 3) + _ARRAY_BASE]
+    return _object_at(address) if address else None
+
+
+def real_type(instance: object) -> type:
+    cls = type(instance)
+    return real_types.get(cls, cls)
+
+
+def make_stand_in(real: type, name: str, before_buffer: Callable[[object], None]) -> type:
+    """Make a class, unrelated to `real`, that `set_type` can safely give to instances of `real`.
+
+    The collector sees no references out of such an object, so it keeps what they point to.
+    `before_buffer` must put the real type back.
+    """
+
+    def get_buffer(instance: object, view: int, flags: int) -> int:
+        # An exception cannot leave a callback. The caller makes a SystemError of the -1.
+        try:
+            before_buffer(instance)
+            return int(_get_buffer(instance, view, flags))
+        except KeyboardInterrupt:
+            _thread.interrupt_main()
+        except BaseException:
+            pass
+        return -1
+
+    callback = _GETBUFFER(get_buffer)
+    slots = [_Slot(_SLOT_TRAVERSE, _get_slot(_Slotless, _SLOT_TRAVERSE))]
+    if _get_slot(real, _SLOT_GETBUFFER):
+        slots.append(_Slot(_SLOT_GETBUFFER, _address(callback)))
+    flags = real.__flags__ & (_FLAG_GC | _FLAGS_SEQUENCE_MAPPING)
+    spec = _Spec(f"tessel.{name}".encode(), 0, 0, flags, (_Slot * (len(slots) + 1))(*slots))
+    stand_in: type = _from_spec(spec)
+    real_types[stand_in] = real
+    _forever.append((callback, spec))
+    # Instances that borrow the type hold no reference to it, though the collector thinks they do.
+    _words[id(stand_in) >> 3] += _MANY
+    return stand_in
+
+
+class Births:
+    """Lists the address of each new instance of a type, and keeps its memory after it dies.
+
+    No Python code runs in either hook: a signal handler or a pending exception would break it. The
+    allocator is a chain of built-in iterators. In place of `free` stands the C library's `time`,
+    which overwrites the dead object's reference count with a number that no live object has.
+    """
+
+    def __init__(self, cls: type) -> None:
+        self.addresses: list[int] = []
+        self._slots = id(cls) >> 3
+        self._originals = _get_slot(cls, _SLOT_ALLOC), _get_slot(cls, _SLOT_FREE)
+        self.free: Callable[[int], None] = _FREE(self._originals[1])
+        allocate = ctypes.PYFUNCTYPE(_ADDRESS, _ADDRESS, ctypes.c_ssize_t)(self._originals[0])
+        made = itertools.starmap(allocate, itertools.repeat((id(cls), 0)))
+        listed = itertools.filterfalse(self.addresses.append, made)
+        hook = ctypes.PYFUNCTYPE(_ADDRESS)(listed.__next__)
+        _forever.append((hook, cls))
+        self._install(_address(hook), _address(ctypes.CDLL(None).time))
+
+    def stop(self) -> None:
+        self._install(*self._originals)
+
+    def _install(self, allocate: int, free: int) -> None:
+        _words[self._slots + _TP_FREE] = free
+        _words[self._slots + _TP_ALLOC] = allocate
+
+
+def is_dead(address: int) -> bool:
+    """Say whether the object at an address from `Births` is gone, so that its memory can go too."""
+    return _words[address >> 3] & 0xFFFFFFFF >= _MANY
+
+
+def living(address: int) -> Any:
+    """Return the object at an address from `Births`, or None if it is dead or dying."""
+    # One expression with no call before the last, so that no other thread can run in between.
+    return _object_at(address) if 0 < _words[address >> 3] & 0xFFFFFFFF < _MANY else None
+
+
+def self_test() -> None:
+    """Refuse an interpreter whose memory is not laid out as this module expects."""
+    probe, table = _Slotless(), id(_Slotless) >> 3
+    if not (
+        sys.implementation.name == "cpython"
+        and not sysconfig.get_config_var("Py_GIL_DISABLED")
+        and ctypes.sizeof(_ADDRESS) == _WORD
+        and _words[id(probe) >> 3] & 0xFFFFFFFF == 1
+        and _words[(id(probe) >> 3) + _OB_TYPE] == id(_Slotless)
+        and _words[table + _TP_ALLOC] == _get_slot(_Slotless, _SLOT_ALLOC)
+        and _words[table + _TP_FREE] == _get_slot(_Slotless, _SLOT_FREE)
+    ):
+        raise RuntimeError(
+            f"Tessel needs a standard 64-bit build of CPython, and this is {sys.version}"
+        )
+
+
+def self_test_arrays(view: Any) -> None:
+    """Refuse a NumPy whose arrays are not laid out as this module expects."""
+    words = _words[id(view) >> 3 :]
+    if words[_ARRAY_DATA] != view.ctypes.data or words[_ARRAY_BASE] != id(view.base):
+        raise RuntimeError("Tessel does not know the memory layout of this version of NumPy")

@@ -1,0 +1,281 @@
+"""The rename table: for each object that tasks have written, the version that it stands for.
+
+A written object and the mutable objects inside it that the script can also name form a *cell*. They
+are trapped, and so is every array that shares memory with them. Passing one to another task passes
+its version. Any other use *releases* the cell: its version is fetched and written into those very
+objects, which are then the script's own again.
+
+The table keeps its objects alive, so ids are never reused and no object dies while trapped. A sweep
+lets go of those that nothing else refers to. No task and no argument depends on when it runs.
+"""
+
+import sys
+from collections.abc import Callable, Iterable
+from typing import TYPE_CHECKING, Any
+
+from tessel.script import native
+from tessel.script.cell import Cell, Held
+from tessel.script.future import PENDING, Future, set_value, set_version
+from tessel.script.link import Value
+from tessel.script.trap import Traps, disarm
+from tessel.values.codec import decode
+
+if TYPE_CHECKING:
+    from tessel.script.census import Census
+    from tessel.script.memory import Block, Region
+
+_FIRST_SWEEP = 8
+_SWEEP_UNIT_BYTES = 2**20
+
+
+def is_array(instance: object) -> bool:
+    numpy = sys.modules.get("numpy")
+    return numpy is not None and issubclass(native.real_type(instance), numpy.ndarray)
+
+
+def region_of(array: Any) -> "Region":
+    from tessel.script.memory import Region  # NumPy is slow to import, and may not be needed.
+
+    return Region(array)
+
+
+class Objects:
+    def __init__(
+        self, drop: Callable[[int], None], release: Callable[[object], None], lock: Any
+    ) -> None:
+        """`release` brings a trapped object up to date, by way of `cells_behind` and `update`."""
+        self.held: dict[int, Held] = {}
+        self.blocks: dict[int, Block] = {}  #: By the id of their owner.
+        self.release = release
+        self._drop, self._lock = drop, lock
+        self._traps = Traps(self)
+        self._census: Census | None = None
+        self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
+
+    def add(self, cell: Cell, members: list[object]) -> None:
+        """Enter a cell that has its version and regions, and trap all that it makes stale."""
+        for index, instance in enumerate(members):
+            held = self._hold(instance)
+            if held.cell is not None:
+                self._retire(held.cell)  # It had no other member, and is part of the new one.
+            held.cell, held.index = cell, index
+            cell.members.append(held)
+        for region in cell.regions:
+            block = self.watch(members[region.index])
+            block.unchanged.clear()
+            for older in block.overlapping(region):
+                if older.cell is not cell:
+                    older.cell.covered = True
+                    if region.contains(older):
+                        self._retire(older.cell)
+            block.add(region)
+            self._room -= (region.high - region.low) // _SWEEP_UNIT_BYTES
+        if self._room < 0:
+            self.sweep()
+
+    def watch(self, array: object) -> "Block":
+        """Trap every array that shares an owner with this one."""
+        from tessel.script.census import Census, owner_of
+        from tessel.script.memory import Block
+
+        self._census = self._census or Census()
+        owner = owner_of(array)
+        block = self.blocks.get(id(owner)) or self.blocks.setdefault(id(owner), Block(owner))
+        for view in array, owner, *self._census.take_views(owner):
+            if is_array(view):
+                held = block.trapped[id(view)] = self._hold(view)
+                held.block = block
+        return block
+
+    def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
+        with self._lock:
+            held, trap = self.held.get(id(instance)), type(instance)
+            disarm(instance)
+            try:
+                answer = look(instance)
+            finally:
+                native.set_type(instance, trap)
+            if held is not None:
+                if name not in held.peeked:
+                    held.peeked |= {name}
+                if held.block is not None and is_array(answer):
+                    self.watch(answer)
+                    if self._room < 0:
+                        self.sweep()
+            return answer
+
+    def cells_behind(self, instances: Iterable[object]) -> list[Cell]:
+        """Return the cells that must be fetched to release these objects, in the order to write."""
+        cells: dict[Cell, None] = {}
+        unvisited: list[Region] = []
+        for instance in instances:
+            if (held := self.held.get(id(instance))) is None:
+                continue
+            if held.cell is not None:
+                cells[held.cell] = None
+            if held.block is not None:
+                unvisited += held.block.overlapping(region_of(instance))
+        seen = set(unvisited)
+        while unvisited:
+            region = unvisited.pop()
+            cells[region.cell] = None
+            if region.cell.is_plain:
+                new = [other for other in region.block.overlapping(region) if other not in seen]
+                seen.update(new)
+                unvisited += new
+        return sorted(cells, key=lambda cell: cell.regions[0].stamp if cell.regions else 0)
+
+    def all_cells(self) -> list[Cell]:
+        self.sweep()
+        return self.cells_behind([held.instance for held in self.held.values()])
+
+    def update(self, cell: Cell, data: Value) -> None:
+        """Write a cell's version into its objects, and take the cell out of the table."""
+        from_cell = [held for held in cell.members if held is not None]
+        into = [_receiver(held) for held in cell.members]
+        blocks = {region.block for region in cell.regions}
+        # Decoding may look at the base of a view, which must not set off its trap.
+        traps = [(item, type(item)) for item in (*into, *(block.owner for block in blocks))]
+        for instance, _ in traps:
+            disarm(instance)
+        try:
+            group = decode(data, into=into)  # type: ignore[arg-type]
+            _overwrite_unnamed(cell, group)
+        finally:
+            for instance, trap in traps:
+                native.set_type(instance, trap)
+        for held in from_cell:
+            if type(held.instance) is Future:
+                set_value(held.instance, group[held.index])
+            self._let_go(held)
+        regions = cell.regions
+        self._retire(cell)
+        for block in blocks:
+            self._close_if_idle(block)
+        _check_peeks(from_cell, regions)
+
+    def touch(self, instance: object) -> None:
+        """Give the script an array that no pending write overlaps. It may change it now."""
+        if (held := self.held.get(id(instance))) is not None and (block := held.block) is not None:
+            block.unchanged.clear()
+            self._let_go(held)
+            self._close_if_idle(block)
+
+    def adopt(self, future: Future) -> Cell:
+        """Move a future's version into a cell."""
+        cell = Cell()
+        cell.version = future._tessel_version
+        set_version(future, 0)
+        self.add(cell, [future])
+        return cell
+
+    def sweep(self) -> None:
+        """Let go of what the script can no longer name."""
+        # Views come before their owners, which they keep alive.
+        for held in sorted(self.held.values(), key=_is_owner):
+            expected = 2 + _is_owner(held)  # Ours, and the argument of `getrefcount`.
+            if sys.getrefcount(held.instance) <= expected and not _has_logs(held):
+                cell = held.cell
+                self._let_go(held)
+                held.instance = None
+                if cell is not None:
+                    self._retire_if_unnamed(cell)
+        weight = 0
+        for block in list(self.blocks.values()):
+            if sys.getrefcount(block.owner) <= 2 and not any(r.cell.logs for r in block.regions):
+                for region in block.regions[::-1]:
+                    block.remove(region)
+                    region.cell.regions.remove(region)
+                    self._retire_if_unnamed(region.cell)
+                del self.blocks[id(block.owner)]
+            else:
+                weight += len(block.regions)
+        self._room = _FIRST_SWEEP + len(self.held) + weight
+
+    def close(self) -> None:
+        """Give every object its type back, so that the interpreter can free it."""
+        for held in self.held.values():
+            disarm(held.instance)
+        self.held.clear()
+
+    def _hold(self, instance: object) -> Held:
+        held = self.held.get(id(instance))
+        if held is None:
+            held = self.held[id(instance)] = Held(instance)
+            self._room -= 1
+        if type(instance) is not Future:
+            self._traps.arm(instance)
+        elif instance._tessel_version and instance._tessel_value is PENDING:
+            self._drop(instance._tessel_version)
+            set_version(instance, 0)
+        return held
+
+    def _let_go(self, held: Held) -> None:
+        disarm(held.instance)
+        self.held.pop(id(held.instance), None)
+        if held.cell is not None:
+            held.cell.members[held.index] = held.cell = None
+        if held.block is not None and self._census is not None:
+            del held.block.trapped[id(held.instance)]
+            self._census.give_back(held.instance, held.block.owner)
+            held.block = None
+
+    def _retire(self, cell: Cell) -> None:
+        for region in cell.regions:
+            region.block.remove(region)
+        for held in filter(None, cell.members):
+            held.cell = None
+        cell.regions, cell.members = [], []
+        self._drop(cell.version)
+
+    def _retire_if_unnamed(self, cell: Cell) -> None:
+        if not cell.regions and not any(cell.members):
+            self._retire(cell)
+
+    def _close_if_idle(self, block: "Block") -> None:
+        if not block.regions and not block.unchanged:
+            for held in list(block.trapped.values()):
+                if held.cell is None:
+                    self._let_go(held)
+                else:  # An empty array in a written object: it has no region.
+                    held.block = None
+            del self.blocks[id(block.owner)]
+
+
+def _is_owner(held: Held) -> bool:
+    return held.block is not None and held.block.owner is held.instance
+
+
+def _has_logs(held: Held) -> bool:
+    return held.cell is not None and bool(held.cell.logs)
+
+
+def _receiver(held: Held | None) -> object:
+    return None if held is None or type(held.instance) is Future else held.instance
+
+
+def _overwrite_unnamed(cell: Cell, group: list[Any]) -> None:
+    """Update the memory of arrays that are gone, since other views may still show it."""
+    for region in cell.regions:
+        if cell.members[region.index] is None and region.writeable:
+            from tessel.script.layout import overwrite
+
+            overwrite(region.window, group[region.index])
+
+
+def _check_peeks(members: list[Held], regions: list["Region"]) -> None:
+    """Raise if a task changed something that was given out earlier without waiting."""
+    before = {region.index: region.layout for region in regions}
+    for held in members:
+        if not held.peeked:
+            continue
+        if is_array(held.instance):
+            now = region_of(held.instance).layout
+            changed = {"shape"} if before.get(held.index, now)[1:] != now[1:] else set()
+        else:
+            changed = set(held.peeked.intersection(getattr(held.instance, "__dict__", ())))
+        if changed:
+            raise RuntimeError(
+                f"a task changed .{min(changed)} of this {type(held.instance).__name__}, and the"
+                " script has used the old one; call tessel.sync on it straight after that task"
+            )

@@ -1,0 +1,16 @@
+"""How a script is to be run."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+
+class RunOptions(NamedTuple):
+    script: Path
+    arguments: list[str]
+    cluster: Path | None = None  #: None for the embedded one.
+    job: str | None = None  #: None for a name made from the script's path and arguments.
+    fresh: bool = False
+    window: int | None = None
+    report: Path | None = None
+    sequential: bool = False
+    check: bool = False

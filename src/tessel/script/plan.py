@@ -1,0 +1,333 @@
+"""How one call's arguments map to versions: what it reads, what it writes, and the renaming after.
+
+Each written argument takes the cheapest of these that is right:
+
+- it *continues* a future or a cell, whose version goes in and is replaced by a new one;
+- it is *replaced* by a blank or a recorder, and its old version is not read at all;
+- it starts a *new* cell, from the script's own objects or from parts of other cells.
+
+When arguments turn out to share memory or inner objects, the call is planned again with all of them
+in one new cell, so that the task sees them alias as they do in the script.
+"""
+
+import functools
+import types
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
+
+from tessel.script import native
+from tessel.script.cell import Cell, Held
+from tessel.script.future import PENDING, Future
+from tessel.script.modes import Mode
+from tessel.script.objects import Objects, is_array, region_of
+from tessel.script.trap import disarm
+from tessel.values.builtin import identity
+from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
+from tessel.values.members import members
+
+if TYPE_CHECKING:
+    from tessel.script.memory import Region
+
+_FIXED = {bool, int, float, complex, str, bytes, range, tuple, frozenset, types.NoneType}
+_FIXED |= {types.ModuleType, types.FunctionType, types.BuiltinFunctionType}
+_FIXED_FAMILIES = {("builtins", "type"), ("enum", "Enum"), ("numpy", "generic"), ("numpy", "dtype")}
+
+
+class Replan(BaseException):
+    """Something must be done first that cannot be done in the middle of encoding a call."""
+
+
+class NeedsRelease(Replan):
+    def __init__(self, instances: list[object], *, shared: bool = False) -> None:
+        self.instances = instances
+        self.shared = shared  #: They are inside another written object too.
+
+
+class NeedsReplay(Replan):
+    pass
+
+
+class NeedsCell(Replan):
+    def __init__(self, instance: object) -> None:
+        self.instance = instance
+
+
+class Aliased(Replan):
+    def __init__(self, *readers: object) -> None:
+        self.readers = readers
+
+
+def unwrap(item: Any) -> Any:
+    """Return what a future already stands for, without waiting."""
+    while type(item) is Future and item._tessel_value is not PENDING:
+        item = item._tessel_value
+    return item
+
+
+def is_fixed(item: object) -> bool:
+    """Say whether this is something that no task can change, or that the whole process shares."""
+    return _is_fixed_class(native.real_type(item))
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_fixed_class(cls: type) -> bool:
+    names = {(base.__module__, base.__name__) for base in cls.__mro__}
+    return cls in _FIXED or not names.isdisjoint(_FIXED_FAMILIES)
+
+
+class Reader:
+    """Says what stands in a call for each object that the encoder meets."""
+
+    def __init__(self, objects: Objects) -> None:
+        self.plan: Plan | None = None  #: The call's writes, if a read could alias them unseen.
+        self.lent: list[tuple[object, type]] = []  #: Arrays to trap again after the call.
+        self._held = objects.held
+
+    def refer(self, item: Any) -> Any:
+        if self.plan is not None:
+            self.plan.check_read(item)
+        if type(item) is Future:
+            if item._tessel_value is not PENDING:
+                return Apply(identity, item._tessel_value)
+            if version := item._tessel_version:
+                return Ref(version)
+        held = self._held.get(id(item))
+        if held is None:
+            return None
+        cell = held.cell
+        if cell is None or cell.covered:
+            return self._refer_to_memory(held)
+        if cell.logs:
+            raise NeedsReplay
+        return Ref(cell.version, held.index)
+
+    def end_call(self) -> None:
+        for array, trap in self.lent:
+            native.set_type(array, trap)
+        self.plan, self.lent = None, []
+
+    def _refer_to_memory(self, held: Held) -> Any:
+        from tessel.script.memory import assembled
+
+        assert held.block is not None
+        wanted = region_of(held.instance)
+        if (cell := held.block.exactly(wanted)) is not None and not cell.logs:
+            return Ref(cell.version)
+        if regions := pending_under(held, wanted):
+            return assembled(wanted, regions)
+        if wanted.is_plain and wanted.layout in held.block.unchanged:
+            return held.block.unchanged[wanted.layout]
+        self.lent.append((held.instance, type(held.instance)))
+        disarm(held.instance)
+        return None
+
+
+def pending_under(held: Held, wanted: "Region") -> list["Region"]:
+    """Return the regions that an array can be assembled from."""
+    regions = held.block.overlapping(wanted) if held.block else []
+    if any(region.cell.logs for region in regions):
+        raise NeedsReplay
+    if regions and not (wanted.is_plain and all(region.is_plain for region in regions)):
+        raise NeedsRelease([held.instance])
+    return regions
+
+
+class Plan:
+    """The writes of one call."""
+
+    __slots__ = (
+        "_claimed",
+        "_objects",
+        "_readers",
+        "_regions",
+        "_replaced",
+        "_together",
+        "outputs",
+        "writes",
+    )
+
+    def __init__(self, objects: Objects, aliased: list[object] | None) -> None:
+        """`aliased` is None on the first try, and then the read objects that alias written ones."""
+        self._together: list[object] | None = None if aliased is None else []
+        self._readers = aliased
+        self.writes: list[Any] = []
+        #: For each write: a future or cell that continues, a cell's logs, or a new cell's members.
+        self.outputs: list[Future | Cell | tuple[Cell, list[object] | None]] = []
+        self._objects = objects
+        self._claimed: set[int] = set()  # Ids of the cells and objects that the task gets.
+        self._replaced: set[int] = set()  # Ids of those that it gets a stand-in for.
+        self._regions: list[Region] = []
+
+    def finish(self) -> bool:
+        """Return whether the call's reads must go through `check_read`."""
+        if self._together is not None:
+            self._write_together([*self._together, *(self._readers or ())])
+        return bool(self._regions or self._replaced)
+
+    def write(self, item: Any, mode: Mode) -> object:
+        """Plan to write one object, and return what to pass in its place."""
+        if self._together is not None:
+            self._together.append(item)
+            return item
+        if type(item) is Future and item._tessel_version:
+            if mode is Mode.ACCUMULATE:
+                return self._accumulate(item, self._objects.adopt(item))
+            self._claim(item)
+            self.writes.append(item._tessel_version)
+            self.outputs.append(item)
+            return item
+        held = self._objects.held.get(id(item))
+        cell = None if held is None else self._cell_of(held)
+        if mode is Mode.ACCUMULATE:
+            if cell is None:
+                raise NeedsCell(item)
+            return self._accumulate(item, cell)
+        if cell is not None:
+            return self._continue(item, cell, mode)
+        if held is None:
+            if mode is Mode.WRITE and can_blank(item) and item.flags.writeable:
+                return self._replace_array(item, region_of(item), Blank(item))
+            self._write_together([item])
+        elif id(held.cell) not in self._claimed:
+            return self._write_over(held, mode)
+        return item
+
+    def _write_together(self, roots: list[object]) -> None:
+        group = self._members(roots)
+        cell = Cell()
+        for index, instance in enumerate(group):
+            self._claim(instance)
+            if is_array(instance) and (region := region_of(instance)).high:
+                region.cell, region.index = cell, index
+                cell.regions.append(region)
+        self._occupy(cell.regions)
+        self.writes.append(group)
+        self.outputs.append((cell, group))
+
+    def check_read(self, item: object) -> None:
+        """Raise if the task would reach, through `item`, something that it writes by another name."""
+        held = self._objects.held.get(id(item))
+        cell = id(held.cell) if held is not None else 0
+        if id(item) in self._replaced or cell in self._replaced:
+            raise Aliased(item)
+        if self._regions and cell not in self._claimed and is_array(item):  # noqa: SIM102
+            if id(item) not in self._claimed and any(map(region_of(item).overlaps, self._regions)):
+                raise Aliased(item)
+
+    def _cell_of(self, held: Held) -> Cell | None:
+        """Return the cell that has exactly this object as its argument."""
+        cell = held.cell
+        if cell is not None and not cell.covered:
+            return cell if held.index == 0 else None
+        return held.block.exactly(region_of(held.instance)) if held.block else None
+
+    def _continue(self, item: object, cell: Cell, mode: Mode) -> object:
+        if cell.logs:
+            raise NeedsReplay
+        self.outputs.append(cell)
+        self._occupy(cell.regions)
+        if mode is Mode.WRITE and cell.is_plain and _is_blankable(cell.regions[0]):
+            return self._replace(cell, Blank(cell.regions[0].window))
+        self._claim(cell)
+        self.writes.append(cell.version)
+        if cell.is_plain:
+            self._claimed.add(id(item))
+        return item
+
+    def _accumulate(self, item: object, cell: Cell) -> object:
+        self.outputs.append((cell, None))
+        self._occupy(cell.regions)
+        return self._replace(cell, Recorder())
+
+    def _write_over(self, held: Held, mode: Mode) -> object:
+        """Write an array on top of the regions that it overlaps."""
+        from tessel.script.memory import assembled
+
+        if held.block is not None and (held.cell is None or held.cell.covered):
+            wanted = region_of(held.instance)
+            regions = pending_under(held, wanted)
+            if wanted.is_plain and all(region.cell.is_plain for region in regions):
+                if mode is Mode.WRITE and _is_blankable(wanted):
+                    return self._replace_array(held.instance, wanted, Blank(wanted.window))
+                if regions:
+                    return self._replace_array(held.instance, wanted, assembled(wanted, regions))
+        raise NeedsRelease([held.instance])
+
+    def _replace_array(self, array: object, region: "Region", mark: object) -> object:
+        cell = Cell()
+        if region.high:
+            region.cell, region.index = cell, 0
+            cell.regions.append(region)
+        self._occupy(cell.regions)
+        self.outputs.append((cell, [array]))
+        return self._replace(array, mark)
+
+    def _replace(self, replaced: object, mark: object) -> object:
+        if id(replaced) in self._claimed or id(replaced) in self._replaced:
+            raise Aliased
+        self._replaced.add(id(replaced))
+        self.writes.append([mark])
+        return mark
+
+    def _claim(self, claimed: object) -> None:
+        if id(claimed) in self._claimed or id(claimed) in self._replaced:
+            raise Aliased
+        self._claimed.add(id(claimed))
+
+    def _occupy(self, regions: list["Region"]) -> None:
+        if self._regions and any(new.overlaps(old) for new in regions for old in self._regions):
+            raise Aliased
+        self._regions += regions
+
+    def _members(self, roots: list[object]) -> list[object]:
+        """Return the members of a new cell. Pending ones that it can take over are among them."""
+        table = self._objects.held
+        roots = list({id(root): root for root in roots}.values())
+        group = members(*roots, stop=lambda item: type(item) is Future or id(item) in table)
+        known = {id(item): unwrap(item) for item in group if unwrap(item) is not item}
+        values = [value for value in known.values() if not any(value is root for root in roots)]
+        if values:
+            return self._members(roots + values)
+        group = [item for item in group if id(item) not in known and not is_fixed(item)]
+        pending = [table[id(item)] for item in group if id(item) in table]
+        if stuck := [held for held in pending if not self._take_over(held)]:
+            shared = any(held.index for held in stuck)
+            raise NeedsRelease([held.instance for held in stuck], shared=shared)
+        return group
+
+    def _take_over(self, held: Held) -> bool:
+        cell = held.cell
+        if cell is None or len(cell.members) > 1 or cell.covered:
+            return False
+        if any(len(region.block.overlapping(region)) > 1 for region in cell.regions):
+            return False
+        if cell.logs:
+            raise NeedsReplay
+        self._claim(cell)
+        return True
+
+
+def _is_blankable(region: "Region") -> bool:
+    return region.writeable and bool(can_blank(region.window))
+
+
+def for_each_written(
+    item: Any, mode: Mode, each: bool, write: Callable[[Any, Mode], object]
+) -> object:
+    """Call `write` on the mutable objects that a written argument consists of.
+
+    Return the argument, with what `write` returned in their place.
+    """
+    item = unwrap(item)
+    cls = type(item)
+    if cls is Future or cls in native.real_types:
+        return write(item, mode)
+    if each and (cls is list or cls is tuple):
+        return cls([for_each_written(part, mode, True, write) for part in item])
+    if each and cls is dict:
+        return {key: for_each_written(part, mode, True, write) for key, part in item.items()}
+    if issubclass(cls, tuple | frozenset):
+        for part in item:
+            for_each_written(part, Mode.READ_WRITE, False, write)
+        return item
+    return item if is_fixed(item) else write(item, mode)

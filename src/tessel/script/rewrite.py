@@ -1,0 +1,132 @@
+"""Rewrites the user's code so that futures are synced wherever a stand-in would give itself away.
+
+Each change is a call to `tessel.script.gate`, which the code knows as `__tessel__`:
+
+    f(a, b)            finish(callee(f)(a, b))()
+    a is b, x[b]       known(a) is known(b), x[known(b)]
+    a + b, a in b      a + value(b), value(a) in value(b)
+    x[i] = a           target(x)[i] = a
+    match a:           match deep(a):
+
+A future on the left of an operator needs nothing, since its own method runs first.
+"""
+
+import ast
+from typing import TypeVar
+
+NAME = "__tessel__"
+#: Expressions that cannot give a future.
+_NEVER_FUTURES = (
+    ast.Constant
+    | ast.JoinedStr
+    | ast.BinOp
+    | ast.UnaryOp
+    | ast.Compare
+    | ast.Lambda
+    | ast.List
+    | ast.Tuple
+    | ast.Set
+    | ast.Dict
+    | ast.ListComp
+    | ast.SetComp
+    | ast.DictComp
+    | ast.GeneratorExp
+    | ast.Slice
+    | ast.Starred
+)
+#: Left as written: annotations may be kept as text, and patterns allow no calls.
+_UNTOUCHED = {"annotation", "returns", "pattern", "type_params"}
+Node = TypeVar("Node", bound=ast.AST)
+
+
+def _through(function: str, node: ast.expr) -> ast.expr:
+    gate = ast.copy_location(ast.Name(NAME, ast.Load()), node)
+    # Without a width of its own, the compiler does not move the call's line to the attribute's.
+    method = ast.copy_location(ast.Attribute(gate, function, ast.Load()), node)
+    method.end_lineno, method.end_col_offset = node.lineno, node.col_offset
+    return ast.copy_location(ast.Call(method, [node], []), node)
+
+
+def _gated(function: str, node: ast.expr) -> ast.expr:
+    return node if isinstance(node, _NEVER_FUTURES) else _through(function, node)
+
+
+def _gated_index(node: ast.expr) -> ast.expr:
+    if isinstance(node, ast.Tuple | ast.List):
+        node.elts = [_gated_index(item) for item in node.elts]
+    return _gated("known", node)
+
+
+class Rewriter(ast.NodeTransformer):
+    def generic_visit(self, node: Node) -> Node:
+        if type(node).__name__ == "TypeAlias":
+            return node
+        for field, old in ast.iter_fields(node):
+            if field in _UNTOUCHED:
+                continue
+            if isinstance(old, list):
+                old[:] = [self.visit(item) if isinstance(item, ast.AST) else item for item in old]
+            elif isinstance(old, ast.AST):
+                setattr(node, field, self.visit(old))
+        if decorators := getattr(node, "decorator_list", None):
+            decorators[:] = [_through("decorator", decorator) for decorator in decorators]
+        return node
+
+    def visit_Constant(self, node: ast.Constant) -> ast.AST:
+        return node
+
+    def visit_Call(self, node: ast.Call) -> ast.AST:
+        self.generic_visit(node)
+        values = [*node.args, *(keyword.value for keyword in node.keywords)]
+        # Text may be a path.
+        if all(
+            isinstance(v, ast.Constant) and not isinstance(v.value, str | bytes) for v in values
+        ):
+            return node
+        node.func = _through("callee", node.func)
+        return ast.copy_location(ast.Call(_through("finish", node), [], []), node)
+
+    def visit_Compare(self, node: ast.Compare) -> ast.AST:
+        self.generic_visit(node)
+        by_identity = all(isinstance(operator, ast.Is | ast.IsNot) for operator in node.ops)
+        function = "known" if by_identity else "value"
+        if isinstance(node.ops[0], ast.Is | ast.IsNot | ast.In | ast.NotIn):
+            node.left = _gated("known", node.left)
+        node.comparators = [_gated(function, item) for item in node.comparators]
+        return node
+
+    def visit_BinOp(self, node: ast.BinOp) -> ast.AST:
+        self.generic_visit(node)
+        node.right = _gated("value", node.right)
+        return node
+
+    def visit_AugAssign(self, node: ast.AugAssign) -> ast.AST:
+        self.generic_visit(node)
+        node.value = _gated("value", node.value)
+        if isinstance(node.target, ast.Subscript | ast.Attribute):
+            assert isinstance(node.target.value, ast.Call)
+            node.target.value = node.target.value.args[0]  # It reads too, and stores no future.
+        return node
+
+    def visit_Subscript(self, node: ast.Subscript) -> ast.AST:
+        self.generic_visit(node)
+        node.slice = _gated_index(node.slice)
+        if isinstance(node.ctx, ast.Store):
+            node.value = _through("target", node.value)
+        return node
+
+    def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
+        self.generic_visit(node)
+        if isinstance(node.ctx, ast.Store):
+            node.value = _through("target", node.value)
+        return node
+
+    def visit_Match(self, node: ast.Match) -> ast.AST:
+        self.generic_visit(node)
+        node.subject = _through("deep", node.subject)
+        return node
+
+    def visit_Raise(self, node: ast.Raise) -> ast.AST:
+        self.generic_visit(node)
+        node.exc = node.exc and _gated("value", node.exc)
+        return node

@@ -1,0 +1,198 @@
+"""One run of a script against a cluster: its start, its parts, and its end."""
+
+import contextlib
+import json
+import os
+import resource
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import Any
+
+from tessel.launch.embedded import Embedded
+from tessel.script import engine, gate, native
+from tessel.script.calls import Caller
+from tessel.script.containers import Search
+from tessel.script.failures import Failures
+from tessel.script.files import Files
+from tessel.script.future import Hooks, make_future, value_of
+from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
+from tessel.script.objects import Objects
+from tessel.script.options import RunOptions
+from tessel.script.output import Output
+from tessel.script.sites import Sites
+from tessel.script.waits import Waiter
+from tessel.values.codec import encode
+from tessel.values.report import read_report
+from tessel.values.setup import make_setup
+from tessel.wire.script import Report, Summary
+
+
+class Session(engine.Engine):
+    def __init__(
+        self, options: RunOptions, job: str, embedded: Embedded | None, started: float
+    ) -> None:
+        native.self_test()
+        cluster = embedded.path if embedded else options.cluster
+        assert cluster is not None
+        self._report = options.report and options.report.absolute()
+        self._embedded, self._started = embedded, started
+        self.is_resumable = True  #: False if no later run could have this job's name.
+        self._lock = lock = threading.RLock()
+        self._built = threading.Event()
+        self._link = link = Link(
+            cluster,
+            job,
+            make_setup(),
+            self._on_progress,
+            lambda: self._objects.sweep(),
+            fresh=options.fresh,
+            window=options.window or DEFAULT_WINDOW_BYTES,
+        )
+        sites = Sites(link)
+        self._objects: Objects = Objects(link.drop, self._release, lock)
+        self._failures = Failures(sites, lambda ticket: self._files.caught(ticket))
+        self._files: Files = Files(
+            link, f"{job} {cluster}", self._plain, self._failures.raise_error
+        )
+        self._output = Output(link)
+        self._caller = Caller(link, self._objects, sites, self._files, self._output, lock)
+        self._waiter = Waiter(
+            link, self._objects, self._caller, self._failures, self._files, self._output, lock
+        )
+        self._caller.release = self._waiter.release
+        self._caller.wait_for = self._waiter.wait_for_call
+        self._built.set()
+        Hooks.drop, Hooks.resolve = link.drop, self._waiter.resolve
+        gate.open_for(self._waiter, self._files)
+        os.register_at_fork(after_in_child=self._leave_to_parent)
+        self.call = self._caller.call  # type: ignore[method-assign]
+
+    def sync(self, value: Any) -> Any:
+        self._note_survival()
+        return self._waiter.sync(value, paths=True, explicit=True)
+
+    def barrier(self) -> None:
+        self._note_survival()
+        with self._lock:
+            self._caller.replay()
+            self._link.wait()
+            self._waiter.update_cells(self._objects.all_cells(), partial=True)
+            report = self._failures.earliest_unseen()
+            self._files.publish_all(report and report.ticket)
+            self._output.catch_up()
+        if report is not None:
+            self._failures.raise_error(report)
+
+    def put(self, value: Any) -> Any:
+        with self._lock:
+            search = Search(paths=False)
+            search.add((value,))
+            if search.met_future or search.trapped:
+                return self._caller.put(value, sys._getframe(2))
+            return make_future(self._link.put(encode([value])))
+
+    def scratch(self, name: str) -> Path:
+        return self._files.scratch(name)
+
+    def end_cell(self) -> None:
+        """Show all that a notebook cell's tasks print."""
+        self._note_survival()
+        self._output.drain()
+
+    def finish(self, error: BaseException | None) -> BaseException | None:
+        finished, summary = False, None
+        try:
+            if not isinstance(error, KeyboardInterrupt | JobStopped):
+                error, finished = self._settle(error)
+        except (KeyboardInterrupt, JobStopped, Exception) as late:
+            error = late
+        finished = finished or not self.is_resumable
+        with contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._objects.close)
+            cleanup.callback(lambda: self._embedded and self._embedded.stop(discard=finished))
+            cleanup.callback(lambda: self._files.close(finished))
+            self._output.close()
+            try:
+                summary = self._link.close(finished=finished)
+            except JobStopped as stopped:
+                error, finished = error or stopped, False
+        self._close("the job has ended")
+        if self._report and summary:
+            self._report.write_text(json.dumps(self._figures(summary), indent=2) + "\n")
+        return error
+
+    def _settle(self, error: BaseException | None) -> tuple[BaseException | None, bool]:
+        """Finish what a sequential run would have. Return its exception, and if it got to its end."""
+        link, failures = self._link, self._failures
+        last = failures.ticket_of(error)
+        self._note_survival(but=last)
+        self._caller.replay()
+        while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
+            link.wait(link.settled)
+        ticket, error = failures.earliest_fatal(error) or (None, error)
+        self._files.publish_all(ticket)
+        self._files.flush()
+        return error, ticket is None and (error is None or isinstance(error, SystemExit))
+
+    def _note_survival(self, but: int | None = None) -> None:
+        """The script is still running, so it caught what was raised: show what it printed since."""
+        while self._failures.raised:
+            if (ticket := self._failures.raised.pop()) != but:
+                self._output.release(ticket)
+
+    def _release(self, instance: object) -> None:
+        self._waiter.release([instance])
+
+    def _plain(self, item: object) -> object:
+        item = value_of(item)
+        if type(item) in native.real_types:
+            self._release(item)
+        return item
+
+    def _on_progress(self, settled: int, reports: list[Report]) -> None:
+        self._built.wait()
+        printed, notes, failed = [], [], []
+        for report in reports:
+            if report.failed:
+                self._failures.add(report)
+                failed.append(report.ticket)
+            if report.data:
+                content = read_report(report.data)
+                if content.printed:
+                    printed.append((report.ticket, content.printed))
+                if content.files:
+                    notes.append((report.ticket, content.files))
+        self._files.progress(settled, notes, failed)
+        self._output.progress(settled, printed, failed)
+
+    def _leave_to_parent(self) -> None:
+        self._close("this is a child process; sync it before starting the child")
+
+    def _close(self, reason: str) -> None:
+        """From here on tasks run inline, and nothing pending can be had."""
+
+        def refuse(*_: object, **__: object) -> Any:
+            raise RuntimeError(f"a task's result or write was never synced, and {reason}")
+
+        self._link.fetch = refuse  # type: ignore[method-assign]
+        engine.current = engine.Engine()
+
+    def _figures(self, summary: Summary) -> dict[str, float]:
+        # The master cannot tell Tessel's own tasks from the user's, so they are shared out.
+        helpers, done = self._caller.helper_tasks, summary.executed + summary.skipped
+        helpers_done = round(helpers * min(1, done / max(1, self._link.submitted)))
+        helpers_skipped = round(helpers_done * summary.skipped / max(1, done))
+        own_peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+        return {
+            "submitted": self._link.submitted - helpers,
+            "executed": summary.executed - (helpers_done - helpers_skipped),
+            "skipped": summary.skipped - helpers_skipped,
+            "helper_tasks": helpers,
+            "seconds": time.perf_counter() - self._started,
+            "submit_seconds": self._caller.last_call - self._caller.first_call,
+            "task_seconds": summary.task_seconds,
+            "master_peak_bytes": summary.master_peak_bytes + own_peak,
+            "stored_peak_bytes": summary.stored_peak_bytes,
+        }

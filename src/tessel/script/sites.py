@@ -1,0 +1,129 @@
+"""The places in the script that call tasks, and which of them must wait for the call.
+
+A `try` around a call can only catch the task's exception if the call waits. So it does wait, unless
+a loop lies between the two: that `try` guards a whole run, which waiting would make serial.
+"""
+
+import ast
+import enum
+import itertools
+import sys
+from types import CodeType, FrameType
+
+from tessel.script import sources
+from tessel.script.link import Link
+
+_LOOPS = (ast.For, ast.AsyncFor, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
+_FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
+_NEVER_FROM_TASKS = {"KeyboardInterrupt", "GeneratorExit"}
+
+
+class Around(enum.Enum):
+    """The nearest thing around a call, in its own function."""
+
+    TRY = enum.auto()
+    LOOP = enum.auto()
+    NOTHING = enum.auto()
+
+
+class Site:
+    __slots__ = ("code", "file", "from_library", "line", "may_wait", "most_references", "name")
+    __slots__ += ("has_escapes", "number", "waits")  # type: ignore[assignment]
+
+    def __init__(self, number: int, name: str, frame: FrameType, around: Around) -> None:
+        self.number, self.name = number, name
+        self.code, self.file, self.line = frame.f_code, frame.f_code.co_filename, frame.f_lineno
+        #: A library would not know what to do with a future.
+        self.from_library = not sources.is_users(self.file)
+        is_script = self.code.co_name == "<module>" and around is Around.NOTHING
+        self.may_wait = self.from_library or not (around is Around.LOOP or is_script)
+        self.waits = 0
+        self.most_references = 0  #: To any written container so far; see `tessel.script.escapes`.
+        self.has_escapes = False
+
+    def __str__(self) -> str:
+        lines = sources.text_of(self.file).split("\n")
+        text = lines[self.line - 1].strip() if self.line <= len(lines) else ""
+        return (
+            f'  File "{self.file}", line {self.line}, in {self.code.co_name}\n    {text}'.rstrip()
+        )
+
+    def advise(self, text: str) -> None:
+        print(f"tessel: {self.file}, line {self.line}: {text}", file=sys.stderr)
+
+
+class Sites:
+    def __init__(self, link: Link) -> None:
+        self.by_number: list[Site] = []
+        self._link = link
+        # Code objects are slow to hash, so they go by id, and are kept alive by the values.
+        self._sites: dict[tuple[int, int, str], Site] = {}
+        self._around: dict[tuple[int, int], tuple[Around, CodeType]] = {}
+
+    def find(self, frame: FrameType, name: str) -> Site:
+        key = id(frame.f_code), frame.f_lasti, name
+        if key not in self._sites:
+            number = self._link.site(frame.f_code.co_filename, frame.f_lineno)
+            self._sites[key] = Site(number, name, frame, self._around_frame(frame))
+            self.by_number.append(self._sites[key])
+        return self._sites[key]
+
+    def is_in_try(self, frame: FrameType | None) -> bool:
+        while frame is not None:
+            around = self._around_frame(frame)
+            if around is not Around.NOTHING or frame.f_code.co_name == "<module>":
+                return around is Around.TRY
+            frame = frame.f_back
+        return False
+
+    def _around_frame(self, frame: FrameType) -> Around:
+        code, key = frame.f_code, (id(frame.f_code), frame.f_lasti)
+        if key not in self._around:
+            around = Around.NOTHING
+            if code.co_name.endswith(("comp>", "genexpr>")):
+                around = Around.LOOP
+            elif sources.is_users(code.co_filename):
+                line, _, column, _ = next(itertools.islice(code.co_positions(), key[1] // 2, None))
+                place = line or frame.f_lineno, column or 0
+                around = _around(sources.tree_of(code.co_filename), place, Around.NOTHING)
+            self._around[key] = around, code
+        return self._around[key][0]
+
+
+def _around(parent: ast.AST, place: tuple[int, int], nearest: Around) -> Around:
+    for child in ast.iter_child_nodes(parent):
+        if not hasattr(child, "lineno"):
+            if isinstance(child, ast.match_case) and any(_holds(s, place) for s in child.body):
+                return _around(child, place, nearest)
+        elif _holds(child, place):
+            in_body = (
+                child in body if isinstance(body := getattr(parent, "body", 0), list) else True
+            )
+            if isinstance(parent, _FUNCTIONS) and in_body:
+                nearest = Around.NOTHING
+            elif isinstance(parent, _LOOPS) and in_body:
+                nearest = Around.LOOP
+            elif in_body and _catches(parent):
+                nearest = Around.TRY
+            return _around(child, place, nearest)
+    return nearest
+
+
+def _holds(node: ast.AST, place: tuple[int, int]) -> bool:
+    start = node.lineno, node.col_offset  # type: ignore[attr-defined]
+    return bool(start <= place < (node.end_lineno, node.end_col_offset))  # type: ignore[attr-defined]
+
+
+def _catches(node: ast.AST) -> bool:
+    """Say whether a script could go on after an exception in this statement's body."""
+    if isinstance(node, ast.Try | ast.TryStar):
+        return any(
+            getattr(handler.type, "id", None) not in _NEVER_FROM_TASKS
+            and not (isinstance(last := handler.body[-1], ast.Raise) and last.exc is None)
+            for handler in node.handlers
+        )
+    if isinstance(node, ast.With):
+        calls = [item.context_expr for item in node.items]
+        names = [ast.unparse(call.func) for call in calls if isinstance(call, ast.Call)]
+        return any("suppress" in name or "raises" in name.lower() for name in names)
+    return False

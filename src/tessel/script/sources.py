@@ -1,0 +1,80 @@
+"""The text of the user's code, as it was when it was loaded, and what can be told from it."""
+
+import ast
+import functools
+import linecache
+import warnings
+from collections.abc import Iterator
+from types import CodeType
+
+from tessel.values.modules import is_user_file
+
+#: By file name. Notebook cells, and files that the gate never loaded, come from `linecache`.
+texts: dict[str, str] = {}
+_SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
+
+
+def text_of(file: str) -> str:
+    return texts.get(file) or "".join(linecache.getlines(file))
+
+
+def is_users(file: str) -> bool:
+    return not file.startswith("<frozen") and (file.startswith("<") or is_user_file(file))
+
+
+@functools.lru_cache(maxsize=64)
+def tree_of(file: str) -> ast.Module:
+    """Return a file's syntax tree, which must not be changed. It is empty if there is no text."""
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            return ast.parse(text_of(file), file)
+    except SyntaxError:  # The file has been edited since.
+        return ast.Module([], [])
+
+
+def first_line(statement: ast.stmt) -> int:
+    return min(node.lineno for node in (statement, *getattr(statement, "decorator_list", ())))
+
+
+def nested_code(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from nested_code(constant)
+
+
+def returned_parameter(code: CodeType) -> str | None:
+    """Return the name of the parameter that a function is sure to return, if it returns at all."""
+    function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
+    if function is None or not isinstance(last := function.body[-1], ast.Return):
+        return None
+    name = getattr(last.value, "id", None)
+    if name not in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]:
+        return None
+    for node in ast.walk(function):
+        match node:
+            case ast.Name(id=other, ctx=ast.Store() | ast.Del()) if other == name:
+                return None
+            case ast.alias() | ast.ExceptHandler() | ast.pattern() | ast.FunctionDef() if name in (
+                getattr(node, "name", None),
+                getattr(node, "asname", None),
+                getattr(node, "rest", None),
+            ):
+                return None
+    returns = [node for node in _own_nodes(function) if isinstance(node, ast.Return)]
+    return name if all(getattr(node.value, "id", None) == name for node in returns) else None
+
+
+@functools.lru_cache(maxsize=64)
+def _definitions(file: str) -> dict[tuple[str, int], ast.FunctionDef]:
+    if not is_users(file):
+        return {}
+    functions = (node for node in ast.walk(tree_of(file)) if isinstance(node, ast.FunctionDef))
+    return {(function.name, first_line(function)): function for function in functions}
+
+
+def _own_nodes(parent: ast.AST) -> Iterator[ast.AST]:
+    for node in ast.iter_child_nodes(parent):
+        yield node
+        if not isinstance(node, _SCOPES):
+            yield from _own_nodes(node)

@@ -1,0 +1,122 @@
+"""Traps: objects whose contents are out of date, and that notice any use.
+
+While a task's write is pending, the object's type is swapped for an unrelated class. Each operation
+of that class brings the object up to date, gives it its own type back and carries on. Since the
+class is unrelated, C code that checks types fails or takes a general path, and never reads the old
+memory. A few questions whose answers no task changes are answered without waiting.
+"""
+
+import sys
+import types
+from collections.abc import Callable
+from typing import Any, Protocol
+
+from tessel.script import native
+from tessel.script.forwarding import UNIVERSAL, special_methods
+from tessel.script.future import value_of
+
+_LAYOUT = frozenset({"shape", "dtype", "ndim", "size", "itemsize", "nbytes", "strides"})
+_ABSENT = object()
+
+
+class Keeper(Protocol):
+    def release(self, instance: object) -> None:
+        """Bring the object up to date and disarm it."""
+
+    def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
+        """Return `look(instance)`, which reads none of the object's contents."""
+
+
+def disarm(instance: object) -> None:
+    native.set_type(instance, native.real_type(instance))
+
+
+class Traps:
+    def __init__(self, keeper: Keeper) -> None:
+        self._keeper = keeper
+        self._classes: dict[type, type] = {}
+        self._methods = special_methods(self._unwrap)
+
+    def arm(self, instance: object) -> None:
+        """The caller must keep the object alive until `disarm`."""
+        real = native.real_type(instance)
+        native.set_type(instance, self._classes.get(real) or self._make_class(real))
+
+    def _unwrap(self, item: Any) -> Any:
+        item = value_of(item)
+        if type(item) in native.real_types:
+            self._keeper.release(item)
+        return item
+
+    def _make_class(self, real: type) -> type:
+        # C code that refuses the object shows this name, so it holds the fix.
+        name = f"{real.__name__} that a task is writing (call sync on it first)"
+        trap = self._classes[real] = native.make_stand_in(real, name, self._keeper.release)
+        methods = {
+            name: method
+            for name, method in self._methods.items()
+            if name in UNIVERSAL or _defined(real, name) not in (None, _ABSENT)
+        }
+        for name in "__eq__", "__ne__", "__hash__":
+            if _defined(real, name) in (None, vars(object)[name]):
+                methods[name] = _defined(real, name)
+        methods["__getattribute__"] = self._attribute_getter(real)
+        if real is getattr(sys.modules.get("numpy"), "ndarray", None):
+            methods.update(self._array_methods())
+        for name, method in methods.items():
+            setattr(trap, name, method)
+        return trap
+
+    def _attribute_getter(self, real: type) -> Callable[[object, str], Any]:
+        is_array = real is getattr(sys.modules.get("numpy"), "ndarray", None)
+        is_ordinary = _defined(real, "__getattribute__") is vars(object)["__getattribute__"]
+
+        def get(instance: object, name: str) -> Any:
+            if name == "__class__":
+                return real
+            if is_array and (name in _LAYOUT or name == "T"):
+                return self._keeper.peek(instance, name, lambda array: getattr(array, name))
+            method = _defined(real, name) if is_ordinary else None
+            if type(method) is types.FunctionType and "__tessel__" in method.__globals__:
+                # A task, or a method of the user's that may only call tasks.
+                return self._keeper.peek(instance, name, lambda _: method.__get__(instance, real))
+            return getattr(self._unwrap(instance), name)
+
+        return get
+
+    def _array_methods(self) -> dict[str, Callable[..., Any]]:
+        peek = self._keeper.peek
+
+        def get_item(array: Any, index: Any) -> Any:
+            if _gives_view(index, peek(array, "ndim", lambda real: real.ndim)):
+                return peek(array, "shape", lambda real: real[index])
+            return self._unwrap(array)[index]
+
+        def iterate(array: Any) -> Any:
+            return (array[row] for row in range(len(array)))
+
+        return {
+            "__getitem__": get_item,
+            "__len__": lambda array: peek(array, "shape", len),
+            "__iter__": iterate,
+        }
+
+
+def _defined(cls: type, name: str) -> Any:
+    for base in cls.__mro__:
+        if name in vars(base):
+            return vars(base)[name]
+    return _ABSENT
+
+
+def _gives_view(index: Any, dimensions: int) -> bool:
+    """Say whether indexing an array so only describes part of it, and reads nothing."""
+    integer = sys.modules["numpy"].integer
+    parts = index if type(index) is tuple else (index,)
+    picked = 0
+    for part in parts:
+        if type(part) is int or issubclass(type(part), integer):
+            picked += 1
+        elif not (type(part) is slice or part is None or part is Ellipsis):
+            return False
+    return picked < max(dimensions, len(parts))

@@ -1,0 +1,131 @@
+"""Waiting for versions, and turning them into the script's own values."""
+
+import threading
+from typing import Any
+
+from tessel.script.calls import Caller
+from tessel.script.cell import Cell
+from tessel.script.containers import Search, fill
+from tessel.script.failures import Failures
+from tessel.script.files import Files
+from tessel.script.future import PENDING, Future, is_settled, set_value, set_version
+from tessel.script.link import Link, Value
+from tessel.script.objects import Objects
+from tessel.script.output import Output
+from tessel.values.codec import decode
+from tessel.wire.script import Report
+
+_FETCH_AT_ONCE = 65536
+
+
+class Waiter:
+    def __init__(
+        self,
+        link: Link,
+        objects: Objects,
+        caller: Caller,
+        failures: Failures,
+        files: Files,
+        output: Output,
+        lock: threading.RLock,
+    ) -> None:
+        self._link, self._objects, self._caller, self._failures = link, objects, caller, failures
+        self._files, self._output, self._lock = files, output, lock
+
+    def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
+        """Wait for everything inside `value`, and return it with no future left in it."""
+        search = Search(paths=paths and self._files.active)
+        search.add((value,))
+        while waiting := [*search.futures, *search.trapped]:
+            futures, trapped = search.futures, search.trapped
+            search.futures, search.trapped = [], []
+            self.update(futures, trapped, partial=explicit)
+            search.add(waiting)
+        if search.paths:
+            self._files.sync_many(search.paths)
+            self._output.catch_up()
+        return fill(value, {}) if search.met_future else value
+
+    def resolve(self, futures: list[Future]) -> None:
+        self.update(futures, [])
+
+    def release(self, trapped: list[object]) -> None:
+        self.update([], trapped)
+
+    def update(
+        self, futures: list[Future], trapped: list[object], *, partial: bool = False
+    ) -> None:
+        """Sync futures and release objects. Raise the earliest failure that prevents one.
+
+        An object whose task raised stays trapped, so that a library that swallows the exception
+        cannot go on with old contents. With `partial`, it gets what the task left in it.
+        """
+        failed = self._fetch_futures(futures)
+        if trapped := [*trapped, *(f for f in futures if id(f) in self._objects.held)]:
+            with self._lock:
+                blocked = self.update_cells(self._objects.cells_behind(trapped), partial=partial)
+                failed += blocked
+                if not blocked:
+                    for instance in trapped:
+                        self._objects.touch(instance)
+        self._output.catch_up()
+        if failed:
+            self._failures.raise_error(min(failed, key=lambda report: report.ticket))
+
+    def update_cells(self, cells: list[Cell], *, partial: bool) -> list[Report]:
+        """Write the cells' versions into their objects, and return the failures met."""
+        if not cells:
+            return []
+        self._caller.replay(cells)
+        versions = [cell.version for cell in cells]
+        values = self._link.fetch(versions)
+        failed = [value for value in values if type(value) is Report]
+        if failed and partial:
+            values = self._link.fetch(versions, partial=True)
+        pairs = list(zip(cells, values, strict=True))
+        # Writes to one array lie on top of each other, so if one is missing, none can be applied.
+        spoilt = {r.block for cell, value in pairs if type(value) is Report for r in cell.regions}
+        for cell, value in pairs:
+            if type(value) is not Report and not any(r.block in spoilt for r in cell.regions):
+                self._objects.update(cell, value)
+        return failed
+
+    def wait_for_call(self, result: Any, ticket: int, cells: list[Cell]) -> Any:
+        """Finish a call as plain Python would: return its value, or raise with its writes made."""
+        futures = list(result) if type(result) is tuple else [result]
+        members = [held.instance for cell in cells for held in cell.members if held]
+        try:
+            self.update(futures, members, partial=True)
+        except BaseException as error:
+            if self._failures.ticket_of(error) == ticket:
+                self._output.release(ticket)  # No line has run since the call.
+            raise
+        return fill(result, {}) if all(map(_is_plain, futures)) else self.sync(result, paths=False)
+
+    def _fetch_futures(self, futures: list[Future]) -> list[Report]:
+        failed: list[Report] = []
+        for start in range(0, len(futures), _FETCH_AT_ONCE):
+            batch = [f for f in futures[start : start + _FETCH_AT_ONCE] if f._tessel_version]
+            versions = [future._tessel_version for future in batch]
+            if versions:
+                values = self._link.fetch(versions)
+                with self._lock:
+                    self._settle(batch, versions, values, failed)
+        return failed
+
+    def _settle(
+        self, futures: list[Future], versions: list[int], values: list[Value], failed: list[Report]
+    ) -> None:
+        drop = self._link.drop
+        for future, version, value in zip(futures, versions, values, strict=True):
+            if type(value) is Report:
+                failed.append(value)
+            elif future._tessel_version == version:  # It may be listed twice.
+                if future._tessel_value is PENDING:
+                    set_value(future, decode(value)[0])  # type: ignore[arg-type]
+                set_version(future, 0)
+                drop(version)
+
+
+def _is_plain(future: Future) -> bool:
+    return is_settled(future) and type(future._tessel_value) is not Future
