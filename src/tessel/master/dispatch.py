@@ -17,7 +17,7 @@ from tessel.master.tables import SENT, WAITING
 from tessel.master.units import Plan, Planner
 from tessel.master.writers import Writers
 from tessel.wire.nodes import Cancel, Cause, Ran, Returned, Run
-from tessel.wire.work import Define
+from tessel.wire.work import Define, Outcome
 
 #: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
 #: killer looks the same, so a task that is killed this often has failed.
@@ -92,8 +92,8 @@ class Dispatcher:
             unit = Unit([], stage=Stage.SQUASHED)
         kinds = self._graph.tasks.kind
         self.estimates.learn([kinds[task] for task in unit.tasks], outcome)
-        retry = outcome.failed and self._may_retry(unit.tasks[-1])
-        if retry:
+        if outcome.failed and (self._lost_input(unit, outcome) or self._may_retry(unit.tasks[-1])):
+            self._planner.alone.add(unit.tasks[-1])
             self._commits.squash(unit)
         self._commits.ran(unit, message)
         for task in unrun:
@@ -141,8 +141,13 @@ class Dispatcher:
         for unit in [unit for unit in self.units.values() if unit.host is host]:
             self._commits.squash(unit)
 
+    def _lost_input(self, unit: Unit, outcome: Outcome) -> bool:
+        """Whether the unit's last task read a version that wasn't stored, as its next try must."""
+        producer, stored = self._graph.versions.producer, {entry[0] for entry in outcome.stored}
+        inputs = set(self._graph.inputs(unit.tasks[-1])) - stored
+        return not set(unit.tasks).isdisjoint(producer[v] for v in inputs if v > 0)
+
     def _may_retry(self, task: int) -> bool:
-        self._planner.alone.add(task)
         self._failures[task] += 1
         return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
 

@@ -73,8 +73,7 @@ class Writers:
 
     def seal(self, number: int) -> None:
         """Have a pack sealed soon, if it is still being written."""
-        if number in self._unsealed:
-            writing = self._writing[self._unsealed[number][0]]
+        if number in self._unsealed and (writing := self._writing.get(self._unsealed[number][0])):
             writing.due |= writing.pack.number == number
 
     def leave(self, host: Host) -> list[Pack]:

@@ -48,6 +48,20 @@ class Body(Record):
     places: dict[int, tuple[int, int, int, int]]
     seconds: float  #: After this long, no more calls start.
 
+    def separable(self, limit: int) -> int:
+        """Return how many of the first `limit` calls can commit without any of the later ones."""
+        unstored = set(self.unstored)
+        last_reader = {
+            version: index for index, call in enumerate(self.calls) for version in call[4]
+        }
+        count = needed_until = 0
+        for index, (_, ticket, outputs, _, _) in enumerate(self.calls[:limit]):
+            for version in unstored.intersection(range(ticket + 1, ticket + 1 + outputs)):
+                needed_until = max(needed_until, last_reader.get(version, 0))
+            if needed_until <= index:
+                count = index + 1
+        return count
+
 
 class Define(Message):
     number: int

@@ -101,7 +101,7 @@ class Worker:
             self._busy.set()
             return
         unit.cut = True
-        count = _separable(unit.body, unit.current)
+        count = unit.body.separable(unit.current)
         try:
             stored, parts = unit.outputs.take(below=unit.body.calls[count][1])
         except OSError:
@@ -110,16 +110,3 @@ class Worker:
         seconds = [elapsed / (count + 1)] * count
         outcome = Outcome(count, False, unit.current + 1 - count, stored, seconds, elapsed)
         self._channel.send(Finished(outcome, parts))
-
-
-def _separable(body: Body, limit: int) -> int:
-    """Return how many of the first `limit` calls can commit without any of the later ones."""
-    unstored = set(body.unstored)
-    last_reader = {version: index for index, call in enumerate(body.calls) for version in call[4]}
-    count = needed_until = 0
-    for index, (_, ticket, outputs, _, _) in enumerate(body.calls[:limit]):
-        for version in unstored.intersection(range(ticket + 1, ticket + 1 + outputs)):
-            needed_until = max(needed_until, last_reader.get(version, 0))
-        if needed_until <= index:
-            count = index + 1
-    return count

@@ -1,0 +1,168 @@
+"""What goes wrong. Each fault is a generator that does harm, yields how long for, and undoes it."""
+
+from collections import Counter
+
+
+class Faults:
+    def __init__(self, world):
+        self._world, self._random = world, world.random
+        self.active = 0
+        self.counts = Counter()
+        self.rot_unnoticed = False  # Nothing reads a running node's disk unless it is needed.
+        self._busy = set()
+        everything = [getattr(self, name) for name in dir(self) if name.startswith("fault_")]
+        self._menu = self._random.sample(everything, self._random.randint(1, len(everything)))
+
+    def begin(self, seconds):
+        count = self._random.choice([1, 3, 8, 20]) + len(self._world.nodes) // 50
+        for _ in range(count):
+            self.active += 1
+            fault = self._random.choice(self._menu)
+            moment = seconds * self._random.random() ** 3
+            self._world.clock.after(moment, lambda fault=fault: self._start(fault))
+
+    def _start(self, fault):
+        name = self._random.choice(list(self._world.nodes))
+        if name in self._busy:
+            self.active -= 1
+            return
+        self._busy.add(name)
+        self.counts[fault.__name__.removeprefix("fault_")] += 1
+        self._step(fault(name), name)
+
+    def _step(self, steps, name):
+        seconds = next(steps, None)
+        if seconds is None:
+            self._busy.remove(name)
+            self.active -= 1
+        else:
+            self._world.clock.after(seconds, lambda: self._step(steps, name))
+
+    def _spell(self):
+        return self._random.choice([0.01, 0.5, 3, 8, 15]) * self._random.random()
+
+    def _outage(self, name, harm=None, silently=False):
+        world = self._world
+        world.nodes[name].kill(silently)
+        if harm:
+            harm(world.drives[name])
+            world.checker.damaged()
+        yield self._spell()
+        world.start_node(name)
+
+    def _damage(self, name, harm):
+        self._world.has_damaged = True
+        yield from self._outage(name, harm, silently=self._random.random() < 0.5)
+
+    def _cut(self, *links):
+        self._world.cuts.update(links)
+        yield self._spell()
+        self._world.cuts -= Counter(links)
+
+    def fault_kill_node(self, name):
+        yield from self._outage(name)
+
+    def fault_power_loss(self, name):
+        yield from self._outage(name, lambda drive: drive.lose_power(self._random), silently=True)
+
+    def fault_blackout(self, name):
+        world = self._world
+        names = [other for other in world.nodes if other == name or other not in self._busy]
+        self._busy.update(names)
+        world.run.kill(silently=True)
+        for other in names:
+            world.nodes[other].kill(silently=True)
+            world.drives[other].lose_power(self._random)
+        yield self._spell()
+        for other in names:
+            world.start_node(other)
+        self._busy.difference_update(set(names) - {name})
+        world.start_run()
+
+    def fault_empty_disk(self, name):
+        yield from self._damage(name, lambda drive: drive.restore({}))
+
+    def fault_old_disk(self, name):
+        snapshot = self._world.drives[name].snapshot()
+        yield self._spell()
+        yield from self._damage(name, lambda drive: drive.restore(snapshot))
+
+    def fault_corrupt_disk(self, name):
+        yield from self._damage(name, lambda drive: drive.corrupt(self._random))
+
+    def fault_rot(self, name):
+        self._world.has_damaged = self.rot_unnoticed = True
+        self._world.drives[name].corrupt(self._random)
+        self._world.checker.damaged()
+        yield 0
+
+    def fault_full_disk(self, name):
+        self._world.drives[name].full = True
+        yield self._spell()
+        self._world.drives[name].full = False
+
+    def fault_pause_node(self, name):
+        node = self._world.nodes[name]
+        node.paused = True
+        yield self._spell()
+        node.resume()
+
+    def fault_slow_node(self, name):
+        self._world.slow[name] += 1
+        yield self._spell()
+        self._world.slow[name] -= 1
+
+    def fault_drain(self, name):
+        world = self._world
+        world.drain(name)
+        yield 3 + self._spell()
+        yield from self._outage(name)
+
+    def fault_kill_worker(self, name):
+        for pool in self._world.nodes[name].pools:
+            for unit in list(pool.running)[:1]:
+                pool.murder(unit)
+        yield 0
+
+    def fault_isolate(self, name):
+        yield from self._cut((name, "*"), ("*", name))
+
+    def fault_one_way(self, name):
+        yield from self._cut(self._random.choice([(name, "*"), ("*", name)]))
+
+    def fault_cut_from_peers(self, name):
+        yield from self._cut(*((name, other) for other in self._world.nodes))
+
+    def fault_cut_from_master(self, name):
+        yield from self._cut((name, self._world.run.name))
+
+    def fault_heads_down(self, name):
+        self._world.heads.down = True
+        yield self._spell()
+        self._world.heads.down = False
+
+    def fault_kill_master(self, name):
+        self._world.run.kill(silently=self._random.random() < 0.5)
+        yield self._spell()
+        self._world.start_run()
+
+    def fault_pause_master(self, name):
+        run = self._world.run
+        run.paused = True
+        yield self._spell()
+        run.resume()
+
+    def fault_zombie_master(self, name):
+        old = self._world.run
+        old.paused = True
+        self._world.start_run()
+        yield self._spell() / 4
+        old.resume()
+
+    def fault_edit_script(self, name):
+        world = self._world
+        if not world.program.varies:
+            world.run.kill()
+            world.program, world.checker.edited = world.program.edited(self._random), True
+            world.start_run()
+        yield 0

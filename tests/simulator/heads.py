@@ -1,0 +1,75 @@
+"""The real records, on a store in memory, behind a network that delays and repeats requests."""
+
+from tessel.records.jobs import Jobs
+from tessel.wire.heads import Fenced, OpenJob
+
+
+class MemoryStore:
+    def __init__(self):
+        self.data = {}
+
+    async def get(self, *keys):
+        return [self.data.get(key) for key in keys]
+
+    async def scan(self, span):
+        return {key: self.data[key] for key in sorted(self.data) if span[0] <= key < span[1]}
+
+    async def commit(self, expect, put, delete=()):
+        if any(self.data.get(key) != value for key, value in expect.items()):
+            return False
+        for span in delete:
+            for key in await self.scan(span):
+                del self.data[key]
+        self.data.update(put)
+        return True
+
+
+def _finish(coroutine):
+    try:
+        coroutine.send(None)
+    except StopIteration as stop:
+        return stop.value
+    raise AssertionError("nothing here waits")
+
+
+class Heads:
+    def __init__(self, world):
+        self.down = False
+        self.jobs = Jobs(MemoryStore())
+        self._world = world
+
+    def open(self, name):
+        seen = _finish(self.jobs.find(name, "user"))
+        token = self._world.random.randbytes(8)
+        request = OpenJob(name=name, user="user", fresh=False, token=token, seen=seen)
+        return _finish(self.jobs.open(request))
+
+    def read(self, job_id):
+        entries, length = _finish(self.jobs.read(job_id, 0))
+        while len(entries) < length:
+            entries += _finish(self.jobs.read(job_id, len(entries)))[0]
+        return entries
+
+    def append(self, process, job, index, entry, on_appended):
+        """A request that is under way lands even if its sender has died since."""
+        world = self._world
+
+        def land(answer):
+            if self.down:
+                if answer:
+                    process.after(0.3, lambda: self.append(process, job, index, entry, on_appended))
+                return
+            before = _finish(self.jobs._store.get(f"ledger/{job.id}/{index:012}"))
+            try:
+                _finish(self.jobs.append(job, index, entry))
+            except Fenced as error:
+                process.after(world.latency(process), lambda error=error: process.stop(error))
+                return
+            if before != [entry]:
+                world.checker.appended(job, entry)
+            if answer:
+                process.after(world.latency(process), on_appended)
+
+        world.clock.after(2 * world.latency(process), lambda: land(True))
+        if world.random.random() < 0.05:  # A copy, sent to another head, arrives much later.
+            world.clock.after(world.random.uniform(0, 3), lambda: land(False))

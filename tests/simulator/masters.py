@@ -1,0 +1,192 @@
+"""A real master with a simulated script, and a real caretaker."""
+
+import itertools
+from functools import partial
+
+from tessel.master.caretaker import Caretaker
+from tessel.master.hosts import Halt, Host
+from tessel.master.master import Master, Spool
+from tessel.store.parts import make_part, read_private
+from tessel.store.shelf import Shelf
+from tessel.store.transfer import Transfers
+from tessel.wire import script
+from tessel.wire.nodes import Attach, Attached, FromNode, Read, Reply
+from tessel.wire.work import Define, Kind, Setup
+from tests.simulator.clock import Process
+from tests.simulator.disks import Drive, SimulatedDisk
+from tests.simulator.network import Peers, connect, keep_alive
+
+KINDS = [Kind("a", 1, b""), Kind("b", 2, b"", retries=1), Kind("c", 3, b"", cores=2)]
+
+
+class _Dialing(Process):
+    """Does what `tessel.master.dialer.Dialer` does."""
+
+    def dial(self, listener, job, epoch, setup, on_members):
+        self._links, self._members = {}, None
+
+        def redial():
+            members = self.world.members()
+            if members != self._members:
+                self._members = members
+                on_members(members)
+            for member in members:
+                if member.name not in self._links:
+                    self._connect(listener, member, Attach(job, "user", epoch, setup, member.name))
+
+        keep_alive(self)
+        self.do(redial)
+        self.every(0.5, redial)
+
+    def _connect(self, listener, member, attach):
+        end, host = connect(self, member.address, FromNode), None
+        if end is None:
+            return
+
+        def received(message):
+            nonlocal host
+            if isinstance(message, Attached):
+                host = Host(self.world.nodes[member.name].member, end.send)
+                host.member = member if host.member.address != member.address else host.member
+                listener.on_attached(host, message)
+            else:
+                listener.on_node(host, message)
+
+        def lost():
+            del self._links[member.name]
+            if host:
+                listener.on_lost(host)
+
+        end.on_message, end.on_close = received, lost
+        self._links[member.name] = end
+        end.send(attach)
+
+
+class CaretakerProcess(_Dialing):
+    def __init__(self, world, job):
+        super().__init__(world, "caretaker")
+        self._caretaker = Caretaker(world.heads.read(job), world.clock.now)
+        self.dial(self._caretaker, job, 0, None, self._caretaker.on_members)
+        self.every(0.1, lambda: self._caretaker.tick() or self.kill())
+
+    def perform(self, action):
+        self._caretaker.now = self.world.clock.now
+        action()
+
+
+class Run(_Dialing):
+    """One run of the script, with its master."""
+
+    expected = Read
+
+    def __init__(self, world, program):
+        self.job = job = world.heads.open("job")
+        super().__init__(world, f"master-{job.epoch}")
+        self.program = world.programs[job.epoch] = program
+        self.finished, self.error = False, None
+        self.dropped, self.synced = set(), set()
+        self.reports = []
+        self._drive = Drive(world.folder / self.name)
+        self._shelf = Shelf(SimulatedDisk(self, self._drive, job.id))
+        self._transfers = Transfers(job.id, self._shelf, Peers(self))
+        world.listeners[self.name, 0] = self
+        world.checker.opened(self)
+        spool = Spool((self.name, 0), self._shelf, self._transfers)
+        entries = world.heads.read(job.id)
+        self.master = Master(job, entries, program.window, spool, self, world.clock.now)
+        self._advancing = False
+        self._settled, self._released, self._values, self._answered = 1, 0, {}, set()
+        self._script = self._follow_program()
+        self._awaited = lambda: True
+        roster = self.master.roster
+        self.dial(
+            self.master,
+            job.id,
+            job.epoch,
+            Setup({}, b""),
+            lambda m: roster.on_members(m, self.master.now),
+        )
+        self.every(world.tick_seconds, self.master.tick)
+
+    def accept(self, end):
+        end.on_close = lambda: None
+        end.on_message = lambda read: self._transfers.serve(
+            read, lambda data: end.send(Reply(read.request, data))
+        )
+
+    def append(self, index, entry):
+        self.world.heads.append(self, self.job, index, entry, self.master.on_appended)
+
+    def to_script(self, message):
+        match message:
+            case script.Progress(settled, reports, released):
+                self._settled, self._released = settled, released
+                self.reports += reports
+            case script.Values(request, _, values):
+                self._values[request] += values
+            case script.Answer(request):
+                self._answered.add(request)
+
+    def stop(self, error):
+        self.error = error
+        self.kill()
+
+    def perform(self, action):
+        self.master.now = self.world.clock.now
+        try:
+            action()
+            if action != self._advance and not self._advancing:
+                self._advancing = True
+                self.after(self.world.latency(self) / 2, self._advance)
+        except Halt as error:
+            self.stop(error)
+
+    def _advance(self):
+        self._advancing = False
+        self.master.advance()
+        self.world.checker.inspect(self.master)
+        if not self.finished and self._awaited():
+            self._awaited = next(self._script, None)
+            self.finished = self._awaited is None
+            self.after(0, lambda: None)
+
+    def _follow_program(self):
+        """Do what a script and its link do, yielding what it waits for."""
+        send, window, requests = self.master.on_script, self.program.window, itertools.count()
+        calls, dropped, taken, ticket = [], [], 0, 1
+
+        def flush():
+            self.dropped.update(dropped)
+            send(script.Submit(calls[:], dropped[:]))
+            calls.clear()
+            dropped.clear()
+
+        send(script.Site("script.py", 1))
+        for number, kind in enumerate(KINDS):
+            send(Define(number, kind))
+        for step, item in self.program.steps:
+            if step == "put":
+                send(script.Put(make_part([item], str(self._drive.folder))))
+            elif step == "drop":
+                dropped.append(item)
+            elif step == "call":
+                if taken - self._released >= window or self.world.random.random() < 0.05:
+                    flush()
+                    yield lambda taken=taken: taken - self._released < window
+                calls.append((item.kind, 0, item.arguments, list(item.inputs), len(item.sizes)))
+                taken += script.window_cost(len(item.arguments), len(item.inputs), len(item.sizes))
+                ticket += 1 + len(item.sizes)
+            else:
+                flush()
+                request = next(requests)
+                values = self._values[request] = []
+                self.synced.update(item)
+                send(script.Fetch(request, item, False))
+                yield partial(self._answered.__contains__, request)
+                for version, value in zip(item, values, strict=True):
+                    if isinstance(value, script.Region):
+                        value = bytes(read_private(value.path, value.start, value.size))
+                    self.world.checker.delivered(self, version, value)
+                send(script.Release(request))
+        yield lambda: self._settled == ticket
+        assert self._released == taken, "the window did not come back whole"

@@ -1,0 +1,120 @@
+"""A real node, on a simulated machine with simulated workers."""
+
+from functools import partial
+
+import msgspec
+
+from tessel.node.node import Node
+from tessel.wire.heads import Member
+from tessel.wire.nodes import Cause, Returned, ToNode
+from tessel.wire.work import Body, Corrupt, Finished, Outcome
+from tessel.worker.storage import CorruptInput, Inputs, Outputs
+from tests.simulator.clock import Process
+from tests.simulator.disks import SimulatedDisk
+from tests.simulator.network import Peers, keep_alive
+from tests.simulator.program import compute
+
+
+class NodeProcess(Process):
+    expected = ToNode
+
+    def __init__(self, world, name, drive, port):
+        super().__init__(world, name)
+        self.drive = drive
+        self.pools = []
+        machine = f"machine-{int(name) // world.nodes_a_machine}"
+        self.member = Member(name, machine, (name, port), world.cores, 2**30)
+        (drive.folder / "work").mkdir(exist_ok=True)
+        self.node = Node(self.member, self, Peers(self))
+        world.listeners[self.member.address] = self
+        self.every(world.tick_seconds, lambda: self.node.tick(world.clock.now))
+        keep_alive(self)
+
+    def accept(self, end):
+        end.on_message = partial(self.node.on_message, end)
+        end.on_close = partial(self.node.on_close, end)
+
+    def stored_jobs(self):
+        return sorted({path.parent.name for path in self.drive.files()})
+
+    def open_disk(self, job):
+        return SimulatedDisk(self, self.drive, job)
+
+    def make_workers(self, session):
+        self.pools.append(Workers(self, session))
+        return self.pools[-1]
+
+    def low_on_space(self, stored_bytes):
+        return self.drive.full
+
+
+class Workers:
+    def __init__(self, process, session):
+        self._process, self._session = process, session
+        self._program = process.world.programs[session.attach.epoch]
+        self.running = {}
+
+    def define(self, definition):
+        pass
+
+    def start(self, unit, kind, work):
+        self.running[unit] = self._run(unit, work)
+        self._process.after(0.0001, partial(self._step, unit))
+
+    def kill(self, unit):
+        del self.running[unit]
+
+    def close(self):
+        self.running.clear()
+
+    def murder(self, unit):
+        self.kill(unit)
+        self._session.on_worker(unit, Returned(unit, Cause.KILLED, "was killed"))
+
+    def _step(self, unit):
+        if unit in self.running:
+            try:
+                self._process.after(next(self.running[unit]), partial(self._step, unit))
+            except StopIteration as stop:
+                del self.running[unit]
+                self._session.on_worker(unit, stop.value)
+
+    def _run(self, unit, work):
+        """Do what a worker does, yielding the time that passes."""
+        world, body = self._process.world, msgspec.msgpack.decode(work.body, type=Body)
+        inputs = Inputs(body, work.extents, set())
+        outputs = Outputs(str(self._process.drive.folder / "work"))
+        values, seconds, handed_over, cut = {}, [], 0, False
+        for index, (_, ticket, _, _, versions) in enumerate(body.calls):
+            call = self._program.calls[ticket]
+            try:
+                read = [values.get(v) or bytes(inputs.read(v)) for v in versions]
+            except CorruptInput as error:
+                return Corrupt(error.extent)
+            left = call.seconds
+            if len(body.calls) > 1 and sum(seconds) + left > body.seconds:
+                left -= body.seconds - sum(seconds)
+                yield call.seconds - left
+                handed_over, cut = body.separable(index), True
+                stored, parts = outputs.take(below=body.calls[handed_over][1])
+                continuing = index + 1 - handed_over
+                outcome = Outcome(handed_over, False, continuing, stored, seconds[:handed_over], 0)
+                self._session.on_worker(unit, Finished(outcome, parts))
+            yield left
+            seconds.append(call.seconds)
+            made = compute(call, read, world.random.randbytes(8) if self._program.varies else b"")
+            world.checker.attempted(ticket, versions, read, made)
+            values.update(enumerate(made, ticket + 1))
+            if call.prints or call.raises:
+                outputs.add(ticket, [b"report %d" % ticket])
+            for version in range(ticket + 1, ticket + 1 + len(made)):
+                if version not in body.unstored:
+                    outputs.add(version, [values[version]])
+            if cut or call.raises:
+                break
+        for version in sorted({v for later in body.calls[index + 1 :] for v in later[4]}):
+            if version in values and version in body.unstored:
+                outputs.add(version, [values[version]])
+        stored, parts = outputs.take()
+        del seconds[:handed_over]
+        return Finished(Outcome(len(seconds), call.raises, 0, stored, seconds, sum(seconds)), parts)

@@ -1,0 +1,107 @@
+"""Random scripts, in the terms that a master sees, and what their tasks compute."""
+
+import hashlib
+from dataclasses import dataclass, field, replace
+
+LARGE_BYTES = 8192  # The simulator scales the store's threshold down to this.
+_SIZES = [20, 20, 20, 300, 1500, 5000, 9000, 30000]
+
+
+@dataclass(frozen=True)
+class Call:
+    kind: int
+    arguments: bytes
+    inputs: tuple
+    sizes: tuple
+    seconds: float
+    prints: bool = False
+    raises: bool = False
+
+
+@dataclass
+class Program:
+    """Steps are ("call", Call), ("put", bytes), ("drop", version) and ("sync", versions)."""
+
+    steps: list
+    window: int
+    varies: bool  # Its tasks give another result on every attempt.
+    calls: dict = field(default_factory=dict)  # By ticket.
+
+    def __post_init__(self):
+        self.calls, ticket = {}, 1
+        for step, call in self.steps:
+            if step == "call":
+                self.calls[ticket] = call
+                ticket += 1 + len(call.sizes)
+
+    def edited(self, random):
+        """Return the program with one call changed."""
+        steps = list(self.steps)
+        index = random.choice([i for i, (step, _) in enumerate(steps) if step == "call"])
+        call = steps[index][1]
+        steps[index] = "call", replace(call, arguments=call.arguments + random.randbytes(4))
+        return Program(steps, self.window, self.varies)
+
+    def sequential(self):
+        """Return each version's value, or the ticket of the failure that prevents it."""
+        values, blob, ticket = {}, 0, 1
+        for step, item in self.steps:
+            if step == "put":
+                blob -= 1
+                values[blob] = item
+            elif step == "call":
+                inputs = [values[version] for version in item.inputs]
+                causes = [value for value in inputs if isinstance(value, int)]
+                cause = min(causes, default=ticket if item.raises else 0)
+                outputs = [cause] * len(item.sizes) if cause else compute(item, inputs, b"")
+                values[ticket] = cause
+                values.update(enumerate(outputs, ticket + 1))
+                ticket += 1 + len(item.sizes)
+        return values
+
+
+def compute(call, inputs, salt):
+    digest = hashlib.blake2b(call.arguments + salt + b"".join(value[:20] for value in inputs))
+    seeds = (hashlib.sha1(digest.digest() + bytes([i])).digest() for i in range(len(call.sizes)))
+    return [(seed * (size // 20 + 1))[:size] for seed, size in zip(seeds, call.sizes, strict=True)]
+
+
+def generate(random, length, variables):
+    steps, held, ticket, blob = [], {}, 1, 0
+    scale = random.choice([0.0005, 0.005, 0.05, 0.3])
+    sync_rate, raise_rate = random.choice([0, 0.01, 0.1]), random.choice([0, 0, 0.01])
+    stickiness, focus = random.choice([0, 0.7, 0.95]), 0
+
+    def assign(variable, version):
+        if variable in held:
+            steps.append(("drop", held[variable]))
+        held[variable] = version
+
+    for number in range(length):
+        if random.random() > stickiness:
+            focus = random.randrange(variables)
+        if random.random() < 0.05:
+            blob -= 1
+            steps.append(("put", random.randbytes(random.choice(_SIZES))))
+            assign(random.randrange(variables), blob)
+        others = random.choices(range(variables), k=random.choice([0, 0, 0, 1, 3]))
+        read = [focus, *others] if random.random() < 0.8 else others
+        written = [focus, *random.choices(range(variables), k=random.choice([0, 0, 0, 1]))]
+        kind = random.choice([0, 0, 0, 0, 1, 2])
+        call = Call(
+            kind,
+            b"%d" % (number % 7),  # Equal calls must stay distinct tasks.
+            tuple(held[variable] for variable in read if variable in held),
+            tuple(random.choice(_SIZES) for _ in written),
+            scale * (30 if random.random() < 0.02 else random.expovariate(1)),
+            prints=random.random() < 0.1,
+            raises=random.random() < raise_rate,
+        )
+        steps.append(("call", call))
+        for version, variable in enumerate(written, ticket + 1):
+            assign(variable, version)
+        ticket += 1 + len(written)
+        if random.random() < sync_rate:
+            steps.append(("sync", random.sample(list(held.values()), min(len(held), 2))))
+    steps.append(("sync", list(held.values())))
+    return Program(steps, random.choice([500, 5000, 10**9]), varies=random.random() < 0.5)

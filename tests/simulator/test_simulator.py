@@ -1,0 +1,82 @@
+"""Every promise under simulated faults, and proof that the checks can fail."""
+
+import pytest
+
+from tessel.master import commits
+from tessel.master.graph import Graph
+from tessel.master.resume import Resume
+from tessel.node.writer import PackWriter
+from tessel.records.jobs import Jobs
+from tests.simulator.disks import SimulatedDisk
+from tests.simulator.world import simulate
+
+
+@pytest.mark.parametrize("first", range(0, 300, 10))
+def test_the_promises_hold_through_random_faults(first):
+    outcomes = [simulate(seed).outcome for seed in range(first, first + 10)]
+    assert "finished" in outcomes
+
+
+def test_the_promises_hold_on_a_large_cluster():
+    assert simulate(1, nodes=100).outcome == "finished"
+
+
+def commit_at_one_copy(patch):
+    original = PackWriter.commit
+
+    def commit(self):
+        self._network = type("Liar", (), {"ask": lambda _, to, keep, answer: answer(b"")})()
+        original(self)
+
+    patch.setattr(PackWriter, "commit", commit)
+
+
+def commit_before_syncing(patch):
+    patch.setattr(SimulatedDisk, "sync", lambda self, _, done: self._process.after(0, done))
+
+
+def commit_before_the_inputs(patch):
+    patch.setattr(commits, "_depend", lambda unit, maker: None)
+
+
+def free_while_the_script_holds_it(patch):
+    original = Graph.finish
+
+    def finish(self, finished):
+        original(self, finished)
+        self.release([version for task in finished for version in self.outputs(task)])
+
+    patch.setattr(Graph, "finish", finish)
+
+
+def no_fencing(patch):
+    original = Jobs.append
+
+    async def append(self, job, index, entry):
+        [owner] = await self._store.get(f"owner/{job.id}")
+        await original(self, type(job)(job.id, int(owner), job.length), index, entry)
+
+    patch.setattr(Jobs, "append", append)
+
+
+def skip_whatever_the_inputs(patch):
+    original = Resume._matches
+    patch.setattr(Resume, "_matches", lambda self, task, mark, _: original(self, task, mark, []))
+
+
+@pytest.mark.parametrize(
+    ("plant", "complaint"),
+    [
+        (commit_at_one_copy, "fewer than two copies"),
+        (commit_before_syncing, "fewer than two copies"),
+        (commit_before_the_inputs, "done before its input"),
+        (free_while_the_script_holds_it, "can still name a freed version|still needs it"),
+        (no_fencing, "was replaced wrote to the ledger"),
+        (skip_whatever_the_inputs, "differs from the sequential run|different result"),
+    ],
+)
+def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
+    plant(monkeypatch)
+    with pytest.raises(AssertionError, match=complaint):
+        for seed in range(300):
+            simulate(seed)

@@ -1,0 +1,135 @@
+"""One seeded run: a cluster, a script, a spell of faults, and then calm."""
+
+import contextlib
+import itertools
+import random
+import tempfile
+from collections import Counter
+from pathlib import Path
+from unittest import mock
+
+import msgspec
+
+from tessel.master import copies, ledger, units, writers
+from tessel.store import disk, layout, parts, shelf, transfer
+from tessel.wire.heads import Fenced
+from tessel.worker import storage
+from tests.simulator import program as programs
+from tests.simulator.checker import Checker
+from tests.simulator.clock import Clock
+from tests.simulator.disks import Drive
+from tests.simulator.faults import Faults
+from tests.simulator.heads import Heads
+from tests.simulator.masters import CaretakerProcess, Run
+from tests.simulator.nodes import NodeProcess
+
+_FAULT_SECONDS = 30.0
+_CALM_SECONDS = 600.0
+
+
+class World:
+    def __init__(self, seed, folder, nodes=None):
+        self.random = random.Random(seed)
+        self.folder, self.clock = Path(folder), Clock()
+        count = nodes or self.random.choice([2, 3, 4, 6])
+        self.cores = self.random.choice([1, 2, 4])
+        self.nodes_a_machine = self.random.choice([1, 2])
+        self.tick_seconds = 0.1 if count < 100 else 1.0
+        self.listeners, self.programs, self.nodes = {}, {}, {}
+        self.cuts, self.slow = Counter(), Counter()
+        self.has_damaged = False
+        self.heads, self.checker = Heads(self), Checker(self)
+        self.drives = {str(n): Drive(self.folder / str(n)) for n in range(count)}
+        self._ports = itertools.count(1)
+        for name in self.drives:
+            self.start_node(name)
+        length = max(self.random.choice([30, 100, 300]), 3 * count)
+        self.program = programs.generate(
+            self.random, length, self.random.choice([2, 8, 40]) + count
+        )
+        self.run = self.caretaker = None
+        self.faults = Faults(self)
+
+    def latency(self, process):
+        return self.random.expovariate(1) * (0.05 if self.slow[process.name] else 0.001)
+
+    def is_cut(self, sender, receiver):
+        cuts, a, b = self.cuts, sender.name, receiver.name
+        return bool(cuts) and (cuts[a, b] or cuts[a, "*"] or cuts["*", b])
+
+    def members(self):
+        return [node.member for node in self.nodes.values() if node.alive]
+
+    def start_node(self, name):
+        if name not in self.nodes or not self.nodes[name].alive:
+            self.nodes[name] = NodeProcess(self, name, self.drives[name], next(self._ports))
+
+    def start_run(self):
+        self.run = Run(self, self.program)
+
+    def drain(self, name):
+        node = self.nodes[name]
+        node.member = msgspec.structs.replace(node.member, draining=True)
+
+    def play(self):
+        """Raise AssertionError if an invariant breaks, or if the job doesn't finish."""
+        self.start_run()
+        self.clock.after(1.0, self._look_after_job)
+        self.faults.begin(self.random.uniform(0.05, 1) * _FAULT_SECONDS)
+        self.clock.run_until(lambda: not self.faults.active, float("inf"))
+        deadline = self.clock.now + _CALM_SECONDS
+        for _ in range(3):
+            if not self.run.alive:
+                self.start_run()
+            over = self.clock.run_until(lambda: self.run.finished or not self.run.alive, deadline)
+            assert over, "no progress after the faults ended"
+            if self.run.finished:
+                break
+            if self.stopped_for_good():
+                return "stopped"
+        assert self.run.finished, f"the job keeps stopping: {self.run.error}"
+        self.checker.finished(self.run)
+        self.clock.run_until(lambda: False, self.clock.now + 20)
+        if not self.faults.rot_unnoticed:
+            self.checker.settled(self.run)
+        return "finished"
+
+    def stopped_for_good(self):
+        error = self.run.error
+        assert not isinstance(error, Fenced), f"the latest run was fenced: {error}"
+        irreproducible = "gave a different result" in str(error)
+        assert not irreproducible or (self.program.varies and self.checker.data_destroyed), error
+        return irreproducible
+
+    def _look_after_job(self):
+        """Do what a head does for a job that has no master."""
+        masterless = not self.run.alive or self.run.paused
+        if masterless and not (self.caretaker and self.caretaker.alive):
+            self.caretaker = CaretakerProcess(self, self.run.job.id)
+        self.clock.after(2.0, self._look_after_job)
+
+
+@contextlib.contextmanager
+def scaled_down():
+    """Shrink the sizes and ages at which behaviour changes, so that short runs cross them all."""
+    with contextlib.ExitStack() as stack:
+        settings = [
+            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (disk, layout, parts, shelf)),
+            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, storage, copies)),
+            (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
+            (ledger, "ENTRY_BYTES", 700),
+            (units, "_MAX_TASKS", 7),
+            (writers, "_MAX_LOG_BYTES", 40_000),
+            (writers, "_MAX_SECONDS", 4.0),
+            (copies, "THIRD_COPY_SECONDS", 10.0),
+        ]
+        for module, name, value in settings:
+            stack.enter_context(mock.patch.object(module, name, value))
+        yield
+
+
+def simulate(seed, nodes=None):
+    with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
+        world = World(seed, folder, nodes)
+        world.outcome = world.play()
+        return world
