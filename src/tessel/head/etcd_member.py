@@ -5,6 +5,7 @@ import logging
 import re
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 from tessel.launch import etcd
@@ -14,6 +15,7 @@ from tessel.wire.cluster import Cluster, HeadPlan, sync_folder, write_durably
 # etcd has no call that works without a majority, but it logs these as it starts.
 _LOG_END = re.compile(rb"newRaft .*lastindex: (\d+), lastterm: (\d+)")
 _LOADED = re.compile(rb"starting etcd server")
+_ROUTINE = re.compile(rb'"level":"(info|warn)"')
 
 log = logging.getLogger(__name__)
 
@@ -56,16 +58,17 @@ class EtcdMember:
         """Return the last term and index on a voter's disk, if etcd itself can load it."""
         if not self._voter_mark.exists():
             return None
-        self._process = start_child(
-            [self._program, *etcd.isolated_options(self._plan, self._folder)],
-            env=etcd.environment(),
-            cwd=self._folder,
-            stderr=subprocess.PIPE,
-        )
-        try:
-            return await asyncio.to_thread(self._find_log_end, self._process)
-        finally:
-            self.stop()
+        with tempfile.TemporaryDirectory() as sockets:
+            self._process = start_child(
+                [self._program, *etcd.isolated_options(self._plan, self._folder)],
+                env=etcd.environment(),
+                cwd=sockets,
+                stderr=subprocess.PIPE,
+            )
+            try:
+                return await asyncio.to_thread(self._find_log_end, self._process)
+            finally:
+                self.stop()
 
     def _find_log_end(self, process: "subprocess.Popen[bytes]") -> tuple[int, int] | None:
         assert process.stderr is not None
@@ -76,7 +79,7 @@ class EtcdMember:
                     log_end = int(match[2]), int(match[1])
                 elif _LOADED.search(line):
                     return log_end
-                elif b'"level":"info"' not in line:
+                elif not _ROUTINE.search(line):
                     complaints.append(line.decode(errors="replace")[:300])
         log.warning("etcd cannot load %s: %s", self._folder, "".join(complaints[:3]))
         return None

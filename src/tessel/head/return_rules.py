@@ -52,8 +52,8 @@ def decide(me: str, heads: Mapping[str, Standing | None], order: Recover | None)
     if all(term <= _FOUNDING_TERM for term, _ in logs.values()):
         if order is None and any(one.founded for one in present.values()):
             return Wait(
-                f"{NO_DISK}: no head has its records; put their data directories back, or run"
-                " `tessel recover` to start with none"
+                f"{NO_DISK}: no head has its records; restart them with their data directories,"
+                " or run `tessel recover` to start with none"
             )
         return Start.FOUND
     latest = sorted(logs, key=lambda name: (logs[name], name))[-2:]

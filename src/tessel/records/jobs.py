@@ -61,9 +61,7 @@ class Jobs:
             await store.commit({"format": None}, {"format": _number(FORMAT)})
         if found != _number(FORMAT):
             stamp = found.decode(errors="replace")
-            raise ClusterError(
-                f"the records have format {stamp}; this Tessel reads {FORMAT}"
-            )
+            raise ClusterError(f"the records have format {stamp}; this Tessel reads {FORMAT}")
 
     async def unfinished(self) -> list[Job]:
         found = await self._store.scan(under("job"))

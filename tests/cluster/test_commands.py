@@ -1,0 +1,176 @@
+"""Clusters on this machine, as their users handle them."""
+
+import getpass
+import json
+import os
+import signal
+import stat
+import sys
+
+import psutil
+import pytest
+
+from tessel.wire import heads as wire
+from tessel.wire.cluster import LOOPBACK, Cluster
+from tests.cluster.heads import is_alive, refusal, until, with_client
+from tests.support.clusters import running_cluster
+from tests.support.commands import Command, tessel, wait_until
+
+
+def members(cluster):
+    status = cluster.status()
+    return {member["name"]: member for member in status["heads"] + status["nodes"]}
+
+
+def kill(member, number=signal.SIGKILL):
+    process = psutil.Process(member["pid"])
+    process.send_signal(number)
+    wait_until(lambda: not is_alive(process), "the member to end")
+
+
+def test_a_cluster_is_private_and_leaves_no_process(etcd, tmp_path):
+    with running_cluster(tmp_path / "c", nodes=3, slots=1, options=["--heads", "3"]) as cluster:
+        found = members(cluster)
+        assert len(found) == 6
+        assert all(member["alive"] for member in found.values())
+        assert len({member["data_dir"] for member in found.values()}) == 6
+        assert stat.S_IMODE(cluster.folder.stat().st_mode) == 0o700
+        processes = [psutil.Process(member["pid"]) for member in found.values()]
+        processes += [child for process in processes for child in process.children(recursive=True)]
+        sockets = [one for process in processes for one in process.net_connections()]
+        assert {one.laddr.ip for one in sockets} == {LOOPBACK}
+    assert not any(map(is_alive, processes))
+    assert not any(member["alive"] for member in members(cluster).values())
+
+
+def test_up_restarts_only_what_is_not_running(tmp_path):
+    with running_cluster(tmp_path / "c", nodes=2, slots=3) as cluster:
+        before = members(cluster)
+        kill(before["node1"])
+        assert [member["alive"] for member in members(cluster).values()] == [True, True, False]
+        kill(before["head0"])
+        assert [member["alive"] for member in members(cluster).values()] == [False, True, False]
+        tessel("up", env={"TESSEL_CLUSTER": str(cluster.folder)})
+        after = members(cluster)
+        assert all(member["alive"] for member in after.values())
+        assert [name for name in after if after[name]["pid"] == before[name]["pid"]] == ["node0"]
+        assert after["node1"]["cores"] == 3
+        assert "cannot be changed" in refusal("up", "--cluster", cluster.folder, "--heads", 3)
+
+
+def test_watchers_see_a_paused_node_leave_and_return(tmp_path):
+    async def scenario(client):
+        seen = [[]]
+        client.watch_members(lambda members: seen.append([member.name for member in members]))
+        await until(lambda: seen[-1] == ["node0", "node1"])
+        os.kill(pid, signal.SIGSTOP)
+        await until(lambda: seen[-1] == ["node0"])
+        os.kill(pid, signal.SIGCONT)
+        await until(lambda: seen[-1] == ["node0", "node1"])
+
+    with running_cluster(tmp_path / "c") as cluster:
+        pid = members(cluster)["node1"]["pid"]
+        with_client(Cluster(cluster.folder), scenario)
+
+
+def test_nodes_are_added_by_up_and_removed_by_drain(tmp_path):
+    with running_cluster(tmp_path / "c", nodes=2, slots=1) as cluster:
+        where = "--cluster", cluster.folder
+        assert "too few nodes" in refusal("drain", *where, "node0")
+        tessel("up", *where, "--nodes", 3)
+        assert "tessel drain" in refusal("up", *where, "--nodes", 2)
+        process = psutil.Process(members(cluster)["node1"]["pid"])
+        tessel("drain", *where, "node1")
+        wait_until(lambda: not is_alive(process), "the drained node to end")
+        tessel("up", *where)
+        alive = [name for name, member in members(cluster).items() if member["alive"]]
+        assert alive == ["head0", "node0", "node2"]
+
+
+def test_jobs_are_listed_and_discarded_by_their_owners(cluster):
+    def listed():
+        return {job["id"]: job["state"] for job in json.loads(tessel("jobs", *where, "--json"))}
+
+    async def abandon(client):
+        users = getpass.getuser(), "someone else"
+        return [await client.open_job(name, user, False) for user in users]
+
+    where, name = ("--cluster", cluster.folder), "[bold]odd\x1b[2J"
+    ours, theirs = with_client(Cluster(cluster.folder), abandon)
+    assert listed()[ours.id] == listed()[theirs.id] == "stopped"
+    assert repr(name) in tessel("jobs", *where)
+    tessel("cancel", *where, name)
+    assert listed()[ours.id] == "cancelled"
+    tessel("discard", *where, name)
+    assert "belongs to 'someone else'" in refusal("discard", *where, theirs.id[:8])
+    assert ours.id not in listed()
+    tessel("discard", *where, theirs.id[:8], "--any-user")
+    assert "no unfinished job matches" in refusal("cancel", *where, name)
+    with pytest.raises(wire.Fenced, match="discarded"):
+        with_client(Cluster(cluster.folder), lambda client: client.fence(theirs))
+    assert "node0 joined" in tessel("logs", *where, "head0", "-n", 1000)
+
+
+def test_a_member_that_cannot_start_says_why(tmp_path):
+    with running_cluster(tmp_path / "c") as cluster:
+        head = members(cluster)["head0"]
+        kill(head, signal.SIGTERM)
+        with open(f"{head['data_dir']}/records.sqlite", "wb") as records:
+            records.write(b"rubbish" * 1000)
+        assert "cannot be opened" in refusal("up", "--cluster", cluster.folder)
+
+
+@pytest.mark.parametrize(
+    ("words", "complaint"),
+    [
+        (["status"], "there is no cluster in"),
+        (["up", "--nodes", "1"], "needs 2 nodes"),
+        (["up", "--heads", "2"], "1 head or 3"),
+        (["up", "--heads", "3"], "apt install etcd-server"),
+        (["up", "--slurm"], "inside an allocation"),
+        (["up", "--etcd", "etcd1:2379"], "is not a URL"),
+        (["init", "--head=a:7700", "--head=a:7701", "--head=b:7700"], "needed twice"),
+        (["run", "--window", "lots", "script.py"], "is not a size"),
+        (["run", "missing.py"], "there is no script"),
+    ],
+)
+def test_bad_input_is_named_and_makes_nothing(tmp_path, words, complaint):
+    env = {"TESSEL_CLUSTER": str(tmp_path / "c"), "TESSEL_ETCD": "missing", "SLURM_JOB_ID": ""}
+    assert complaint in refusal(*words, env=env)
+    assert not list(tmp_path.iterdir())
+
+
+def test_up_does_not_overwrite_other_files(tmp_path):
+    (tmp_path / "key").write_text("mine")
+    assert "already has a 'key'" in refusal("up", "--cluster", tmp_path)
+    assert (tmp_path / "key").read_text() == "mine"
+
+
+HOLD_EMBEDDED = """
+import time
+from tessel.launch.embedded import Embedded
+print(Embedded("held/job").path, flush=True)
+time.sleep(600)
+"""
+
+
+def test_the_embedded_cluster_restarts_members_and_dies_with_its_script(tmp_path):
+    def nodes():
+        status = json.loads(tessel("status", "--cluster", script.stdout.strip(), "--json"))
+        return [node for node in status["nodes"] if node["ready"]]
+
+    env = {"TESSEL_HOME": str(tmp_path), "TESSEL_SLOTS": "5"}
+    with Command([sys.executable, "-c", HOLD_EMBEDDED], env=env) as script:
+        script.wait_for(lambda: script.stdout and len(nodes()) == 2, "both nodes")
+        assert [node["cores"] for node in nodes()] == [3, 2]
+        kill(nodes()[0])
+        script.wait_for(lambda: len(nodes()) == 2, "the node's return")
+        with Command([sys.executable, "-c", HOLD_EMBEDDED], env=env) as second:
+            assert second.wait() == 1
+            assert "already running" in second.stderr
+        family = psutil.Process(script.pid).children(recursive=True)
+        script.kill()
+        wait_until(lambda: not any(map(is_alive, family)), "the members to end")
+    assert "held/job" in tessel("jobs", env=env)
+    tessel("discard", "held/job", env=env)
+    assert not list((tmp_path / "jobs").iterdir())

@@ -1,0 +1,67 @@
+"""`tessel up --hosts`, through a real sshd whose loopback addresses stand in for machines."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from tessel.launch.network import lasting_ports
+from tessel.wire.cluster import Cluster
+from tests.cluster.heads import is_alive, refusal
+from tests.support import clusters
+from tests.support.commands import Command, tessel, wait_until
+
+MACHINES = {"ash": "127.0.0.2", "elm": "127.0.0.3", "oak": "127.0.0.4"}
+
+
+@pytest.fixture
+def sshd(tmp_path, monkeypatch):
+    program = shutil.which("sshd", path=f"{os.environ['PATH']}:/usr/sbin")
+    if program is None or shutil.which("ssh") is None:
+        pytest.skip("OpenSSH is not installed")
+    if os.geteuid() == 0:
+        os.makedirs("/run/sshd", exist_ok=True)  # It insists on this when it runs as root.
+    key, [port] = tmp_path / "id", lasting_ports(1, MACHINES["ash"])
+    subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", key], check=True)
+    server = [f"HostKey {key}", f"AuthorizedKeysFile {key}.pub", "StrictModes no", "PidFile none"]
+    server += ["PasswordAuthentication no", "KbdInteractiveAuthentication no", "UsePAM no"]
+    server += [f"ListenAddress {address}:{port}" for address in MACHINES.values()]
+    client = [f"Port {port}", f"IdentityFile {key}", "StrictHostKeyChecking accept-new"]
+    client += [f"UserKnownHostsFile {tmp_path}/known", "LogLevel ERROR"]
+    aliases = MACHINES | {"dead": "127.0.0.5"}
+    client += [f"Host {name}\nHostName {address}" for name, address in aliases.items()]
+    (tmp_path / "sshd_config").write_text("\n".join(server))
+    (tmp_path / "ssh_config").write_text("\n".join(client))
+    monkeypatch.setenv("TESSEL_SSH", f"ssh -F {tmp_path}/ssh_config")
+    with Command([program, "-De", "-f", tmp_path / "sshd_config"]) as command:
+        command.wait_for(lambda: command.stderr.count("listening") == len(MACHINES), "sshd")
+        yield
+
+
+def test_three_machines_get_three_heads_with_etcd_and_tls(sshd, etcd, tmp_path):
+    (tmp_path / "hosts").write_bytes(b"# ours\r\nash slots=2\r\n\r\nelm\r\noak:3\r\n")
+    cluster = clusters.Cluster(tmp_path / "my cluster", nodes=3, slots=1)
+    where = "--cluster", cluster.folder
+    try:
+        tessel("up", *where, "--hosts", tmp_path / "hosts", "--slots", 1)
+        settings, status = Cluster(cluster.folder).settings(), cluster.status()
+        assert settings.tls and settings.runs_etcd
+        assert [head.host for head in settings.heads] == list(MACHINES.values())
+        assert [node["cores"] for node in status["nodes"]] == [2, 1, 3]
+        os.kill(status["heads"][1]["pid"], signal.SIGKILL)
+        wait_until(lambda: not cluster.status()["heads"][1]["alive"], "the head to be down")
+        tessel("up", *where)
+        status = cluster.status()
+        assert all(member["alive"] for member in status["heads"] + status["nodes"])
+        assert "catching up" in tessel("logs", *where, "head1")
+        processes = [psutil.Process(one["pid"]) for one in status["heads"] + status["nodes"]]
+
+        (tmp_path / "more").write_text("ash\nelm\noak\ndead\n")
+        assert "dead: ssh: connect" in refusal("up", *where, "--hosts", tmp_path / "more")
+        tessel("drain", *where, "node3")
+    finally:
+        cluster.down()
+    assert not any(map(is_alive, processes))

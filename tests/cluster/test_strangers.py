@@ -1,0 +1,118 @@
+"""A peer that is not one of ours is refused by name, and the head carries on."""
+
+import asyncio
+import shutil
+import socket
+import ssl
+
+import pytest
+
+from tessel.wire import connection
+from tessel.wire import heads as wire
+from tessel.wire.certificates import make_certificates
+from tessel.wire.cluster import LOOPBACK, Cluster
+from tessel.wire.framing import MAX_FRAME_BYTES
+from tessel.wire.tls import client_context
+from tests.cluster.heads import Heads, refusal, until, with_client
+from tests.support.commands import wait_until
+
+
+@pytest.fixture(scope="module")
+def plain(tmp_path_factory):
+    with Heads(tmp_path_factory.mktemp("plain"), 1) as heads:
+        yield heads.start().wait_ready()
+
+
+@pytest.fixture(scope="module")
+def encrypted(tmp_path_factory, etcd):
+    with Heads(tmp_path_factory.mktemp("tls"), 3, "--tls") as heads:
+        yield heads.start().wait_ready()
+
+
+def copy_of(heads, folder):
+    return Cluster(shutil.copytree(heads.cluster.path, folder / "copy"))
+
+
+def assert_logged_and_carries_on(heads, text):
+    wait_until(lambda: text in heads.commands[0].stderr, f"the head to log {text!r}")
+    assert heads.state(0).ready
+
+
+def test_the_wrong_key(plain, tmp_path):
+    cluster = copy_of(plain, tmp_path)
+    (cluster.path / "key").write_text("0" * 64)
+    for command in "status", "node":
+        assert "different cluster key" in refusal(command, "--cluster", cluster.path)
+    with pytest.raises(ConnectionError, match="different cluster key"):
+        with_client(cluster, lambda client: client.open_job("job", "ann", False))
+    assert_logged_and_carries_on(plain, "different cluster key")
+
+
+def test_another_protocol_version(plain, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(connection, "PROTOCOL_VERSION", 999)
+        with pytest.raises(ConnectionError, match=r"version \d+, and we speak 999"):
+            plain.run(lambda client: client.open_job("job", "ann", False))
+    assert_logged_and_carries_on(plain, "protocol version 999")
+
+
+def test_another_directory_format(plain, tmp_path):
+    cluster = copy_of(plain, tmp_path)
+    (cluster.path / "cluster.json").write_text('{"format": 7}')
+    assert "has format 7" in refusal("status", "--cluster", cluster.path)
+
+
+def test_a_key_that_others_can_read(plain, tmp_path):
+    cluster = copy_of(plain, tmp_path)
+    cluster.path.chmod(0o755)
+    (cluster.path / "key").chmod(0o644)
+    assert "other users can read" in refusal("status", "--cluster", cluster.path)
+
+
+def test_another_protocol(plain):
+    with socket.create_connection(plain.cluster.head_addresses()[0]) as stranger:
+        stranger.sendall(b"GET / HTTP/1.1\r\n\r\n")
+        assert_logged_and_carries_on(plain, "not a Tessel member")
+
+
+@pytest.mark.parametrize(
+    ("frame", "complaint"),
+    [
+        (b"\0\0\0\2\xc1\xc1", "malformed frame"),
+        (b"\0\0\0\5\x91\xa3Odd", "'Odd'"),
+        ((MAX_FRAME_BYTES + 1).to_bytes(4), f"is over {MAX_FRAME_BYTES}"),
+    ],
+)
+def test_a_bad_frame_from_a_holder_of_the_key(plain, frame, complaint):
+    async def send():
+        address, credentials = plain.cluster.head_addresses()[0], plain.cluster.credentials()
+        peer = await connection.connect(address, credentials, wire.FromHead, lambda _: None)
+        peer._transport.write(frame)
+        await until(lambda: peer.closed)
+
+    asyncio.run(send())
+    assert_logged_and_carries_on(plain, complaint)
+
+
+def test_certificates_of_another_cluster(encrypted, tmp_path):
+    cluster = copy_of(encrypted, tmp_path)
+    make_certificates(cluster.tls_folder, [LOOPBACK])
+    assert "certificate is not from this cluster" in refusal("status", "--cluster", cluster.path)
+    assert encrypted.state(0).ready
+
+
+@pytest.mark.parametrize("door", ["port", "etcd_client_port", "etcd_peer_port"])
+def test_every_port_demands_a_client_certificate(encrypted, door):
+    def first_byte(context):
+        port = getattr(encrypted.cluster.settings().heads[0], door)
+        with context.wrap_socket(socket.create_connection((LOOPBACK, port))) as peer:
+            try:
+                peer.sendall(b"" if door == "port" else b"GET /version HTTP/1.0\r\n\r\n")
+                return peer.recv(1)
+            except OSError:
+                return b""
+
+    anonymous = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
+    assert first_byte(client_context(encrypted.cluster.tls_folder))
+    assert not first_byte(anonymous)
