@@ -1,0 +1,170 @@
+"""The stored form of a version: a *group* of objects, encoded together.
+
+One byte says which form follows. A group of one atom is that atom, marshalled. Any other is a
+marshalled tree and then its large blocks, each aligned so that arrays can use it where it lies.
+"""
+
+import marshal
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+import xxhash
+
+from tessel.values import hooks, nodes
+from tessel.values.catalog import catalog
+from tessel.values.decoder import Decoder
+from tessel.values.encoder import Encoder, Refer
+from tessel.values.errors import CannotTravel
+from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+
+Buffer = bytes | bytearray | memoryview
+
+ATOM_FORM, _TREE_FORM, _SHARED_TREE_FORM = b"\x01", b"\x02", b"\x03"
+_ALIGNMENT = 64
+#: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
+_MAPPED_BYTES = 64 * 1024
+checksum: Callable[[Any], int] = xxhash.xxh3_64_intdigest
+TOO_DEEP = "it is nested too deeply, or is made from itself"
+
+
+class Encoding:
+    """A group's tree and blocks. The blocks are views of the arrays, and not yet copies."""
+
+    __slots__ = ("buffers", "encoder", "tree")
+
+    def __init__(
+        self, group: Sequence[Any], refer: Refer | None = None, *, views: bool = True
+    ) -> None:
+        """Without `views`, arrays that share memory come apart."""
+        self.encoder = encoder = Encoder(refer)
+        self.buffers: list[np.ndarray] = []
+        try:
+            members = encoder.each(group, lambda _: "")
+            table, blocks = encoder.tabulate(None if views else 0) if encoder.arrays else ([], [])
+            for index, block in enumerate(blocks):
+                if type(block) is not bytes:
+                    blocks[index] = len(self.buffers)
+                    self.buffers.append(block)
+            numbers = [encoder.numbers.get(id(member)) for member in group]
+            parts = members, numbers, table, blocks, list(map(len, self.buffers))
+            self.tree = dumps(parts)
+        except RecursionError:
+            raise CannotTravel(TOO_DEEP) from None
+
+    def pieces(self, *, shared: bool = False) -> list[Buffer]:
+        pieces: list[Buffer] = [(_SHARED_TREE_FORM if shared else _TREE_FORM) + self.tree]
+        size = len(pieces[0])
+        for buffer in self.buffers:
+            pieces += bytes(-size % _ALIGNMENT), buffer.data
+            size = len(buffer)
+        return pieces
+
+    def map_text(self, text: Callable[[str], str], data: Callable[[bytes], bytes]) -> None:
+        """Rewrite every string in the group, apart from those in arrays."""
+
+        def rewrite(node: Any) -> Any:
+            if isinstance(node, list | tuple):
+                return type(node)(map(rewrite, node))
+            if isinstance(node, dict):
+                return {rewrite(key): rewrite(item) for key, item in node.items()}
+            return text(node) if type(node) is str else data(node) if type(node) is bytes else node
+
+        members, *rest = marshal.loads(self.tree)
+        self.tree = dumps((rewrite(members), *rest))
+
+
+class GroupDecoder(Decoder):
+    __slots__ = ("_buffers", "group")
+
+    def __init__(self, data: Buffer, into: Sequence[Any] = ()) -> None:
+        view = memoryview(data)
+        if view[:1] not in (_TREE_FORM, _SHARED_TREE_FORM):
+            raise ValueError(f"unknown value format {view[0]}; is this another version of Tessel?")
+        members, numbers, table, blocks, sizes = marshal.loads(view[1:])
+        Decoder.__init__(self, table, blocks)
+        self._buffers: list[memoryview] = []
+        end = len(view)
+        for size in reversed(sizes):
+            end -= (-size % _ALIGNMENT) if self._buffers else 0
+            self._buffers.append(view[end - size : end])
+            end -= size
+        self._buffers.reverse()
+        if into:
+            pairs = zip(numbers, into, strict=False)
+            self.targets = {
+                n: target for n, target in pairs if n is not None and target is not None
+            }
+            self._adopt_memory()
+        self.group = self.each(members)
+
+    def buffer(self, index: int) -> np.ndarray:
+        view = self._buffers[index]
+        block = np.frombuffer(view, np.uint8)
+        return block.copy() if view.readonly or len(view) < _MAPPED_BYTES else block
+
+    def _adopt_memory(self) -> None:
+        """Let views that a task made of an array be views of the script's own array."""
+        for number, index, (shape, _, _, strides, _) in self.table:
+            target, block = self.targets.get(number), self.blocks[index]
+            if target is None or (target.shape, target.strides) != (shape, strides):
+                continue
+            source = self._buffers[block] if type(block) is int else block
+            if target.flags.forc and target.flags.writeable and target.nbytes == len(source):
+                memory = np.ndarray.view(target, np.ndarray).ravel("K").view(np.uint8)
+                memory[:] = np.frombuffer(source, np.uint8)
+                self.blocks[index] = memory
+
+
+def dumps(tree: Any) -> bytes:
+    try:
+        return marshal.dumps(tree, MARSHAL_VERSION)
+    except ValueError:
+        raise CannotTravel(f"{TOO_DEEP}, or holds a string of over 2 GB") from None
+
+
+def encode(group: Sequence[Any], refer: Refer | None = None) -> list[Buffer]:
+    """Return the pieces of a group's stored form. They may be views of its arrays."""
+    if len(group) == 1 and type(group[0]) in ATOMS:
+        return [ATOM_FORM + dumps(group[0])]
+    encoding = Encoding(group, refer)
+    if not hooks.in_worker:
+        for key in encoding.encoder.found:
+            catalog.make_portable(key, supplied=True)
+    return encoding.pieces()
+
+
+def decode(data: Buffer, into: Sequence[Any] = ()) -> list[Any]:
+    """Return a group. Members of `into` that are not None are filled in place, and returned.
+
+    Large arrays use the memory of `data` if it is writable.
+    """
+    if data[0] == ATOM_FORM[0]:
+        return [marshal.loads(data[1:])]
+    return GroupDecoder(data, into).group
+
+
+def copy(group: Sequence[Any]) -> list[Any]:
+    """Return a group as it would arrive in another process."""
+    return decode(b"".join(Encoding(group).pieces()))
+
+
+def is_shared(data: Buffer) -> bool:
+    """Return whether the task that made this version reported it in `TaskReport.shared`."""
+    return data[0] == _SHARED_TREE_FORM[0]
+
+
+def is_reference(data: bytes) -> bool:
+    """Return whether a group of one can be decoded without running any of the user's methods."""
+    if data[0] == ATOM_FORM[0]:
+        return True
+    node = marshal.loads(data[1:])[0][0]
+    return type(node) is not tuple or node[0] in (nodes.DEFINED, nodes.IMPORTED, nodes.ATOM_TUPLE)
+
+
+def fingerprint(
+    value: Any, refer: Refer | None = None, block_hash: Callable[[Any], int] = checksum
+) -> int:
+    """Return a hash of a value's contents that is the same in every process."""
+    encoding = Encoding([value], refer, views=False)
+    return checksum(dumps((encoding.tree, list(map(block_hash, encoding.buffers)))))

@@ -1,0 +1,170 @@
+"""Telling a task's change to a value from the traces that merely reading it can leave.
+
+This runs only when a value's encoding has changed. It compares the value with an untouched copy,
+and passes over caches: `cached_property`, the lazily filled private attributes of libraries, the
+entries that a `defaultdict` makes, and a library's own rearranging of equal contents.
+"""
+
+import collections
+import functools
+from collections.abc import Container, Iterable
+from types import FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from tessel.values import arrays, codec, definitions, reducers
+from tessel.values.encoder import in_order
+from tessel.values.errors import CannotTravel
+from tessel.values.modules import is_user_class
+from tessel.values.nodes import ATOMS
+
+_ABSENT = object()
+
+
+def difference(old: Any, new: Any, foreign: Container[int] = ()) -> str | None:
+    """Return the path, such as `.grid[3]`, to a change. Ids in `foreign` are not looked into."""
+    try:
+        return _Comparison(foreign).values(old, new)
+    except CannotTravel:
+        return ""
+
+
+class _Comparison:
+    def __init__(self, foreign: Container[int]) -> None:
+        self._foreign = foreign
+        self._seen: dict[tuple[int, int], tuple[Any, Any]] = {}
+
+    def values(self, old: Any, new: Any) -> str | None:
+        cls = type(old)
+        if old is new or id(new) in self._foreign or (id(old), id(new)) in self._seen:
+            return None
+        if cls is not type(new) and cls.__qualname__ != type(new).__qualname__:
+            return ""
+        if cls in ATOMS:
+            return None if codec.dumps(old) == codec.dumps(new) else ""
+        self._seen[id(old), id(new)] = old, new
+        if cls is list or cls is tuple:
+            return self._items(old, new)
+        if cls is dict:
+            return self._entries(old, new)
+        if cls is set or cls is frozenset:
+            return None if self._items(in_order(old), in_order(new)) is None else ""
+        if isinstance(old, np.ndarray) and not old.dtype.hasobject:
+            return self._attributes(old, new) if _same_items(old, new) else ""
+        if cls is FunctionType:
+            return self._closures(old, new)
+        if isinstance(old, type | ModuleType):
+            return None if old.__name__ == new.__name__ else ""
+        if isinstance(old, collections.defaultdict):
+            return self._entries(dict(old), self._without_defaults(old, new))
+        if reducers.is_plain(cls):
+            found = self._attributes(old, new)
+        else:
+            found = self._reduced(old, new)
+        return None if found is None or _library_finds_equal(old, new) else found
+
+    def _first(self, pairs: Iterable[tuple[str, Any, Any]]) -> str | None:
+        for step, old, new in pairs:
+            if (found := self.values(old, new)) is not None:
+                return step + found
+        return None
+
+    def _items(self, old: Any, new: Any) -> str | None:
+        if len(old) != len(new):
+            return ""
+        return self._first((f"[{i}]", *pair) for i, pair in enumerate(zip(old, new, strict=True)))
+
+    def _entries(self, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
+        if self._items(list(old), list(new)) is not None:
+            return next((f"[{key!r}]" for key in old.keys() ^ new.keys()), "")
+        return self._first(
+            (f"[{k!r}]", a, b) for (k, a), b in zip(old.items(), new.values(), strict=True)
+        )
+
+    def _without_defaults(self, old: Any, new: Any) -> dict[Any, Any]:
+        items = list(new.items())
+        kept, added = items[: len(old)], items[len(old) :]
+        factory = new.default_factory
+        return dict(
+            kept + [i for i in added if not factory or self.values(factory(), i[1]) is not None]
+        )
+
+    def _closures(self, old: Any, new: Any) -> str | None:
+        if old.__code__.co_code != new.__code__.co_code:
+            return ""
+        cells = zip(
+            old.__code__.co_freevars, old.__closure__ or (), new.__closure__ or (), strict=True
+        )
+        contents = functools.partial(definitions.read, name="cell_contents")
+        pairs = [(f" (its variable {name})", contents(a), contents(b)) for name, a, b in cells]
+        return self._first(
+            [*pairs, ("", old.__defaults__, new.__defaults__), ("", vars(old), vars(new))]
+        )
+
+    def _attributes(self, old: Any, new: Any) -> str | None:
+        return self._named(type(old), reducers.attributes(old), reducers.attributes(new))
+
+    def _named(self, cls: type, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
+        return self._first(
+            (f".{name}", old.get(name, _ABSENT), new.get(name, _ABSENT))
+            for name in old | new
+            if not _is_cache(cls, str(name), old.get(name))
+        )
+
+    def _reduced(self, old: Any, new: Any) -> str | None:
+        before, after = (_settle(reducers.reduce(value)) for value in (old, new))
+        return self._parts(type(old), before, after)
+
+    def _parts(self, cls: type, old: Any, new: Any) -> str | None:
+        """Compare parts of reductions, where a dict holds attributes."""
+        if type(old) is tuple is type(new) and len(old) == len(new):
+            found = (self._parts(cls, *pair) for pair in zip(old, new, strict=True))
+            return next((path for path in found if path is not None), None)
+        if type(old) is dict is type(new):
+            return self._named(cls, old, new)
+        return None if self.values(old, new) is None else ""
+
+
+def _settle(reduction: Any) -> Any:
+    """Give a reduction a fixed length and lists for its iterators."""
+    if isinstance(reduction, str):
+        return reduction
+    _, arguments, state, items, pairs = (*reduction, None, None, None)[:5]
+    return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
+
+
+def _is_cache(cls: type, name: str, before: Any) -> bool:
+    descriptor = next((vars(c)[name] for c in cls.__mro__ if name in vars(c)), None)
+    if before is None and type(descriptor).__name__.lower().replace("_", "") == "cachedproperty":
+        return True
+    if is_user_class(cls) and not (issubclass(cls, np.ma.MaskedArray) and name == "_fill_value"):
+        return False
+    if cls.__module__ in ("types", "argparse"):  # Bags for the user's own attributes.
+        return False
+    return name.startswith("_") and (before is None or "cache" in name or name == "_sharedmask")
+
+
+def _same_items(old: np.ndarray, new: np.ndarray) -> bool:
+    plain = [np.ndarray.view(array, np.ndarray) for array in (old, new)]
+    same_kind = (old.shape, old.dtype) == (new.shape, new.dtype)
+    return same_kind and arrays.content_hash(plain[0]) == arrays.content_hash(plain[1])
+
+
+def _library_finds_equal(old: Any, new: Any) -> bool:
+    """Ask libraries that rearrange an object's insides when it is read."""
+    home = type(old).__module__
+    if home.startswith("scipy.sparse") and hasattr(old, "tocsr"):
+        pair = [matrix.tocsr(copy=True) for matrix in (old, new)]
+        for matrix in pair:
+            matrix.sum_duplicates()
+        parts = [(matrix.shape, matrix.data, matrix.indices, matrix.indptr) for matrix in pair]
+        return difference(*parts) is None
+    if home.startswith("pandas") and hasattr(old, "iloc"):
+        labels = [([axis.names for axis in frame.axes], frame.attrs) for frame in (old, new)]
+        same_name = old.ndim == 2 or old.name == new.name
+        return bool(old.equals(new)) and same_name and difference(*labels) is None
+    if home.startswith("xarray") and hasattr(old, "identical"):
+        encodings = [getattr(value, "encoding", None) for value in (old, new)]
+        return bool(old.identical(new)) and difference(*encodings) is None
+    return False

@@ -1,0 +1,203 @@
+"""Turning trees (see `nodes`) back into objects: new ones, or existing ones filled in place."""
+
+import functools
+import importlib
+import marshal
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from tessel.values import arrays, nodes, reducers
+from tessel.values.catalog import catalog
+from tessel.values.encoder import ArrayTable
+from tessel.values.errors import TaskMisuse
+from tessel.values.nodes import ATOMS, Node
+
+_NO_TARGETS: dict[int, Any] = {}
+
+
+class Decoder:
+    """Decodes the nodes of one encoder, in the same order. Subclasses say where the rest is."""
+
+    __slots__ = ("blocks", "borrowed", "flat", "objects", "table", "targets")
+
+    def __init__(self, table: ArrayTable, blocks: list[Any]) -> None:
+        self.table, self.blocks = table, blocks
+        self.objects: list[Any] = []  #: By number.
+        self.borrowed: list[Any] = []  #: Objects that belong to an input.
+        self.flat = 0  #: How many of the objects are lists and dicts of atoms.
+        self.targets = _NO_TARGETS  #: Objects to fill instead of making new ones, by number.
+
+    def member(self, position: int, index: int) -> Any:
+        raise NotImplementedError
+
+    def path(self, index: int) -> Any:
+        raise NotImplementedError
+
+    def buffer(self, index: int) -> np.ndarray:
+        """Return, as writable bytes, a block that was too large for the tree."""
+        raise NotImplementedError
+
+    def value(self, node: Node) -> Any:
+        cls = type(node)
+        if cls is tuple:
+            return _HANDLERS[node[0]](self, node)
+        if cls in ATOMS:
+            return node
+        self.flat += 1
+        container = self._begin(node)
+        if container is not node:
+            container.clear()
+            (container.update if cls is dict else container.extend)(node)
+        return container
+
+    def each(self, items: list[Node]) -> list[Any]:
+        value = self.value
+        return [node if type(node) in ATOMS else value(node) for node in items]
+
+    def _begin(self, fresh: Any) -> Any:
+        """Give the next number to `fresh`, or to the object that must be filled in its place."""
+        if self.targets:
+            fresh = self.targets.get(len(self.objects), fresh)
+        self.objects.append(fresh)
+        return fresh
+
+    def _reserve(self) -> int:
+        self.objects.append(None)
+        return len(self.objects) - 1
+
+    def _list(self, node: Node) -> Any:
+        value = self._begin([])
+        value[:] = self.each(node[1])
+        return value
+
+    def _dict(self, node: Node) -> Any:
+        value = self._begin({})
+        pairs = zip(self.each(node[1]), self.each(node[2]), strict=True)
+        value.clear()
+        value.update(pairs)
+        return value
+
+    def _set(self, node: Node) -> Any:
+        value = self._begin(set())
+        items = self.each(node[1])
+        if not value or value != set(items):  # An untouched set keeps its order.
+            value.clear()
+            value.update(items)
+        return value
+
+    def _input(self, node: Node) -> Any:
+        value = self.member(node[1], node[2])
+        self.borrowed.append(value)
+        return value
+
+    def _array(self, node: Node) -> Any:
+        number = self._reserve()
+        _, index, geometry = self.table[node[1]]
+        dtype = _dtype(node[2]) if type(node[2]) is str else self.value(node[2])
+        block = self.blocks[index]
+        if type(block) is int:
+            block = self.blocks[index] = self.buffer(block)
+        elif type(block) is bytes and geometry[3] is not None:
+            block = self.blocks[index] = np.frombuffer(block, np.uint8).copy()
+        value = arrays.unpack(geometry, dtype, block)
+        if number in self.targets:
+            value = _overwrite(self.targets[number], value)
+        self.objects[number] = value
+        if len(node) > 3:
+            cls = self.value(node[3])
+            if type(value) is np.ndarray:
+                value = self.objects[number] = value.view(cls)
+            names = dict(zip(node[4][0], self.each(node[4][1]), strict=True))
+            if not (cls is np.memmap and number in self.targets):  # It stays tied to its file.
+                reducers.set_attributes(value, names)
+        return value
+
+    def _instance(self, node: Node) -> Any:
+        number = self._reserve()
+        cls = self.value(node[1])
+        if number in self.targets:
+            value = self.targets[number]
+            if type(value) is not cls:
+                object.__setattr__(value, "__class__", cls)
+        else:
+            value = object.__new__(cls)
+        self.objects[number] = value
+        keys, items = node[2]
+        pairs = zip(map(sys.intern, keys), self.each(items), strict=True)
+        names = object.__getattribute__(value, "__dict__")
+        names.clear()
+        names.update(pairs)
+        return value
+
+    def _object(self, node: Node) -> Any:
+        number = self._reserve()
+        value = self.value(node[1])(*self.each(node[2]))
+        if number in self.targets and value is not self.targets[number]:
+            reducers.reset(self.targets[number], value)
+            value = self.targets[number]
+        self.objects[number] = value
+        state, items, pairs, setter = self.each(node[3:])
+        for item in items or ():
+            value.append(item)
+        for key, item in pairs or ():
+            value[key] = item
+        if state is not None:
+            (setter or reducers.set_state)(value, state)
+        return value
+
+    def _apply(self, node: Node) -> Any:
+        number = self._reserve()
+        first = len(self.borrowed)
+        value = self.objects[number] = self.value(node[1])(*self.each(node[2]))
+        if isinstance(value, np.ndarray) and any(
+            isinstance(source, np.ndarray) and np.may_share_memory(value, source)
+            for source in self.borrowed[first:]
+        ):
+            self.borrowed.append(value)
+        return value
+
+
+def _overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
+    if target.dtype != source.dtype or target.size != source.size:
+        raise TaskMisuse(
+            f"a task changed the size or dtype of an array in place, from {target.dtype}"
+            f" {target.shape} to {source.dtype} {source.shape}. Return the new array instead"
+        )
+    if target.shape != source.shape:
+        np.ndarray.resize(target, source.shape)
+    if target.flags.writeable:
+        np.copyto(np.ndarray.view(target, np.ndarray), source)
+        target.flags.writeable = source.flags.writeable
+    return target
+
+
+def _import(module: str, name: str) -> Any:
+    found = sys.modules.get(module) or importlib.import_module(module)
+    return functools.reduce(getattr, name.split("."), found) if name else found
+
+
+_dtype = functools.cache(np.dtype)
+_by_tag: dict[int, Callable[[Decoder, Node], Any]] = {
+    nodes.SEEN: lambda self, node: self.objects[node[1]],
+    nodes.INPUT: Decoder._input,
+    nodes.SLOT: lambda self, node: self.path(node[1]),
+    nodes.SPILLED: lambda self, node: self.value(marshal.loads(self.buffer(node[1]).data)),
+    nodes.ATOM_TUPLE: lambda self, node: node[1],
+    nodes.TUPLE: lambda self, node: tuple(self.each(node[1])),
+    nodes.LIST: Decoder._list,
+    nodes.DICT: Decoder._dict,
+    nodes.SET: Decoder._set,
+    nodes.FROZENSET: lambda self, node: frozenset(self.each(node[1])),
+    nodes.SCALAR: lambda self, node: _dtype(node[1]).type(node[2]),
+    nodes.ARRAY: Decoder._array,
+    nodes.INSTANCE: Decoder._instance,
+    nodes.OBJECT: Decoder._object,
+    nodes.CONSTANT: lambda self, node: self.value(node[1])(*self.each(node[2])),
+    nodes.APPLY: Decoder._apply,
+    nodes.IMPORTED: lambda self, node: _import(node[1], node[2]),
+    nodes.DEFINED: lambda self, node: catalog.get(node[1]),
+}
+_HANDLERS = [_by_tag[tag] for tag in range(len(_by_tag))]

@@ -1,0 +1,224 @@
+"""Taking the user's classes, functions and modules apart, and building them again.
+
+A definition is a *skeleton*, which never changes, and *places* that hold values: a module's
+globals, a class's attributes, a function's defaults, a cell's contents. Skeletons are built without
+running any of the user's code, so no line of a script or of its modules runs a second time.
+"""
+
+import builtins
+import enum
+import functools
+import marshal
+import sys
+import types
+from collections.abc import Callable, Mapping
+from types import CellType, FunctionType, MemberDescriptorType, ModuleType
+from typing import Any
+
+from tessel.values import hooks, reducers
+from tessel.values.catalog import Body, Namespace, catalog
+from tessel.values.modules import is_user_class
+from tessel.values.nodes import MARSHAL_VERSION
+
+
+class _Absent(enum.Enum):
+    ABSENT = enum.auto()
+
+
+#: The value of a place that holds nothing.
+ABSENT = _Absent.ABSENT
+Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
+
+_FUNCTION_FIELDS = ("__defaults__", "__kwdefaults__", "__doc__")
+_MODULE_FIELDS = ("__name__", "__file__", "__package__")
+#: Made with the skeleton, or by Python as a cache.
+_NOT_PLACES = {"__dict__", "__weakref__", "__module__", "__slots__", "__slotnames__", "_abc_impl"}
+_NOT_PLACES |= {"__firstlineno__", "__static_attributes__", "__annotate_func__", "__annotate__"}
+_NOT_PLACES |= {"__annotations_cache__", "__tessel__", "__builtins__", "__warningregistry__"}
+
+
+def skeleton(definition: Any) -> Recipe:
+    """Return how to build a definition, without what its places hold."""
+    match definition:
+        case Body(code=code, namespace=namespace):
+            return _make_body, (marshal.dumps(code, MARSHAL_VERSION), namespace)
+        case Namespace(module=None):
+            return _make_namespace, ()
+        case Namespace(module=module):
+            return catalog_namespace, (module,)
+        case ModuleType():
+            names = vars(definition)
+            fields = {name: names[name] for name in _MODULE_FIELDS if name in names}
+            if "__path__" in names:
+                fields["__path__"] = list(names["__path__"])
+            return _make_module, (fields, sys.modules.get(definition.__name__) is definition)
+        case FunctionType():
+            body = catalog.body(definition.__code__, definition.__globals__)
+            labels = definition.__name__, definition.__qualname__, definition.__module__
+            return _make_function, (body, definition.__closure__, *labels)
+        case type():
+            return _class_skeleton(definition)
+        case enum.Enum():
+            return _member_skeleton(definition)
+        case CellType():
+            return CellType, ()
+    return reducers.reduce(definition)  # type: ignore[return-value]
+
+
+def is_wrapper(cls: type) -> bool:
+    """Return whether instances are functions that keep results or machine code between calls."""
+    return cls is functools._lru_cache_wrapper or reducers.is_compiled_function(cls)
+
+
+def place_names(definition: Any) -> list[str]:
+    if isinstance(definition, CellType):
+        return ["cell_contents"]
+    names = [
+        name
+        for name, value in table(definition).items()
+        if name not in _NOT_PLACES and type(value) is not MemberDescriptorType
+    ]
+    return [*_FUNCTION_FIELDS, *names] if isinstance(definition, FunctionType) else names
+
+
+def table(definition: Any) -> Mapping[str, Any]:
+    """Return the live mapping that holds a definition's named places."""
+    if type(definition) is Namespace:
+        return definition.names
+    if isinstance(definition, Body | ModuleType) or is_wrapper(type(definition)):
+        return {}
+    return getattr(definition, "__dict__", {})
+
+
+def is_field(owner: Any, name: str) -> bool:
+    """Return whether a place is an attribute of its owner, and not an entry of its table."""
+    return type(owner) is CellType or (type(owner) is FunctionType and name in _FUNCTION_FIELDS)
+
+
+def read(owner: Any, name: str) -> Any:
+    if not is_field(owner, name):
+        return table(owner).get(name, ABSENT)
+    try:
+        return getattr(owner, name)
+    except ValueError:  # An empty cell.
+        return ABSENT
+
+
+def write(owner: Any, name: str, value: Any) -> None:
+    if read(owner, name) is value:
+        return
+    if isinstance(owner, type):
+        # A metaclass written in Python may refuse, as Enum's does; one in C must be used.
+        base: Any = next(c for c in type.mro(type(owner)) if _is_compiled(c, "__setattr__"))
+        assign, remove = base.__setattr__, base.__delattr__
+    elif is_field(owner, name):
+        assign, remove = setattr, delattr
+    else:
+        owner, assign, remove = table(owner), dict.__setitem__, dict.__delitem__
+    if value is ABSENT:
+        remove(owner, name)
+    else:
+        assign(owner, name, value)
+
+
+def fill(definition: Any, places: dict[str, Any]) -> None:
+    for name, value in places.items():
+        write(definition, name, value)
+
+
+def task_function(value: Any) -> Any:
+    """Return the undecorated function if `value` is a task, and otherwise `value`."""
+    # `functools.wraps` copies the attribute to other people's wrappers, which must stay.
+    cls = type(value)
+    home = value.__globals__.get("__name__") if cls is FunctionType else cls.__module__
+    if isinstance(home, str) and home.startswith("tessel."):
+        return vars(value).get("__tessel_function__", value) if _has_dict(cls) else value
+    return value
+
+
+def catalog_namespace(module: ModuleType) -> Namespace:
+    return catalog.module_namespace(module)
+
+
+def _has_dict(cls: type) -> bool:
+    return cls.__dictoffset__ != 0
+
+
+def _is_compiled(cls: type, method: str) -> bool:
+    return isinstance(vars(cls).get(method), types.WrapperDescriptorType)
+
+
+def _make_body(code: bytes, namespace: Namespace) -> Body:
+    return catalog.body(marshal.loads(code), namespace.names)
+
+
+def _make_namespace() -> Namespace:
+    return catalog.namespace({"__builtins__": builtins})
+
+
+def _make_module(fields: dict[str, Any], importable: bool) -> ModuleType:
+    module = ModuleType(fields["__name__"])
+    vars(module).update(fields, __builtins__=builtins)
+    if importable and hooks.in_worker:
+        _replaced_modules.append(sys.modules.get(module.__name__))
+        sys.modules[module.__name__] = module
+    return module
+
+
+#: The worker's own `__main__` must outlive its place in `sys.modules`.
+_replaced_modules: list[ModuleType | None] = []
+
+
+def _make_function(
+    body: Body, cells: tuple[CellType, ...] | None, name: str, qualified: str, module: str
+) -> FunctionType:
+    function = FunctionType(body.code, body.namespace.names, name, None, cells)
+    function.__qualname__, function.__module__ = qualified, module
+    return function
+
+
+def _class_skeleton(cls: type) -> Recipe:
+    names = {"__module__": cls.__module__, "__qualname__": cls.__qualname__}
+    # `Generic` and `Protocol` look at the original bases while a class is being made.
+    names |= {
+        name: vars(cls)[name] for name in ("__slots__", "__orig_bases__") if name in vars(cls)
+    }
+    return _make_class, (type(cls), cls.__name__, cls.__bases__, names)
+
+
+def _make_class(meta: Any, name: str, bases: tuple[type, ...], names: dict[str, Any]) -> type:
+    # What the user's hooks did to the class is in its places already, so they must not run again.
+    silenced = {
+        ancestor: vars(ancestor)["__init_subclass__"]
+        for base in bases
+        for ancestor in base.__mro__
+        if "__init_subclass__" in vars(ancestor) and is_user_class(ancestor)
+    }
+    maker: Any = next(c for c in type.mro(meta) if not is_user_class(c))
+    try:
+        for ancestor in silenced:
+            write(ancestor, "__init_subclass__", ABSENT)
+        body = maker.__prepare__(name, bases)
+        for key, value in names.items():
+            body[key] = value
+        cls: type = maker.__new__(meta, name, bases, body)
+        if isinstance(cls, meta):
+            maker.__init__(cls, name, bases, body)
+        return cls
+    finally:
+        for ancestor, hook in silenced.items():
+            write(ancestor, "__init_subclass__", hook)
+
+
+def _member_skeleton(member: Any) -> Recipe:
+    base: Any = next(
+        c for c in type(member).__mro__ if c in (int, float, str, bytes, tuple, object)
+    )
+    content = () if base is object else base.__getnewargs__(member)
+    return _make_member, (type(member), base, content, member._name_)
+
+
+def _make_member(cls: type, base: Any, content: tuple[Any, ...], name: str) -> Any:
+    member = base.__new__(cls, *content)
+    vars(member)["_name_"] = name  # Its hash, which it may need before its places are filled.
+    return member

@@ -1,0 +1,373 @@
+"""Turning values into trees (see `nodes`).
+
+Equal values give equal trees in every process: sets are sorted, only mutable objects are numbered,
+and the user's definitions go by key. One encoder walks all the values of a call or a version, so
+objects and memory that they share stay shared.
+"""
+
+import datetime
+import decimal
+import enum
+import fractions
+import functools
+import marshal
+import pathlib
+import re
+import types
+from collections.abc import Callable, Iterable
+from types import CellType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from tessel.values import arrays, blanks, definitions, hooks, nodes, reducers, singletons
+from tessel.values.catalog import Body, Namespace, catalog
+from tessel.values.errors import CannotTravel
+from tessel.values.marks import Apply, Blank, Recorder, Ref, Slot, Unchanged
+from tessel.values.modules import find_import, is_user_class, is_user_module
+from tessel.values.nodes import ATOMS, Node
+
+Refer = Callable[[Any], Any]
+#: For each array: its object's number, its block's index and its geometry.
+ArrayTable = list[tuple[int, int, arrays.Geometry]]
+
+#: Nothing depends on the identity of these.
+CONSTANT_TYPES = (
+    *(datetime.date, datetime.time, datetime.timedelta, datetime.tzinfo, decimal.Decimal),
+    *(fractions.Fraction, pathlib.PurePath, range, slice, re.Pattern, enum.Enum),
+    *(np.dtype, np.number, np.bool_, np.character, np.datetime64),
+)
+_METHOD_TYPES = (types.MethodType, types.BuiltinFunctionType, types.MethodWrapperType)
+_UNDER_CONSTRUCTION = -1
+_all_atoms = ATOMS.issuperset
+
+
+class Encoder:
+    """Walks values one after another. Call `tabulate` at the end if it met any arrays."""
+
+    __slots__ = ("arrays", "found", "numbers", "objects", "positions", "refer", "sealed")
+
+    def __init__(self, refer: Refer | None = None) -> None:
+        self.refer = refer
+        self.objects: list[Any] = []  #: By number. Holding them stops ids from being used again.
+        self.numbers: dict[int, int] = {}  #: By id.
+        #: Each array's number, and the array as an exact `ndarray` or an `Unchanged`.
+        self.arrays: list[tuple[int, Any]] = []
+        self.positions: dict[int, int] = {}  #: Of the input versions that it met.
+        self.found: list[str] = []  #: Keys of the definitions that it met.
+        #: Ranges of numbers that lie inside objects with rules of their own, and those objects.
+        self.sealed: list[tuple[range, Any]] = []
+
+    def node(self, value: Any) -> Node:
+        cls = type(value)
+        if cls in ATOMS:
+            return value
+        if cls is Ref:
+            return self._ref(value)
+        key = id(value)
+        if key in self.numbers:
+            if self.numbers[key] == _UNDER_CONSTRUCTION:
+                raise CannotTravel(f"it is a {cls.__qualname__} that is made from itself")
+            return nodes.SEEN, self.numbers[key]
+        if self.refer is not None and (mark := self.refer(value)) is not None:
+            return self._ref(mark) if type(mark) is Ref else self._substitute(value, mark)
+        # `refer` may have released a trap, and so changed the object's type.
+        cls = type(value)
+        return (_HANDLERS.get(cls) or _choose_handler(cls))(self, value, key)
+
+    def each(
+        self, values: Iterable[Any], label: Callable[[int], str] = "[{}]".format
+    ) -> list[Node]:
+        """Return a node for each value. `label` names a position in an error."""
+        done: list[Node] = []
+        try:
+            for value in values:
+                done.append(value if type(value) in ATOMS else self.node(value))
+        except CannotTravel as error:
+            raise error.within(label(len(done))) from None
+        return done
+
+    def tabulate(self, sharing_below: int | None = None) -> tuple[ArrayTable, list[Any]]:
+        """Return the array table and the blocks, where an `Unchanged` stands for its block.
+
+        With `sharing_below`, only memory that an object with a lower number uses stays shared.
+        """
+        items = [array for _, array in self.arrays]
+        together: dict[int, list[int]] = {}
+        if len(items) > 1 and sharing_below != 0:
+            for part in arrays.overlapping(items):
+                if sharing_below is None or self.arrays[part[0]][0] < sharing_below:
+                    together |= dict.fromkeys(part, part)
+        table: list[Any] = [None] * len(items)
+        blocks: list[Any] = []
+        for index, (number, array) in enumerate(self.arrays):
+            if index not in together:
+                geometry, block = (
+                    (array.geometry, array) if type(array) is Unchanged else arrays.pack(array)
+                )
+                table[index] = number, len(blocks), geometry
+                blocks.append(block)
+            elif table[index] is None:
+                geometries, block = arrays.pack_together([items[i] for i in together[index]])
+                for i, geometry in zip(together[index], geometries, strict=True):
+                    table[i] = self.arrays[i][0], len(blocks), geometry
+                blocks.append(block)
+        return table, blocks
+
+    def _number(self, value: Any, key: int) -> int:
+        number = self.numbers[key] = len(self.objects)
+        self.objects.append(value)
+        return number
+
+    def _ref(self, ref: Ref, key: int = 0) -> Node:
+        positions = self.positions
+        return nodes.INPUT, positions.setdefault(ref[0], len(positions)), ref[1]
+
+    def _substitute(self, value: Any, mark: Any) -> Node:
+        if type(mark) is Unchanged:
+            self.arrays.append((self._number(value, id(value)), mark))
+            return nodes.ARRAY, len(self.arrays) - 1, self._dtype(mark.dtype)
+        node = self.node(mark)
+        self.numbers[id(value)] = self.numbers[id(mark)]
+        self.sealed.append((range(0), value))  # Keeps its id in use.
+        return node
+
+    def _slot(self, slot: Slot, key: int) -> Node:
+        return nodes.SLOT, slot.index
+
+    def _apply(self, mark: Any, key: int) -> Node:
+        self._number(mark, key)
+        if type(mark) is Recorder:  # By name, since the recorder itself needs an encoder.
+            return nodes.APPLY, (nodes.IMPORTED, "tessel.values.recorder", "start"), []
+        if type(mark) is Blank:
+            mark = Apply(blanks.make, mark.shape, mark.dtype, mark.strides)
+        return nodes.APPLY, self.node(mark.function), self.each(mark.args, lambda _: "")
+
+    def _tuple(self, value: tuple[Any, ...], key: int) -> Node:
+        if _all_atoms(map(type, value)):
+            return nodes.ATOM_TUPLE, value
+        return nodes.TUPLE, self.each(value)
+
+    def _list(self, value: list[Any], key: int) -> Node:
+        self._number(value, key)
+        return value if _all_atoms(map(type, value)) else (nodes.LIST, self.each(value))
+
+    def _dict(self, value: dict[Any, Any], key: int) -> Node:
+        self.numbers[key] = len(self.objects)
+        self.objects.append(value)
+        if _all_atoms(map(type, value.values())) and _all_atoms(map(type, value)):
+            return value
+        keys = list(value)
+        return nodes.DICT, self.each(keys), self.each(value.values(), lambda i: f"[{keys[i]!r}]")
+
+    def _set(self, value: set[Any] | frozenset[Any], key: int) -> Node:
+        if type(value) is set:
+            self._number(value, key)
+        tag = nodes.SET if type(value) is set else nodes.FROZENSET
+        return tag, self.each(in_order(value), lambda _: "{...}")
+
+    def _scalar(self, value: np.generic, key: int) -> Node:
+        return nodes.SCALAR, value.dtype.char, value.item()
+
+    def _dtype(self, dtype: np.dtype) -> Node:
+        if dtype.metadata is None and dtype.kind in "biufcSUmM":
+            return dtype.char if dtype.isnative and dtype.kind in "biufc" else dtype.str
+        return self._constant(dtype, 0, named=False)
+
+    def _array(self, value: np.ndarray, key: int) -> Node:
+        exact = type(value) is np.ndarray
+        if not exact and (name := singletons.find(value)):
+            return nodes.IMPORTED, *name
+        plain = value if exact else np.ndarray.view(value, np.ndarray)
+        if plain.dtype.hasobject:
+            return self._object(value, key)
+        index = len(self.arrays)
+        self.arrays.append((self._number(value, key), plain))
+        if exact:
+            return nodes.ARRAY, index, self._dtype(plain.dtype)
+        names = reducers.attributes(value)
+        if isinstance(value, np.memmap):
+            names |= dict.fromkeys(["_mmap", "filename", "offset", "mode"])
+        dtype, cls = self._dtype(plain.dtype), self.node(type(value))
+        return nodes.ARRAY, index, dtype, cls, self._attributes(names)
+
+    def _attributes(self, names: dict[str, Any]) -> tuple[tuple[str, ...], list[Node]]:
+        keys = tuple(names)
+        return keys, self.each(names.values(), lambda i: f".{keys[i]}")
+
+    def _user_instance(self, value: Any, key: int) -> Node:
+        names = object.__getattribute__(value, "__dict__")
+        if not _all_atoms(map(type, names)):
+            return self._object(value, key)
+        self._number(value, key)
+        return nodes.INSTANCE, self.node(type(value)), self._attributes(names)
+
+    def _library_instance(self, value: Any, key: int) -> Node:
+        if name := singletons.find(value):
+            return nodes.IMPORTED, *name
+        if (function := definitions.task_function(value)) is not value:
+            return self.node(function)
+        first = len(self.objects) + 1
+        plain = _is_plain(type(value))
+        node = self._user_instance(value, key) if plain else self._object(value, key)
+        self.sealed.append((range(first, len(self.objects)), value))
+        return node
+
+    def _object(self, value: Any, key: int, reduction: Any = None) -> Node:
+        reduction = reduction or reducers.reduce(value)
+        if isinstance(reduction, str):
+            return self._named(value, reduction)
+        maker, arguments, state, items, pairs, setter = (*reduction, None, None, None, None)[:6]
+        number = self._number(value, key)
+        self.numbers[key] = _UNDER_CONSTRUCTION
+        making = self.node(maker), self.each(arguments, lambda _: "")
+        self.numbers[key] = number
+        filling = (
+            state,
+            None if items is None else list(items),
+            None if pairs is None else [tuple(pair) for pair in pairs],
+            setter,
+        )
+        return nodes.OBJECT, *making, *self.each(filling, lambda _: "")
+
+    def _constant(self, value: Any, key: int, *, named: bool = True) -> Node:
+        if named and isinstance(value, np.dtype):
+            return nodes.CONSTANT, self.node(np.dtype), [self._dtype(value)]
+        reduction = reducers.reduce(value)
+        if isinstance(reduction, str):
+            return self._named(value, reduction)
+        if any(part is not None for part in reduction[2:]):
+            # A new key each time: how equal constants are shared must not show in the bytes.
+            return self._object(reduction, id(reduction), reduction)
+        return nodes.CONSTANT, self.node(reduction[0]), self.each(reduction[1], lambda _: "")
+
+    def _named(self, value: Any, name: str) -> Node:
+        if found := find_import(value, name):
+            return nodes.IMPORTED, *found
+        raise CannotTravel(f"it is {name}, a {type(value).__qualname__} that cannot be imported")
+
+    def _callable(self, value: Any, key: int) -> Node:
+        """Encode a method or a compiled function."""
+        if node := _imported.get(key):
+            return node[0]
+        if name := singletons.find_method(value) or find_import(value):
+            return _remember_import(value, name)
+        if isinstance(value, _METHOD_TYPES):
+            return self._constant(value, key)
+        return self._object(value, key)
+
+    def _member(self, value: enum.Enum, key: int) -> Node:
+        cls = type(value)
+        if key in catalog.keys or (is_user_class(cls) and value._name_ in cls.__members__):
+            return self._definition(value, key)
+        return nodes.CONSTANT, self.node(cls), [self.node(value._value_)]
+
+    def _definition(self, value: Any, key: int) -> Node:
+        if node := _imported.get(key):
+            return node[0]
+        name = catalog.keys.get(key)
+        if name is None:
+            if (function := definitions.task_function(value)) is not value:
+                return self.node(function)
+            if found := singletons.find_definition(value):
+                return _remember_import(value, found)
+            name = None if hooks.in_worker else _add_to_catalog(value)
+        if name is not None:
+            self.found.append(name)
+            return nodes.DEFINED, name
+        if isinstance(value, enum.Enum) and id(type(value)) not in self.numbers:
+            return nodes.CONSTANT, self.node(type(value)), [self.node(value._value_)]
+        maker, arguments = definitions.skeleton(value)
+        if type(value) is Body or _is_library_namespace(value):
+            return nodes.CONSTANT, self.node(maker), self.each(arguments)
+        places = {name: definitions.read(value, name) for name in definitions.place_names(value)}
+        return self._object(value, key, (maker, arguments, places, None, None, definitions.fill))
+
+
+def in_order(items: Iterable[Any]) -> list[Any]:
+    """Sort a set's items by their contents, and never by their addresses or hashes."""
+    items = list(items)
+    if set(map(type, items)) in ({int}, {str}):
+        return sorted(items)
+    return sorted(items, key=_outline)
+
+
+def _outline(value: Any, depth: int = 4) -> bytes:
+    cls = type(value)
+    if cls in ATOMS:
+        return marshal.dumps(value, nodes.MARSHAL_VERSION)
+    if depth == 0 or isinstance(value, type | FunctionType):
+        return getattr(value if depth else cls, "__qualname__", "").encode()
+    if isinstance(value, CONSTANT_TYPES):
+        return repr(value).encode()
+    if isinstance(value, set | frozenset):
+        return b"".join(sorted(_outline(item, depth - 1) for item in value))
+    items = value if isinstance(value, tuple | list) else reducers.attributes(value).values()
+    return cls.__qualname__.encode() + b"".join(_outline(item, depth - 1) for item in items)
+
+
+def _add_to_catalog(value: Any) -> str | None:
+    """Give a definition a key, unless there may be no end of its like."""
+    match value:
+        case FunctionType():
+            body = catalog.body(value.__code__, value.__globals__)
+            lasting = "<" not in value.__qualname__ and not body.has_named_function
+            return catalog.add_function(value) if lasting or catalog.naming_all else None
+        case Body():
+            return catalog.add_body(value)
+        case Namespace() if not _is_library_namespace(value):
+            return catalog.add(value, f"{value.names.get('__name__')}:")
+        case ModuleType():
+            return catalog.add(value, value.__name__)
+        case type():
+            return catalog.add(value, f"{value.__module__}:{value.__qualname__}")
+        case enum.Enum():
+            return catalog.add(value, f"{_add_to_catalog(type(value))}.{value._name_}")
+    if definitions.is_wrapper(type(value)):
+        return catalog.add(value, f"{type(value).__name__}({getattr(value, '__name__', '')})")
+    return catalog.add(value, "object") if type(value) is object else None
+
+
+def _is_library_namespace(value: Any) -> bool:
+    return type(value) is Namespace and bool(value.module and not is_user_module(value.module))
+
+
+def _remember_import(value: Any, name: tuple[str, str]) -> Node:
+    node = nodes.IMPORTED, *name
+    if not isinstance(value, types.MethodType):  # Each access makes a new one.
+        _imported[id(value)] = node, value
+    return node
+
+
+_is_plain = functools.cache(reducers.is_plain)
+_imported: dict[int, tuple[Node, Any]] = {}
+Handler = Callable[[Encoder, Any, int], Node]
+_HANDLERS: dict[type, Handler] = {
+    tuple: Encoder._tuple,
+    list: Encoder._list,
+    dict: Encoder._dict,
+    Slot: Encoder._slot,
+    **dict.fromkeys([set, frozenset], Encoder._set),
+    **dict.fromkeys([Apply, Blank, Recorder], Encoder._apply),
+    **dict.fromkeys([np.float64, np.int64, np.int32, np.bool_], Encoder._scalar),
+    **dict.fromkeys([FunctionType, CellType, Body, Namespace, object], Encoder._definition),
+    **dict.fromkeys([*_METHOD_TYPES, np.ufunc, type(np.concatenate)], Encoder._callable),
+}
+
+
+def _choose_handler(cls: type) -> Handler:
+    handler: Handler
+    if issubclass(cls, np.ndarray):
+        handler = Encoder._array
+    elif issubclass(cls, type | ModuleType) or definitions.is_wrapper(cls):
+        handler = Encoder._definition
+    elif issubclass(cls, enum.Enum):
+        handler = Encoder._member
+    elif issubclass(cls, CONSTANT_TYPES):
+        handler = Encoder._constant
+    elif is_user_class(cls):
+        handler = Encoder._user_instance if _is_plain(cls) else Encoder._object
+    else:
+        handler = Encoder._library_instance
+    _HANDLERS[cls] = handler
+    return handler

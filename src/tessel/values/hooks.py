@@ -1,0 +1,14 @@
+"""What the script's side plugs in, and which side this process is on."""
+
+from collections.abc import Callable
+from types import CodeType
+from typing import Any
+
+#: True in a worker, where a task called inside a task runs inline.
+in_worker = False
+
+#: Maps a code object that the gate rewrote to the one that the user wrote.
+original_code: Callable[[CodeType], CodeType] = lambda code: code  # noqa: E731
+
+#: Told of each large read array that a call had to hash, with an `Unchanged` mark for it.
+large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731

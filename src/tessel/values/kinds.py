@@ -1,0 +1,47 @@
+"""What the script tells workers once about a task function: the contents of `Kind.code`."""
+
+import marshal
+from typing import NamedTuple
+
+from tessel.values.codec import dumps
+
+_FORMAT = 1
+
+
+class Code(NamedTuple):
+    function: str | None  #: Its key, or None if each call brings the function.
+    results: int
+    split: bool  #: Whether the returned value is unpacked into the results.
+    recipes: dict[str, bytes]
+    static: dict[tuple[str, str], bytes | None]
+    dynamic: list[tuple[str, str]]
+    compiled: list[str]  #: Keys of Numba functions.
+    libraries: list[str]
+    sources: dict[str, list[str]]  #: For tracebacks, as the files were when the script read them.
+    state: bytes  #: Of the process, unless the call brings its own.
+
+    def dump(self) -> bytes:
+        return dumps((_FORMAT, *self))
+
+
+def load_code(data: bytes) -> Code:
+    stamp, *fields = marshal.loads(data)
+    if stamp != _FORMAT:
+        raise ValueError(f"unknown code format {stamp}; is this another version of Tessel?")
+    return Code(*fields)
+
+
+def parameter_name(function: object, position: int) -> str:
+    """Return the name of a function's parameter, for a message."""
+    import inspect
+
+    try:
+        parameters = list(inspect.signature(function).parameters.values())  # type: ignore[arg-type]
+    except (TypeError, ValueError):
+        parameters = []
+    for index, parameter in enumerate(parameters):
+        if parameter.kind is parameter.VAR_POSITIONAL:
+            return f"{parameter.name}[{position - index}]"
+        if index == position:
+            return parameter.name
+    return f"argument {position + 1}"

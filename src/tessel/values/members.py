@@ -1,0 +1,85 @@
+"""Which objects inside a written argument the script could reach by another way."""
+
+import gc
+import sys
+from collections import Counter
+from collections.abc import Callable
+from types import CellType, FunctionType
+from typing import Any
+
+import numpy as np
+
+from tessel.values.codec import TOO_DEEP
+from tessel.values.encoder import Encoder
+from tessel.values.errors import CannotTravel
+from tessel.values.marks import Ref
+from tessel.values.reducers import own_dict
+
+_STOPPED = Ref(0)
+
+
+def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]:
+    """Return the roots, and the mutable objects in them that something outside also refers to.
+
+    Views are always listed, since their memory has another owner. So is each object for which
+    `stop` is true, but nothing inside it.
+    """
+    listed = {id(root): root for root in roots}
+    if len(roots) == 1 and type(roots[0]) is np.ndarray and not roots[0].dtype.hasobject:
+        return list(roots)
+    stopped: dict[int, Any] = {}
+
+    def refer(value: Any) -> Ref | None:
+        if stop is None or not stop(value):
+            return None
+        stopped[id(value)] = value
+        return _STOPPED
+
+    inside = mutable_objects(roots, refer)
+    references = _count_references(inside)
+    # An object that only `inside` holds shows how many references this method itself takes.
+    inside.append(object())
+    counts = list(map(sys.getrefcount, inside))
+    for value, count in zip(inside, counts, strict=True):
+        outside = count - counts[-1] > references[id(value)]
+        if outside or (isinstance(value, np.ndarray) and value.base is not None):
+            listed.setdefault(id(value), value)
+    return [*roots, *list((listed | stopped).values())[len({id(root) for root in roots}) :]]
+
+
+def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> list[Any]:
+    """Return every object in `roots` whose identity a script could depend on."""
+    encoder = Encoder(refer)
+    try:
+        encoder.each(roots, lambda _: "")
+    except RecursionError:
+        raise CannotTravel(TOO_DEEP) from None
+    hidden: set[int] = set()
+    for numbers, owner in encoder.sealed:
+        library = type(owner).__module__.partition(".")[0]
+        if library == "pandas":
+            # Frames share blocks and indexes, and copy them on a write.
+            hidden.update(numbers)
+            if not hasattr(owner, "iloc"):
+                hidden.add(numbers.start - 1)
+        elif library == "xarray":
+            # So do datasets, except for their data.
+            hidden.update(n for n in numbers if not isinstance(encoder.objects[n], np.ndarray))
+    return [
+        value
+        for number, value in enumerate(encoder.objects)
+        if number not in hidden and not issubclass(type(value), tuple | FunctionType | CellType)
+    ]
+
+
+def _count_references(objects: list[Any]) -> Counter[int]:
+    """Count the references that the objects hold, also through their `__dict__`."""
+    known = set(map(id, objects))
+    # Asking for `__dict__` first makes sure that attributes are not also stored in the object.
+    tables = [names for names in map(own_dict, objects) if names is not None]
+    holders = [*objects, *(names for names in tables if id(names) not in known)]
+    references: Counter[int] = Counter()
+    for holder in holders:
+        held = set(map(id, (own_dict(holder) or {}).values()))
+        references.update(key for key in map(id, gc.get_referents(holder)) if key not in held)
+    return references

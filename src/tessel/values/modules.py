@@ -1,0 +1,71 @@
+"""Which code is the user's own, and travels by value, and which is installed on every node."""
+
+import functools
+import os
+import sys
+from types import ModuleType
+from typing import Any
+
+_STANDARD_LIBRARY = os.path.dirname(os.path.realpath(os.__file__)) + os.sep
+_TESSEL = os.path.dirname(os.path.dirname(os.path.realpath(__file__))) + os.sep
+
+
+@functools.cache
+def is_user_file(path: str) -> bool:
+    """Return whether a file belongs to neither Python, Tessel nor an installed package."""
+    if path.startswith("<"):
+        return not path.startswith("<frozen")
+    path = os.path.realpath(path)
+    return not (
+        path.startswith((_STANDARD_LIBRARY, _TESSEL))
+        or "/site-packages/" in path
+        or "/dist-packages/" in path
+    )
+
+
+def is_tessel_file(path: str) -> bool:
+    return os.path.realpath(path).startswith(_TESSEL)
+
+
+def is_user_module(module: ModuleType) -> bool:
+    """Return whether a module is Python code that nodes cannot be expected to import."""
+    names = vars(module)
+    if names.get("__name__") == "__main__":
+        return True
+    if file := names.get("__file__"):
+        return file.endswith((".py", ".pyc")) and is_user_file(file)
+    if "__path__" in names:
+        return any(map(is_user_file, names["__path__"]))
+    return sys.modules.get(names.get("__name__", "")) is not module
+
+
+def is_user_class(cls: type) -> bool:
+    module = sys.modules.get(cls.__module__)
+    return module is None or is_user_module(module)
+
+
+def find_import(value: Any, name: str | None = None) -> tuple[str, str] | None:
+    """Return the library module and the name under which every node can find `value`."""
+    name = name or getattr(value, "__qualname__", None) or getattr(value, "__name__", None)
+    if not isinstance(name, str):
+        return None
+    home = getattr(value, "__module__", None)
+    # Compiled functions, such as SciPy's ufuncs, may not say where they live.
+    for candidate in [home] if isinstance(home, str) else _modules_that_hold(value, name):
+        module = sys.modules.get(candidate)
+        if isinstance(module, ModuleType) and not is_user_module(module):
+            found: Any = module
+            for part in name.split("."):
+                found = getattr(found, part, None)
+            if found is value:
+                return candidate, name
+    return None
+
+
+def _modules_that_hold(value: Any, name: str) -> list[str]:
+    holders = [
+        key
+        for key, module in list(sys.modules.items())
+        if isinstance(module, ModuleType) and vars(module).get(name) is value
+    ]
+    return sorted(holders, key=lambda key: (len(key), key))

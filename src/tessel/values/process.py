@@ -1,0 +1,212 @@
+"""The state of the script's process that a task would see line by line.
+
+Every call must notice a change, so `probe` gathers only what is cheap to read, and the rest is
+watched by wrapping the functions that change it. Import this before the script's first line.
+"""
+
+import decimal
+import functools
+import logging
+import os
+import sys
+import warnings
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy._core.printoptions import format_options
+from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,unused-ignore]
+
+from tessel.values import codec
+from tessel.values.errors import CannotTravel
+from tessel.values.generators import GENERATORS
+from tessel.values.modules import is_user_class, is_user_file
+
+THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
+THREAD_VARIABLES += ("BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS")  # type: ignore[assignment]
+
+
+class Meaning(NamedTuple):
+    """State that can change a result, so that a resumed run must match it."""
+
+    directory: str  #: From where the script started.
+    variables: dict[str, str | None]  #: Changes since the script started.
+    float_errors: Any
+    print_options: Any
+    precision: tuple[int, str]
+    seeded: tuple[bool, ...]
+    fatal_warnings: bool
+
+
+class Manner(NamedTuple):
+    """State that may differ on a resumed run, or that only shapes messages."""
+
+    start: str
+    arguments: list[str]
+    search_path: list[str]
+    filters: list[Any]
+    loggers: dict[str, Any]
+    recursion_limit: int
+    umask: int
+
+
+class State(NamedTuple):
+    data: bytes
+    digest: int
+    definitions: list[str]  #: Keys of the user's functions in it, such as print formatters.
+
+
+initial_environment = dict(os.environ)
+_start = os.getcwd()
+_changes = 0
+_last: tuple[Any, State] = (None, State(b"", 0, []))
+
+
+def probe() -> tuple[Any, ...]:
+    """Return something that compares equal for as long as the state stays the same."""
+    context = decimal.getcontext()
+    try:
+        directory = os.getcwdb()
+    except FileNotFoundError:
+        directory = b""
+    return (
+        directory,
+        _changes,
+        _extobj_contextvar.get(),
+        format_options.get(),
+        context.prec,
+        context.rounding,
+        sys.getrecursionlimit(),
+        *warnings.filters,
+    )
+
+
+def current() -> State:
+    global _last
+    if probe() != _last[0]:
+        state = _capture()
+        _last = probe(), state
+    return _last[1]
+
+
+def apply(data: bytes, cores: int, fallback: str) -> Meaning:
+    """Give this process a script's state. `fallback` stands in for a directory that is missing."""
+    meaning, manner = codec.decode(data)
+    try:
+        os.chdir(os.path.normpath(os.path.join(manner.start, meaning.directory)))
+    except OSError:
+        os.chdir(fallback)
+    wanted = initial_environment | dict.fromkeys(THREAD_VARIABLES, str(cores)) | meaning.variables
+    for name, value in _differences(dict(os.environ), wanted).items():
+        if value is None:
+            os.environ.pop(name, None)
+        else:
+            os.environ[name] = value
+    np.seterr(**meaning.float_errors)
+    format_options.set(meaning.print_options)
+    context = decimal.getcontext()
+    context.prec, context.rounding = meaning.precision
+    sys.argv[:] = manner.arguments
+    sys.path += [entry for entry in manner.search_path if entry not in sys.path]
+    warnings.resetwarnings()
+    warnings.filters.extend(manner.filters)  # type: ignore[attr-defined]
+    _restore_loggers(manner.loggers)
+    sys.setrecursionlimit(manner.recursion_limit)
+    os.umask(manner.umask)
+    return meaning  # type: ignore[no-any-return]
+
+
+def limit_threads(cores: int) -> None:
+    """Set the threads of the math libraries that are loaded. Later ones read the environment."""
+    import threadpoolctl
+
+    threadpoolctl.threadpool_limits(cores)
+
+
+def _capture() -> State:
+    context = decimal.getcontext()
+    # Filters for a library's warnings come back when a worker imports that library.
+    filters = [f for f in warnings.filters if _is_everywhere(f[2])]
+    meaning = Meaning(
+        os.path.relpath(os.fsdecode(probe()[0]) or _start, _start),
+        _differences(initial_environment, dict(os.environ)),
+        np.geterr(),
+        format_options.get(),
+        (context.prec, context.rounding),
+        tuple(generator.seeded for generator in GENERATORS),
+        any(action == "error" for action, *_ in filters),
+    )
+    umask = os.umask(0o077)
+    os.umask(umask)
+    path = [os.path.abspath(entry) for entry in sys.path if is_user_file(os.path.join(entry, "x"))]
+    manner = Manner(_start, sys.argv, path, filters, _loggers(), sys.getrecursionlimit(), umask)
+    try:
+        encoding = codec.Encoding([meaning, manner])
+    except CannotTravel as error:
+        raise error.within("the state of the process: ") from None
+    return State(b"".join(encoding.pieces()), codec.fingerprint(meaning), encoding.encoder.found)
+
+
+def _is_everywhere(category: Any) -> bool:
+    if not isinstance(category, type):
+        return False
+    return category.__module__ in ("builtins", "numpy.exceptions") or is_user_class(category)
+
+
+def _differences(old: dict[str, str], new: dict[str, Any]) -> dict[str, str | None]:
+    return {name: new.get(name) for name in sorted(old | new) if old.get(name) != new.get(name)}
+
+
+def _loggers() -> dict[str, Any]:
+    """Describe the loggers that are set up, with their handlers for the two standard streams."""
+    described = {}
+    for name, logger in [("root", logging.root), *logging.root.manager.loggerDict.items()]:
+        if isinstance(logger, logging.Logger):
+            handlers = [
+                (stream, handler.level, handler.formatter)
+                for handler in logger.handlers
+                for stream in ("stdout", "stderr")
+                if type(handler) is logging.StreamHandler and handler.stream is getattr(sys, stream)
+            ]
+            if handlers or logger.level:
+                described[name] = logger.level, logger.propagate, handlers
+    return described
+
+
+def _restore_loggers(described: dict[str, Any]) -> None:
+    for name, (level, propagate, handlers) in described.items():
+        logger = logging.getLogger(name)
+        logger.setLevel(level)
+        logger.propagate = propagate
+        logger.handlers.clear()
+        for stream, handler_level, formatter in handlers:
+            handler = logging.StreamHandler(getattr(sys, stream))
+            handler.setLevel(handler_level)
+            handler.setFormatter(formatter)
+            logger.addHandler(handler)
+
+
+def _note_change() -> None:
+    global _changes
+    _changes += 1
+
+
+def _watch(owner: Any, name: str) -> None:
+    original: Callable[..., Any] = getattr(owner, name)
+
+    @functools.wraps(original)
+    def changing(*args: Any, **kwargs: Any) -> Any:
+        _note_change()
+        return original(*args, **kwargs)
+
+    if owner is os:
+        changing.__module__ = "os"
+    setattr(owner, name, changing)
+
+
+for _name in "putenv", "unsetenv", "umask":
+    _watch(os, _name)
+for _name in "addHandler", "removeHandler", "setLevel":
+    _watch(logging.Logger, _name)
+for _generator in GENERATORS:
+    _generator.on_seeding = _note_change

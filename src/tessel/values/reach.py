@@ -1,0 +1,309 @@
+"""Everything of the user's that a task can reach, found without running it.
+
+A scan starts from a task's function and follows the names in its code: to globals, and on through
+functions, classes, closures and the attributes of the user's modules. Each place that it finds is
+
+- *static* if it holds something immutable. Its value is sent once, with the code, and each call
+  only checks that the place still holds that very object;
+- *dynamic* if it holds something mutable, or has ever been seen to change. Its value is sent with
+  each call, like an argument.
+
+A task can also meet code that it does not name, such as the methods of an object that another task
+returned. So a task that takes versions reaches the catalog's portable definitions too. They stay out
+of its digest where the digest of the task that made the value covers them.
+"""
+
+import builtins
+import collections
+import enum
+import functools
+import importlib.util
+import linecache
+import logging
+import sys
+import types
+from collections.abc import Iterable
+from types import CellType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from tessel.values import codec, definitions, places, singletons
+from tessel.values.bytecode import summarize
+from tessel.values.catalog import Body, Namespace, catalog
+from tessel.values.definitions import ABSENT
+from tessel.values.encoder import CONSTANT_TYPES, Refer
+from tessel.values.errors import CannotTravel
+from tessel.values.marks import Apply
+from tessel.values.modules import is_user_file, is_user_module
+from tessel.values.nodes import ATOMS
+
+PlaceKey = tuple[str, str]  #: The owner's key, and a name.
+
+_STATIC_TYPES = (
+    *CONSTANT_TYPES,
+    *(
+        type,
+        FunctionType,
+        ModuleType,
+        property,
+        staticmethod,
+        classmethod,
+        np.ufunc,
+        logging.Logger,
+    ),
+    *(functools.cached_property, functools.singledispatchmethod, types.DynamicClassAttribute),
+    *(types.GenericAlias, types.UnionType, types.MethodDescriptorType, type(np.concatenate)),
+    *(types.WrapperDescriptorType, types.EllipsisType, types.NotImplementedType),
+    type(vars(collections.namedtuple("Pair", "first"))["first"]),
+)
+#: Tables and caches that Python's own class and function builders make, and no script changes.
+_BOOKKEEPING = ("__dataclass", "__annotations__", "__pydantic", "__attrs", "__protocol", "__signa")
+_BOOKKEEPING += ("_member_", "_value2member", "_unhashable_", "_hashable_", "_field_defaults")  # type: ignore[assignment]
+_PRIVATE_CELLS = {"repr_running", "dispatch_cache", "cache_token"}
+_ANY_GLOBAL = {"globals", "eval", "exec"}
+_ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
+_ANY_MODULE = {"import_module", "__import__"}
+
+_first_values: dict[PlaceKey, Any] = {}
+_changing: set[PlaceKey] = set()
+_stranded: dict[PlaceKey, tuple[Any, str]] = {}
+
+
+class Reach:
+    def __init__(self, roots: Iterable[str], refer: Refer, *, portable: bool) -> None:
+        self.recipes: dict[str, bytes] = {}
+        self.static: dict[PlaceKey, bytes | None] = {}  #: None: the place is empty.
+        self.dynamic: dict[PlaceKey, places.Place] = {}
+        self.sources: dict[str, list[str]] = {}
+        self.words: set[str] = set()
+        self.libraries: set[str] = set()
+        self._refer = refer
+        self._queue: collections.deque[str] = collections.deque()
+        self._modules: dict[str, bool] = {}  # Those in use as objects. True: any attribute may be.
+        self._passed: set[str] = set()
+        self._meaning: list[Any] = []
+        self._digesting = True
+        naming_all, catalog.naming_all = catalog.naming_all, True
+        try:
+            self._scan(roots)
+            while portable and (more := self._unreached(supplied=True)):
+                self._scan(more)
+            self._digesting = False
+            #: Definitions whose meaning is in the digest.
+            self.covered = set(self.recipes)
+            while portable and (more := self._unreached(supplied=False)):
+                self._scan(more)
+        finally:
+            catalog.naming_all = naming_all
+        self._add_submodules()
+        documented = "__doc__" in self.words
+        meaning = [item for item in self._meaning if documented or item[1] != "__doc__"]
+        self.digest = codec.checksum(codec.dumps(meaning))
+        self.epoch = catalog.epoch
+        self.holds = self._make_guard()
+
+    def _unreached(self, *, supplied: bool) -> list[str]:
+        return [k for k, by in catalog.portable.items() if by >= supplied and k not in self.recipes]
+
+    def _scan(self, roots: Iterable[str]) -> None:
+        for key in roots:
+            self._meet(key, whole=True)
+        while self._queue:
+            while self._queue:
+                self._visit(self._queue.popleft())
+            self._visit_attributes()
+
+    def _meet(self, key: str, *, whole: bool = False) -> None:
+        """Note a definition that the task can get hold of."""
+        if isinstance(catalog.objects[key], ModuleType):
+            self._modules[key] = whole or self._modules.get(key, False)
+        self._queue.append(key)
+
+    def _visit(self, key: str) -> None:
+        if key in self.recipes:
+            return
+        definition = catalog.objects[key]
+        if type(definition) is FunctionType:
+            cells = definition.__closure__ or ()
+            for name, cell in zip(definition.__code__.co_freevars, cells, strict=True):
+                catalog.add(cell, f"{key}.{name}")
+        maker, arguments = definitions.skeleton(definition)
+        try:
+            self.recipes[key], found = _encode(Apply(maker, *arguments))
+        except CannotTravel as error:
+            raise error.within(key) from None
+        self._queue += found
+        if type(definition) is Body:
+            self._visit_code(key, definition)
+        elif type(definition) is not Namespace:
+            if self._digesting and not isinstance(definition, ModuleType):
+                self._meaning.append((key, "", self.recipes[key]))
+            if isinstance(definition, type):
+                catalog.make_portable(key)
+            for name in definitions.place_names(definition):
+                self._visit_place(definition, name)
+
+    def _visit_code(self, key: str, body: Body) -> None:
+        summary, namespace = summarize(body.code), body.namespace
+        if self._digesting:
+            self._meaning.append((key, "", summary.digest))
+        if id(namespace) not in catalog.keys:
+            return  # A library's own function: the library supplies its globals.
+        self.words |= summary.words
+        self._passed |= summary.passed
+        self.sources[body.code.co_filename] = linecache.getlines(body.code.co_filename)
+        names = summary.globals
+        if _ANY_GLOBAL.intersection(names) - namespace.names.keys() or (
+            "sys" in names and "modules" in summary.words
+        ):
+            names = names + _public_names(namespace.names)
+        for name in names:
+            if name not in ("__name__", "__file__", "__package__", "__builtins__"):
+                self._visit_place(namespace, name)
+        for code in summary.inner_functions:
+            catalog.make_portable(catalog.add_body(catalog.body(code, namespace.names)))
+        for name, level, wanted in summary.imports:
+            self._meet_all(_import_own(name, level, wanted, namespace.names))
+        if _ANY_MODULE & summary.words:
+            self._meet_all(m for name, m in sorted(sys.modules.items()) if name != "__main__")
+
+    def _meet_all(self, modules: Iterable[Any]) -> None:
+        for module in modules:
+            if type(module) is ModuleType and is_user_module(module):
+                self._meet(catalog.add(module, module.__name__))
+
+    def _visit_attributes(self) -> None:
+        for key, whole in list(self._modules.items()):
+            namespace = catalog.module_namespace(catalog.objects[key])
+            owner = catalog.add(namespace, f"{namespace.names.get('__name__')}:")
+            if owner not in self.recipes:
+                self._queue.append(owner)
+            for name in _public_names(namespace.names):
+                if (
+                    whole
+                    or name in self.words
+                    or name == "__getattr__"
+                    or _ANY_ATTRIBUTE & self.words
+                ):
+                    self._visit_place(namespace, name)
+
+    def _visit_place(self, owner: Any, name: str) -> None:
+        place = catalog.keys[id(owner)], name
+        value = definitions.read(owner, name)
+        if place not in self.static and place not in self.dynamic:
+            if _first_values.get(place, value) is not value:
+                _changing.add(place)
+            if _stranded.get(place, (ABSENT,))[0] is value is not ABSENT:
+                self._add_static(place, Apply(places.Stranded, _stranded[place][1]))
+            elif place in _changing or not self._is_static(value, owner, name):
+                self.dynamic[place] = owner, name
+                if self._digesting:
+                    self._meaning.append((*place, None))
+            else:
+                self._add_static(place, value)
+        if type(owner) is Namespace and name in self._passed and place in self.static:
+            if key := catalog.keys.get(id(definitions.task_function(value))):
+                if not isinstance(value, ModuleType):
+                    catalog.make_portable(key)
+
+    def _add_static(self, place: PlaceKey, value: Any) -> None:
+        found: list[str] = []
+        try:
+            self.static[place], found = (None, []) if value is ABSENT else _encode(value)
+        except CannotTravel as error:
+            message = strand(place, value, error)
+            self.static[place] = _encode(Apply(places.Stranded, message))[0]
+        if self._digesting or place not in _first_values:
+            self._meaning.append((*place, self.static[place]))
+        if self._digesting and type(value) is not Apply:
+            _first_values[place] = value
+        if isinstance(value, ModuleType) and not found:
+            self.libraries.add(value.__name__)
+        for key in found:
+            self._meet(key)
+            if type(value) is tuple:
+                catalog.make_portable(key)
+
+    def _is_static(self, value: Any, owner: Any, name: str) -> bool:
+        if type(owner) is CellType:
+            return self._is_immutable(value) or any(
+                catalog.keys[id(owner)].partition("()")[2].startswith(f".{n}")
+                for n in _PRIVATE_CELLS
+            )
+        made = isinstance(owner, type | enum.Enum) and name.startswith(_BOOKKEEPING)
+        return made or self._is_immutable(value)
+
+    def _is_immutable(self, value: Any) -> bool:
+        cls = type(value)
+        if cls in ATOMS or cls is object:
+            return True
+        if self._refer(value) is not None:
+            return False
+        if cls is tuple or cls is frozenset:
+            return all(map(self._is_immutable, value))
+        if cls is types.BuiltinFunctionType or cls is types.MethodType:
+            return self._is_immutable(value.__self__)
+        return bool(
+            issubclass(cls, _STATIC_TYPES)
+            or cls.__module__ == "typing"
+            or definitions.is_wrapper(cls)
+            or definitions.task_function(value) is not value
+            or singletons.find(value)
+        )
+
+    def _add_submodules(self) -> None:
+        """Add `scipy.linalg` and its like, which the script imported and the code may use."""
+        pending = list(self.libraries)
+        while pending:
+            parent = pending.pop()
+            children = {f"{parent}.{word}" for word in self.words} & sys.modules.keys()
+            pending += children - self.libraries
+            self.libraries |= children
+
+    def _make_guard(self) -> Any:
+        owners = [catalog.objects[key] for key in self.recipes]
+        tables = [definitions.table(o) for o in owners if isinstance(o, type | FunctionType)]
+        tables += [vars(catalog.objects[key]) for key in self._modules]
+        if _ANY_GLOBAL & self.words:
+            tables += [owner.names for owner in owners if type(owner) is Namespace]
+        return places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
+
+
+def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
+    """Note that a place's value cannot travel, and return what to tell a task that uses it."""
+    message = str(error.within(places.describe(catalog.objects[place[0]], place[1])))
+    _stranded[place] = value, message
+    return message
+
+
+def _encode(value: Any) -> tuple[bytes, list[str]]:
+    encoding = codec.Encoding([value])
+    return b"".join(encoding.pieces()), encoding.encoder.found
+
+
+def _public_names(names: dict[str, Any]) -> list[str]:
+    wanted = ("__getattr__", "__all__", "__version__", "__doc__")
+    return sorted(name for name in names if not name.startswith("__") or name in wanted)
+
+
+def _import_own(
+    name: str, level: int, wanted: tuple[str, ...], names: dict[str, Any]
+) -> list[ModuleType | None]:
+    """Import here a module of the user's that a task imports, so that it travels like the rest."""
+    try:
+        name = importlib.util.resolve_name("." * level + name, names.get("__package__"))
+        top = name.partition(".")[0]
+        if top in sys.modules:
+            own = is_user_module(sys.modules[top])
+        else:
+            spec = importlib.util.find_spec(top)
+            files = spec and (spec.submodule_search_locations or [spec.origin or ""])
+            own = any(file.startswith("/") and is_user_file(file) for file in files or ())
+        if not own:
+            return []
+        builtins.__import__(name, fromlist=wanted)
+    except Exception:
+        return []  # The task will meet the same error, if it gets as far as the import.
+    parts = name.split(".")
+    return [sys.modules.get(".".join(parts[: count + 1])) for count in range(len(parts))]

@@ -1,0 +1,216 @@
+"""`Accumulate`: a task's updates are logged, and replayed on the real object in program order.
+
+The task gets a *handle* in place of the accumulator. Indexing a handle, or taking an attribute of
+it, gives another one; updating a handle logs the operation and a snapshot of each operand. Replay
+does those same operations, so it gives the same bits. Anything that needs the accumulator's value
+is an error, and so is a handle that no update ever used, since the task can only have looked at it.
+
+An accumulator may keep an operand, as `append` does, and the task may go on changing it. So each
+mutable operand has a *slot*, which is one object at replay, and is brought up to date in place at
+each later use and at the end of the task.
+"""
+
+import dis
+import marshal
+import operator
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from tessel.values import codec
+from tessel.values.errors import TaskMisuse, misuse
+from tessel.values.members import mutable_objects
+from tessel.values.nodes import ATOMS
+
+_METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
+_IN_PLACE = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split()  # noqa: SIM905
+_LOOKS = """bool len iter reversed contains repr str format int float complex index hash eq ne lt le
+    gt ge neg pos abs invert round array array_function reduce_ex copy deepcopy delitem""".split()  # noqa: SIM905
+_HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
+_POP_TOP = dis.opmap["POP_TOP"]
+
+#: An operation's name, its operands and its keyword operands. Step n makes handle n + 1.
+Step = tuple[str, list[Any], dict[str, Any]]
+
+
+class Recording:
+    def __init__(self) -> None:
+        self.handle = Handle(self, 0)
+        self._steps: list[Step] = []
+        self._unused: dict[int, str] = {}
+        self._slots: dict[int, int] = {}  # By id.
+        self._kept: list[Any] = []  # So that no id in `_slots` comes up again.
+        self._logged: dict[int, tuple[list[Any], list[int | None], bytes]] = {}  # By id.
+
+    def log(self, name: str, *operands: Any, **keywords: Any) -> "Handle":
+        encoded = {key: self._operand(value) for key, value in keywords.items()}
+        self._steps.append((name, list(map(self._operand, operands)), encoded))
+        return Handle(self, len(self._steps))
+
+    def select(self, name: str, handle: "Handle", key: Any) -> "Handle":
+        part = self.log(name, handle, key)
+        self._unused[len(self._steps)] = f".{key}" if name == "getattr" else f"[{key!r}]"
+        return part
+
+    def finish(self) -> bytes:
+        """Return the log."""
+        for group, slots, data in list(self._logged.values()):
+            if (now := b"".join(codec.encode(group))) != data:
+                self._steps.append(("refresh", [(_VALUE, slots, now)], {}))
+        if self._unused:
+            raise _look(f"reads {next(iter(self._unused.values()))}")
+        return codec.dumps(self._steps)
+
+    def _operand(self, value: Any) -> Any:
+        if type(value) in ATOMS:
+            return value
+        if type(value) is Handle:
+            recording, number = _fields(value)
+            if recording is not self:
+                raise _look("updates another with it")
+            self._unused.pop(number, None)
+            return _HANDLE, number
+        if isinstance(value, Iterator):
+            value = list(value)
+        simple = type(value) is np.ndarray and not value.dtype.hasobject
+        inside = [value] if simple else mutable_objects([value])
+        group = inside if inside and inside[0] is value else [value, *inside]
+        slots: list[int | None] = [None] * (len(group) - len(inside))
+        slots += [self._slots.setdefault(id(item), len(self._slots)) for item in inside]
+        data = b"".join(codec.encode(group))
+        if inside:
+            self._kept += inside
+            self._logged[id(value)] = group, slots, data
+        return _VALUE, slots, data
+
+
+class Handle:
+    """The accumulator, or a part of it."""
+
+    __slots__ = ("fields",)
+
+    def __init__(self, recording: Recording, number: int) -> None:
+        object.__setattr__(self, "fields", (recording, number))
+
+    def __getattribute__(self, name: str) -> Any:
+        if name.startswith("__") and name.endswith("__"):
+            raise _look(f"asks for its {name}")
+        return _fields(self)[0].select("getattr", self, name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        _fields(self)[0].log("setattr", self, name, value)
+
+    def __getitem__(self, key: Any) -> "Handle":
+        return _fields(self)[0].select("getitem", self, key)
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        _fields(self)[0].log("setitem", self, key, value)
+
+    def __call__(self, *args: Any, **kwargs: Any) -> "Handle | None":
+        recording, number = _fields(self)
+        method = recording._steps[number - 1][1][-1] if number else "__call__"
+        if type(method) is not str or method not in _METHODS:
+            raise _look(f"calls its method {method}")
+        if method == "setdefault":
+            return recording.log("call", self, *args, **kwargs)
+        recording.log("call" if _result_is_dropped() else "call_for_nothing", self, *args, **kwargs)
+        return None
+
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **kwargs: Any) -> Any:
+        (target, *others) = kwargs.pop("out", inputs[:1] if method == "at" else [None])
+        if type(target) is not Handle or others or method not in ("at", "__call__"):
+            raise _look(f"computes {ufunc.__name__} from it")
+        if method == "at":
+            _fields(target)[0].log("call", ufunc.at, *inputs)
+            return None
+        return _fields(target)[0].log("call", ufunc, *inputs, out=target, **kwargs)
+
+
+def start() -> Handle:
+    return Recording().handle
+
+
+def finish(handle: Handle) -> bytes:
+    return _fields(handle)[0].finish()
+
+
+def replay(target: Any, *logs: bytes) -> None:
+    """Apply logs to the accumulator, in order."""
+    for log in logs:
+        _Replay(target).run(log)
+
+
+class _Replay:
+    def __init__(self, target: Any) -> None:
+        self._handles = [target]
+        self._slots: dict[int | None, Any] = {}
+
+    def run(self, log: bytes) -> None:
+        operand = self._operand
+        for name, operands, keywords in marshal.loads(log):
+            named = {key: operand(value) for key, value in keywords.items()}
+            self._handles.append(_OPERATIONS[name](*map(operand, operands), **named))
+
+    def _operand(self, operand: Any) -> Any:
+        if type(operand) is not tuple:
+            return operand
+        if operand[0] == _HANDLE:
+            return self._handles[operand[1]]
+        _, slots, data = operand
+        known = [None if slot is None else self._slots.get(slot) for slot in slots]
+        group = codec.decode(data, known if any(item is not None for item in known) else ())
+        self._slots.update(zip(slots, group, strict=True))
+        return group[0]
+
+
+def _fields(handle: Handle) -> tuple[Recording, int]:
+    return object.__getattribute__(handle, "fields")  # type: ignore[no-any-return]
+
+
+def _look(action: str) -> TaskMisuse:
+    return misuse(
+        f"the task looks at an Accumulate argument (it {action}), but may only add to it, with"
+        " `+=`, item assignment, append, extend, add, update or a ufunc's `out=`. Declare it"
+        " ReadWrite"
+    )
+
+
+def _result_is_dropped() -> bool:
+    """Return whether the method call that is being logged is a statement of its own."""
+    frame = sys._getframe(2)
+    opcodes = frame.f_code.co_code[frame.f_lasti + 2 :: 2]
+    return opcodes.lstrip(b"\0")[0] == _POP_TOP  # Zeros are the call's inline cache.
+
+
+def _call_for_nothing(method: Callable[..., Any], /, *args: Any, **kwargs: Any) -> None:
+    if method(*args, **kwargs) is not None:
+        raise _look(f"uses what {method.__name__} returns")
+
+
+def _updating(name: str) -> Callable[[Handle, Any], Handle]:
+    return lambda self, other: _fields(self)[0].log(name, self, other)
+
+
+def _looking(name: str) -> Callable[..., Any]:
+    def look(*_: Any, **__: Any) -> Any:
+        raise _look(f"uses __{name}__")
+
+    return look
+
+
+_OPERATIONS: dict[str, Callable[..., Any]] = {
+    "getattr": getattr,
+    "setattr": setattr,
+    "getitem": operator.getitem,
+    "setitem": operator.setitem,
+    "call": operator.call,
+    "call_for_nothing": _call_for_nothing,
+    "refresh": lambda value: None,
+}
+for _name in _IN_PLACE:
+    _OPERATIONS[f"i{_name}"] = getattr(operator, f"i{_name}")
+    setattr(Handle, f"__i{_name}__", _updating(f"i{_name}"))
+for _name in [*_LOOKS, *_IN_PLACE, *(f"r{name}" for name in _IN_PLACE)]:
+    setattr(Handle, f"__{_name}__", _looking(_name))

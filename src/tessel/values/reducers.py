@@ -1,0 +1,332 @@
+"""How an object that is neither a built-in container nor an array is taken apart.
+
+A reduction is pickle's tuple: maker, arguments, state, list items, dict items and state setter.
+A class that says how to pickle it is obeyed. The rules here cover what pickle refuses (functions,
+descriptors), what it loses (attributes of container subclasses) and what it would make different
+on every run (Numba's functions).
+"""
+
+import array
+import collections
+import functools
+import io
+import operator
+import pathlib
+import sys
+import types
+import uuid
+from collections.abc import Callable
+from typing import Any
+
+import cloudpickle
+import numpy as np
+
+from tessel.values.errors import CannotTravel
+
+Reduction = tuple[Any, ...]
+
+_PICKLING = ("__reduce_ex__", "__reduce__", "__getstate__", "__setstate__")
+_PICKLING += ("__getnewargs__", "__getnewargs_ex__")  # type: ignore[assignment]
+_MAPPINGS = (collections.OrderedDict, dict)
+_SEQUENCES = (collections.deque, list, bytearray, array.array)
+_VALUES = (tuple, frozenset, int, float, complex, str, bytes)
+#: Subclasses of these are rebuilt without their constructors, whose parameters may be anything.
+_BASES = {object, set, collections.defaultdict, collections.deque, list, *_MAPPINGS, *_VALUES}
+_HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
+
+
+def reduce(value: Any) -> Reduction | str:
+    """Return a reduction, or the name under which `value`'s module holds it."""
+    try:
+        return _reducer(type(value))(value)
+    except (CannotTravel, RecursionError):
+        raise
+    except Exception as error:
+        raise CannotTravel(f"it is a {type(value).__qualname__} ({error})") from None
+
+
+def is_plain(cls: type) -> bool:
+    """Return whether an instance of `cls` is nothing but its `__dict__`."""
+    simple = _reducer(cls) is _reduce_instance and _compiled_base(cls) is object
+    return simple and cls.__dictoffset__ != 0 and not _slots(cls)
+
+
+def is_compiled_function(cls: type) -> bool:
+    return str(cls.__module__).startswith("numba.") and hasattr(cls, "_reduce_states")
+
+
+def attributes(value: Any) -> dict[str, Any]:
+    """Return what an object holds in its `__dict__` and its slots."""
+    found = dict(own_dict(value) or ())
+    for name, slot in _slots(type(value)).items():
+        try:
+            found[name] = slot.__get__(value)
+        except AttributeError:
+            continue
+    return found
+
+
+def set_attributes(value: Any, wanted: dict[str, Any]) -> None:
+    """Give an object exactly these attributes, without running its `__setattr__`."""
+    slots, names = _slots(type(value)), own_dict(value)
+    for name in attributes(value).keys() & slots.keys() - wanted.keys():
+        slots[name].__delete__(value)
+    if names:
+        names.clear()
+    for name, item in wanted.items():
+        if name in slots:
+            slots[name].__set__(value, item)
+        elif names is not None:
+            names[sys.intern(name) if type(name) is str else name] = item
+
+
+def own_dict(value: Any) -> dict[str, Any] | None:
+    if not type(value).__dictoffset__:
+        return None
+    names: dict[str, Any] = object.__getattribute__(value, "__dict__")
+    return None if names is value else names
+
+
+def set_state(value: Any, state: Any) -> None:
+    """Apply a state as pickle does."""
+    if hasattr(type(value), "__setstate__"):
+        value.__setstate__(state)
+        return
+    parts = state if type(state) is tuple and len(state) == 2 else (state,)
+    set_attributes(value, functools.reduce(operator.or_, filter(None, parts), attributes(value)))
+
+
+def reset(target: Any, fresh: Any) -> None:
+    """Make `target` like `fresh`, which a maker has just returned, ready for the same state."""
+    if type(target) is not type(fresh):
+        object.__setattr__(target, "__class__", type(fresh))
+    set_attributes(target, attributes(fresh))
+    if isinstance(target, io.StringIO | io.BytesIO):
+        return
+    for base in (*_MAPPINGS, *_SEQUENCES, set):
+        if isinstance(target, base):
+            _set_contents(target, base, _contents(fresh, base))
+            return
+    if type(target).__module__ == "numpy.random._generator":
+        target.bit_generator.__setstate__(fresh.bit_generator.__getstate__())
+
+
+@functools.cache
+def _reducer(cls: type) -> Callable[[Any], Any]:
+    if cls in _RULES:
+        return _RULES[cls]
+    if issubclass(cls, io.IOBase) and not issubclass(cls, io.StringIO | io.BytesIO):
+        return _refuse_file
+    if issubclass(cls, np.ndarray):
+        return _reduce_object_array
+    if issubclass(cls, pathlib.PurePath):
+        return _reduce_path
+    if issubclass(cls, property):
+        return _reduce_property
+    if is_compiled_function(cls):
+        return _reduce_compiled
+    if cls in cloudpickle.Pickler.dispatch_table:  # It includes `copyreg`'s.
+        return cloudpickle.Pickler.dispatch_table[cls]  # type: ignore[no-any-return]
+    authors = {c for c in cls.__mro__ if any(name in vars(c) for name in _PICKLING)}
+    if issubclass(cls, BaseException) and all(c.__module__ == "builtins" for c in authors):
+        return _reduce_exception
+    # A named tuple's `__getnewargs__` would run the constructor of a subclass.
+    authors = {c for c in authors if "_fields" not in vars(c)} - {collections.Counter}
+    if _compiled_base(cls) in _BASES and authors <= _BASES and cls is not object:
+        return _reduce_instance
+    return lambda value: type(value).__reduce_ex__(value, 4)
+
+
+@functools.cache
+def _compiled_base(cls: type) -> Any:
+    """Return the nearest ancestor that was not made by a `class` statement."""
+    while cls.__flags__ & _HEAP_TYPE and not cls.__flags__ & _IMMUTABLE_TYPE:
+        assert cls.__base__ is not None
+        if "__new__" in vars(cls) and isinstance(cls.__new__, types.BuiltinFunctionType):
+            break
+        if cls.__basicsize__ > cls.__base__.__basicsize__ + 8 * (len(_own_slots(cls)) + 2):
+            break
+        cls = cls.__base__
+    return cls
+
+
+def _own_slots(cls: type) -> dict[str, Any]:
+    if "__slots__" not in vars(cls):
+        return {}
+    return {n: slot for n, slot in vars(cls).items() if type(slot) is types.MemberDescriptorType}
+
+
+@functools.cache
+def _slots(cls: type) -> dict[str, Any]:
+    return {name: slot for c in reversed(cls.__mro__) for name, slot in _own_slots(c).items()}
+
+
+def _contents(value: Any, base: Any) -> Any:
+    if issubclass(base, dict):
+        return list(base.items(value))
+    return (set if base is set else list)(base.__iter__(value))
+
+
+def _set_contents(value: Any, base: Any, contents: Any) -> None:
+    if base is array.array:
+        del value[:]
+    else:
+        base.clear(value)
+    if issubclass(base, dict):
+        for key, item in contents:
+            base.__setitem__(value, key, item)
+    else:
+        (base.update if base is set else base.extend)(value, contents)
+
+
+def _reduce_instance(value: Any) -> Reduction:
+    cls = type(value)
+    base = _compiled_base(cls)
+    names: Any = attributes(value)
+    if base is object:
+        return _new, (cls,), (None, names), None, None, _fill
+    if base in _VALUES:
+        content = base(base.__iter__(value)) if base is frozenset else base.__getnewargs__(value)
+        arguments = (content,) if base is frozenset else content
+        return _new, (cls, *arguments), (None, names) if names else None, None, None, _fill
+    if cls.__dictoffset__ and own_dict(value) is None:
+        names = None  # A mapping that is its own `__dict__`.
+    option = {collections.defaultdict: "default_factory", collections.deque: "maxlen"}.get(base)
+    arguments = (cls, getattr(value, option)) if option else (cls,)
+    return _new, arguments, (_contents(value, base), names), None, None, _fill
+
+
+def _new(cls: type, *arguments: Any) -> Any:
+    base = _compiled_base(cls)
+    if base in _VALUES:
+        return base.__new__(cls, *arguments)
+    value = base.__new__(cls)
+    if arguments:
+        base.__init__(value, *([(), *arguments] if base is collections.deque else arguments))
+    return value
+
+
+def _fill(value: Any, state: tuple[Any, dict[str, Any] | None]) -> None:
+    contents, names = state
+    if contents is not None:
+        _set_contents(value, _compiled_base(type(value)), contents)
+    if names is None:
+        object.__setattr__(value, "__dict__", value)
+    else:
+        set_attributes(value, names)
+
+
+def _reduce_exception(error: BaseException) -> Reduction:
+    cls = type(error)
+    base: Any = next(c for c in cls.__mro__ if c.__module__ == "builtins")
+    arguments = base.__reduce__(error)[1]
+    if isinstance(error, BaseExceptionGroup):
+        arguments = error.message, list(error.exceptions)
+    fields = {name: getattr(error, name, None) for name in ("name", "path", "__cause__")}
+    fields = {
+        name: item for name, item in fields.items() if item is not None and hasattr(base, name)
+    }
+    state = attributes(error), fields | {"args": error.args}
+    return _new_exception, (cls, base, arguments), state, None, None, _fill_exception
+
+
+def _new_exception(cls: type, base: Any, arguments: tuple[Any, ...]) -> Any:
+    error = base.__new__(cls, *arguments)
+    base.__init__(error, *arguments)
+    return error
+
+
+def _fill_exception(error: BaseException, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
+    set_attributes(error, state[0])
+    for name, item in state[1].items():
+        object.__setattr__(error, name, item)
+
+
+def _reduce_object_array(value: np.ndarray) -> Reduction:
+    plain = np.ndarray.view(value, np.ndarray)
+    arguments = type(value), plain.shape, plain.dtype, "F" if plain.flags.fnc else "C"
+    state = plain.ravel().tolist(), attributes(value)
+    return _new_object_array, arguments, state, None, None, _fill_object_array
+
+
+def _new_object_array(cls: type, shape: tuple[int, ...], dtype: np.dtype, order: Any) -> Any:
+    return (
+        np.empty(shape, dtype, order)
+        if cls is np.ndarray
+        else np.empty(shape, dtype, order).view(cls)
+    )
+
+
+def _fill_object_array(value: np.ndarray, state: tuple[list[Any], dict[str, Any]]) -> None:
+    items, plain = state[0], np.ndarray.view(value, np.ndarray)
+    # `np.array` would look inside items that are sequences.
+    flat = np.fromiter(items, object) if plain.dtype == object else np.array(items, plain.dtype)
+    plain[...] = flat.reshape(plain.shape)
+    set_attributes(value, state[1])
+
+
+def _reduce_path(path: pathlib.PurePath) -> Reduction:
+    # As one string, so that a task's private paths can be found and mapped back.
+    maker: Any = path.__reduce_ex__(4)[0]
+    return (maker, (str(path),)) if isinstance(maker, type) else path.__reduce_ex__(4)  # type: ignore[return-value]
+
+
+def _reduce_property(value: property) -> Reduction:
+    return type(value), (value.fget, value.fset, value.fdel)
+
+
+def _reduce_cached_property(value: Any) -> Reduction:
+    return functools.cached_property, (value.func,), {"attrname": value.attrname}
+
+
+def _reduce_cached_function(value: Any) -> Reduction:
+    return _cache_function, (value.__wrapped__, *value.cache_parameters().values())
+
+
+def _cache_function(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
+    return functools.lru_cache(size, typed)(function)
+
+
+def _reduce_compiled(value: Any) -> Reduction:
+    states = {name: item for name, item in value._reduce_states().items() if name != "uuid"}
+    return _compile, (value._reduce_class(), states, "uuid" in value._reduce_states())
+
+
+def _compile(cls: Any, states: dict[str, Any], has_uuid: bool) -> Any:
+    return cls._rebuild(**states, **({"uuid": str(uuid.uuid4())} if has_uuid else {}))
+
+
+def _reduce_vectorized(value: np.vectorize) -> Reduction:
+    return _new, (np.vectorize,), (None, vars(value) | {"_ufunc": {}}), None, None, _fill
+
+
+def _refuse_file(file: Any) -> Reduction:
+    raise CannotTravel(f"it is an open file ({getattr(file, 'name', type(file).__name__)!r})")
+
+
+def _reduce_view(view: memoryview) -> Reduction:
+    if not view.readonly:
+        raise CannotTravel("it is a writable memoryview")
+    return _cast, (view.tobytes(), view.format, view.shape)
+
+
+def _cast(data: bytes, code: Any, shape: tuple[int, ...]) -> Any:
+    return memoryview(data).cast(code, shape) if data else memoryview(data)
+
+
+def _mapping_view(kind: str, mapping: Any) -> Any:
+    return getattr(mapping, kind)()
+
+
+_RULES: dict[type, Callable[[Any], Any]] = {
+    types.MethodType: lambda method: (types.MethodType, (method.__func__, method.__self__)),
+    types.MappingProxyType: lambda proxy: (types.MappingProxyType, (dict(proxy),)),
+    type({}.keys()): lambda view: (_mapping_view, ("keys", dict.fromkeys(view))),
+    type({}.values()): lambda view: (_mapping_view, ("values", dict(enumerate(view)))),
+    type({}.items()): lambda view: (_mapping_view, ("items", dict(view))),
+    memoryview: _reduce_view,
+    np.vectorize: _reduce_vectorized,
+    functools.cached_property: _reduce_cached_property,
+    functools._lru_cache_wrapper: _reduce_cached_function,
+    object: lambda value: (object, ()),
+}

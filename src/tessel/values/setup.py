@@ -1,0 +1,132 @@
+"""What a job's workers need before its first task: the same software, loaded in advance."""
+
+import ast
+import contextlib
+import importlib.util
+import marshal
+import os
+import platform
+import re
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from types import ModuleType
+
+from tessel.values import process
+from tessel.values.modules import is_user_file, is_user_module
+from tessel.values.nodes import MARSHAL_VERSION
+from tessel.wire.work import Setup
+
+_FORMAT = 1
+#: Variables that describe a machine or an allocation, and so stay as the node has them.
+_NODES_OWN = re.compile(
+    r"(SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
+    r"|PYTHON(PATH|HOME)"
+)
+_INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
+
+_script_versions: dict[str, str] = {}
+
+
+def make_setup() -> Setup:
+    """Describe this process to the nodes."""
+    inherited = {
+        k: v for k, v in process.initial_environment.items() if not _NODES_OWN.fullmatch(k)
+    }
+    payload = _FORMAT, _python(), _installed(), sorted(set(_libraries())), inherited
+    environment = dict.fromkeys(process.THREAD_VARIABLES, "1")
+    if "PYTHONHASHSEED" in os.environ:
+        environment["PYTHONHASHSEED"] = os.environ["PYTHONHASHSEED"]
+    return Setup(environment, marshal.dumps(payload, MARSHAL_VERSION))
+
+
+def adopt(setup: Setup) -> None:
+    """Make this process like the script's, or raise RuntimeError to say how it differs."""
+    stamp, *payload = marshal.loads(setup.payload)
+    if stamp != _FORMAT:
+        raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
+    python, versions, libraries, inherited = payload
+    if python != _python():
+        raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
+    own = {k: v for k, v in os.environ.items() if _NODES_OWN.fullmatch(k)}
+    os.environ.clear()
+    os.environ.update(inherited | own | setup.environment)
+    process.initial_environment = dict(os.environ)
+    for library in libraries:
+        # The script may need what its tasks do not. A task that does need it fails by name.
+        with contextlib.suppress(Exception):
+            importlib.import_module(library)
+    installed = _installed()
+    _script_versions.update((k, v) for k, v in versions.items() if installed.get(k, v) != v)
+    require_same_packages()
+
+
+def require_same_packages() -> None:
+    """Raise RuntimeError if a package that is loaded here has another version in the script."""
+    if not _script_versions:
+        return
+    from importlib.metadata import packages_distributions
+
+    installed = _installed()
+    for module, packages in packages_distributions().items():
+        for package in map(_normal, packages):
+            if module in sys.modules and package in _script_versions:
+                raise RuntimeError(
+                    f"the script has {package} {_script_versions[package]},"
+                    f" but this node has {package} {installed[package]}"
+                )
+
+
+def _python() -> str:
+    return f"{platform.python_implementation()} {platform.python_version()}"
+
+
+def _normal(package: str) -> str:
+    return re.sub(r"[-_.]+", "_", package).lower()
+
+
+def _installed() -> dict[str, str]:
+    """Return package versions from the names of their folders: reading metadata takes too long."""
+    return {
+        _normal(match[1]): match[2]
+        for entry in reversed(sys.path)
+        if os.path.isdir(entry) and not is_user_file(os.path.join(entry, "x"))
+        for match in map(_INSTALLED.fullmatch, os.listdir(entry))
+        if match
+    }
+
+
+def _libraries() -> Iterator[str]:
+    """Yield the libraries that the script imports, whether or not it has done so yet."""
+    main = vars(sys.modules["__main__"])
+    for value in list(main.values()):
+        if type(value) is ModuleType and not is_user_module(value):
+            yield value.__name__
+    script = Path(main.get("__file__") or sys.argv[0])
+    if is_user_file(str(script)):
+        yield from _imports_of(script, script.parent, set())
+
+
+def _imports_of(file: Path, folder: Path, seen: set[Path]) -> Iterator[str]:
+    seen.add(file)
+    try:
+        statements = ast.parse(file.read_bytes()).body
+    except (OSError, SyntaxError, ValueError):
+        return
+    for statement in statements:
+        names: list[str] = []
+        if isinstance(statement, ast.Import):
+            names = [alias.name for alias in statement.names]
+        elif isinstance(statement, ast.ImportFrom) and not statement.level:
+            names = [statement.module or ""]
+        for name in names:
+            base = folder.joinpath(*name.split("."))
+            for own in {base.with_suffix(".py"), base / "__init__.py"} - seen:
+                yield from _imports_of(own, folder, seen)
+            if _is_library(name.partition(".")[0]):
+                yield name
+
+
+def _is_library(name: str) -> bool:
+    spec = None if name == "__main__" else importlib.util.find_spec(name)
+    return spec is not None and spec.origin is not None and not is_user_file(spec.origin)

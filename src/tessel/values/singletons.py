@@ -1,0 +1,65 @@
+"""Library objects of which each process has its own, and which therefore travel by name."""
+
+import enum
+import functools
+import sys
+import types
+from typing import Any
+
+from tessel.values.modules import find_import, is_user_module
+
+Name = tuple[str, str]  #: A module, and a dotted name in it. An empty one is the module itself.
+
+#: What these modules hold is theirs even though it has state. Another library's object, such as a
+#: table of settings, may have been changed by the script, so it travels by value.
+_OWNERS = ("dataclasses", "os", "random", "numpy.random.mtrand", "numpy.ma.core", "scipy.stats.")
+_STREAMS = ("stdout", "stderr", "stdin", "__stdout__", "__stderr__")
+_GENERATOR_MODULES = {"random": "random", "numpy.random.mtrand": "numpy.random"}
+_BUILTIN_TYPES = {value: name for name, value in vars(types).items() if isinstance(value, type)}
+
+
+def find(value: Any) -> Name | None:
+    """Return where every process keeps its own `value`, if it does."""
+    cls = type(value)
+    if found := _instances(cls).get(id(value)):
+        return found[0]
+    if hasattr(cls, "flush"):
+        return next((("sys", name) for name in _STREAMS if getattr(sys, name) is value), None)
+    return None
+
+
+def find_method(method: Any) -> Name | None:
+    """Name a method of a global random generator by its module's function, which is watched."""
+    owner = getattr(method, "__self__", None)
+    found = _instances(type(owner)).get(id(owner))
+    if found and found[0][0] in _GENERATOR_MODULES:
+        module = _GENERATOR_MODULES[found[0][0]]
+        if hasattr(sys.modules[module], method.__name__):
+            return module, method.__name__
+    return None
+
+
+def find_definition(value: Any) -> Name | None:
+    """Return the name of a library's module, class or function."""
+    if isinstance(value, types.ModuleType):
+        return None if is_user_module(value) else (value.__name__, "")
+    if isinstance(value, enum.Enum):
+        return None
+    if type(value) is type and value in _BUILTIN_TYPES:
+        return "types", _BUILTIN_TYPES[value]
+    return find_import(value)
+
+
+@functools.cache
+def _instances(cls: type) -> dict[int, tuple[Name, Any]]:
+    home = cls.__module__
+    module = sys.modules.get(home)
+    if module is None or is_user_module(module):
+        return {}
+    owner = any(home == name or (name[-1] == "." and home.startswith(name)) for name in _OWNERS)
+    return {
+        id(value): ((home, name), value)
+        for name, value in reversed(vars(module).items())
+        if type(value) is cls and (owner or getattr(value, "__dict__", None) == {})
+        if owner or not isinstance(value, dict | list | set)
+    }

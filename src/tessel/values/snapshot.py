@@ -1,0 +1,110 @@
+"""A cheap test that values are as they were.
+
+Values are encoded before and after, with each large block replaced by its hash. Blocks in a private
+mapping of a file are not even read: the kernel copies a page on its first write, and says which
+pages it has copied.
+"""
+
+import functools
+import mmap
+import os
+import resource
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from tessel.values import codec
+from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.marks import Ref
+
+_FILE_PAGE, _SWAPPED, _PRESENT = 1, 2, 4  # The top three bits of an entry of the page map.
+
+
+class Mapped:
+    """A private mapping of a file, which has not been written to yet."""
+
+    def __init__(self, view: memoryview) -> None:
+        self.block = np.frombuffer(view, np.uint8)
+        self._start = self.block.ctypes.data
+        self._faults = _page_faults()
+        self._hashes: dict[tuple[int, int], int] = {}
+
+    def locate(self, block: np.ndarray) -> tuple[int, int] | None:
+        offset = block.ctypes.data - self._start
+        return (offset, len(block)) if 0 <= offset < len(self.block) else None
+
+    def hash(self, block: np.ndarray) -> int | None:
+        """Return the hash of a block that lies in this mapping, computing it only once."""
+        if (where := self.locate(block)) and where not in self._hashes:
+            self._hashes[where] = codec.checksum(block)
+        return where and self._hashes[where]
+
+    def is_untouched(self) -> bool:
+        faults, self._faults = self._faults, _page_faults()
+        if faults == self._faults:
+            return True
+        first, last = (
+            self._start // mmap.PAGESIZE,
+            (self._start + len(self.block) - 1) // mmap.PAGESIZE,
+        )
+        entries = os.pread(_page_map(os.getpid()), 8 * (last - first + 1), 8 * first)
+        flags = np.frombuffer(entries, "<u8").view(np.uint8)[7::8] >> 5
+        return not ((flags == _PRESENT) | (flags == _SWAPPED)).any()
+
+
+class Snapshot:
+    def __init__(
+        self, values: Sequence[Any], foreign: Mapping[int, Any], mapped: Sequence[Mapped] = ()
+    ) -> None:
+        """Objects in `foreign`, by id, are somebody else's to watch."""
+        self._values, self._foreign, self._mapped = values, foreign, mapped
+        self._taken = self._take()
+
+    def holds(self) -> bool:
+        """Return True if nothing has changed. If not, `compare` can say whether it matters."""
+        try:
+            same = self._take() == self._taken
+        except (CannotTravel, TaskMisuse):
+            return False
+        return same and (not self._mapped or all(part.is_untouched() for part in self._mapped))
+
+    def _take(self) -> Any:
+        values = self._values
+        if len(values) == 1 and type(array := values[0]) is np.ndarray and not self._mapped:
+            if array.flags.c_contiguous and array.dtype.kind in "biufc" and not self._foreign:
+                return array.shape, array.dtype, codec.checksum(array)
+        encoding = codec.Encoding(values, self._refer if self._foreign else None, views=False)
+        return encoding.tree, list(encoding.encoder.positions), [*map(self._mark, encoding.buffers)]
+
+    def _refer(self, value: Any) -> Ref | None:
+        return Ref(id(value)) if id(value) in self._foreign else None
+
+    def _mark(self, block: np.ndarray) -> Any:
+        for part in self._mapped:
+            if where := part.locate(block):
+                return id(part), where
+        return codec.checksum(block)
+
+
+def changed_read(what: str, path: str, *, is_argument: bool) -> TaskMisuse:
+    where = f" (at {path.strip()})" if path else ""
+    if is_argument:
+        return TaskMisuse(
+            f"the task changed its argument `{what}`{where}, which it may only read. Declare it"
+            " ReadWrite, or change a copy"
+        )
+    return TaskMisuse(
+        f"the task changed {what}{where}, which the script and other tasks would never see. Pass it"
+        " as a ReadWrite or Accumulate argument, or return the new value"
+    )
+
+
+def _page_faults() -> int:
+    usage = resource.getrusage(resource.RUSAGE_SELF)
+    return usage.ru_minflt + usage.ru_majflt
+
+
+@functools.cache
+def _page_map(pid: int) -> int:
+    return os.open("/proc/self/pagemap", os.O_RDONLY)

@@ -1,0 +1,225 @@
+"""One call's arguments in a worker (see `tessel.values.calls`), and what the task did to them."""
+
+import marshal
+import operator
+import sys
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from tessel.values import codec, definitions, places
+from tessel.values.compare import difference
+from tessel.values.decoder import Decoder
+from tessel.values.kinds import parameter_name
+from tessel.values.marks import Ref
+from tessel.values.members import mutable_objects
+from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.recorder import Handle
+from tessel.values.snapshot import Mapped, Snapshot, changed_read
+from tessel.wire.work import Call
+from tessel.worker.programs import Program
+from tessel.worker.versions import Loaded, Versions
+
+
+class Arguments(Decoder):
+    __slots__ = (
+        *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
+        *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
+        *("args", "bound", "function", "kwargs", "mapped", "writes"),
+    )
+
+    def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
+        self._call, self._program, self._versions, self._paths = call, program, versions, paths
+        self._inputs = call[4]
+        self._groups: dict[int, list[Any]] = {}
+        self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
+        self.mapped: list[Mapped] = []
+
+    def decode(self, parts: list[Any], *, binding: bool = True) -> None:
+        writes, bound, function, args, kwargs, table, blocks, _, self._first, self._written, _ = (
+            parts
+        )
+        Decoder.__init__(self, table, blocks)
+        self._writing = True
+        self.writes = [group if type(group) is int else self.each(group) for group in writes]
+        self._writing, self._own, self.flat = False, len(self.objects), 0
+        self.bound = self.each(bound) if bound else bound
+        if bound and binding:
+            for (owner, name), value in zip(self._program.dynamic, self.bound, strict=True):
+                definitions.write(owner, name, value)
+        for index, group in enumerate(writes):
+            if type(group) is int:
+                self.writes[index] = self._group(group)
+        self.function = function and self.value(function)
+        self.args = self.each(args)
+        self.kwargs = dict(zip(kwargs, self.each(kwargs.values()), strict=True)) if kwargs else {}
+
+    def member(self, position: int, index: int) -> Any:
+        return self._group(position)[index]
+
+    def path(self, index: int) -> Any:
+        return self._paths[index]
+
+    def buffer(self, index: int) -> np.ndarray:
+        version = self._inputs[index]
+        if self._writing:
+            block = np.frombuffer(self._versions.read(version), np.uint8)
+            return block if block.flags.writeable else block.copy()
+        key, kept = self._versions.block(version)
+        self._kept[key] = kept
+        if isinstance(kept, bytes):
+            return np.frombuffer(kept, np.uint8).copy()
+        self.mapped.append(kept)
+        return kept.block
+
+    def watch(self) -> None:
+        """Remember what the task may only read."""
+        own = self.objects[self._own :]
+        self._snapshot = self._before = None
+        if own and self.flat == len(own):
+            self._before = marshal.dumps(own, MARSHAL_VERSION)
+        elif own:
+            self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped)
+            own += [block for block in self.blocks or () if type(block) is np.ndarray]
+        for kept in self._kept.values():
+            if type(kept) is Loaded:
+                own += kept.objects
+        self._held = own
+        self._counts = own and list(map(sys.getrefcount, own))
+
+    def verify(self) -> None:
+        """Raise TaskMisuse if the task changed something that it may only read."""
+        if self.bound:
+            for place, value in zip(self._program.dynamic, self.bound, strict=True):
+                if definitions.read(*place) is not value:
+                    raise changed_read(places.describe(*place), "", is_argument=False)
+        if self._before is not None:
+            try:
+                same = self._before == marshal.dumps(self.objects[self._own :], MARSHAL_VERSION)
+            except ValueError:
+                same = False
+            if not same:
+                self._compare_own()
+        elif self._snapshot is not None and not self._snapshot.holds():
+            self._compare_own()
+        for key, kept in list(self._kept.items()) if self._kept else ():
+            if type(kept) is Loaded and not kept.snapshot.holds():
+                del self._kept[key]
+                self._compare_input(kept)
+
+    def may_have_kept(self) -> bool:
+        """Return whether anything new refers to an object that the task may only read."""
+        return bool(self._held) and any(
+            map(operator.lt, self._counts, map(sys.getrefcount, self._held))
+        )
+
+    def release(self, *, reusable: bool) -> None:
+        """End the call, once its outputs are stored and its result is dropped."""
+        if self._kept and reusable and not self.may_have_kept():
+            for key, kept in self._kept.items():
+                self._versions.keep(key, kept)
+        if self.bound:
+            for owner, name in self._program.dynamic:
+                if not definitions.is_field(owner, name):
+                    definitions.write(owner, name, definitions.ABSENT)
+
+    def named(self) -> Iterator[tuple[str, Any, bool]]:
+        """Yield each value that the task was given, with its name and whether it is an argument."""
+        function = self.function or self._program.function
+        for position, value in enumerate(self.args):
+            yield parameter_name(function, position), value, True
+        for name, value in self.kwargs.items():
+            yield name, value, True
+        for place, value in zip(self._program.dynamic, self.bound, strict=True):
+            yield places.describe(*place), value, False
+        yield "a closure variable", self.function, False
+
+    def name_of(self, value: Any) -> str:
+        return next((f"`{name}`" for name, given, _ in self.named() if given is value), "an array")
+
+    def kept_names(self) -> list[str]:
+        """Return the names of the read values that something new refers to a part of."""
+        counts = list(map(sys.getrefcount, self._held))
+        kept = {
+            id(v) for v, old, new in zip(self._held, self._counts, counts, strict=True) if old < new
+        }
+        written = {id(member) for group in self.writes for member in group}
+        return [
+            name
+            for name, value, _ in self.named()
+            if type(value) not in ATOMS and id(value) not in written
+            if _meets(mutable_objects([value], self.outside(written)), kept)
+        ]
+
+    @staticmethod
+    def outside(ids: set[int]) -> Callable[[Any], Ref | None]:
+        """Return a hook that keeps a walk out of these objects."""
+        return lambda value: Ref(0) if id(value) in ids or type(value) is Handle else None
+
+    def block_hash(self, block: np.ndarray) -> int:
+        loaded = [kept for kept in self._kept.values() if type(kept) is Loaded]
+        for part in [*self.mapped, *(part for kept in loaded for part in kept.mapped)]:
+            if (known := part.hash(block)) is not None:
+                return known
+        return codec.checksum(block)
+
+    def _group(self, position: int) -> list[Any]:
+        group = self._groups.get(position)
+        if group is None:
+            version = self._inputs[self._first + position]
+            if position < self._written:
+                group = self._versions.take(version)
+            elif isinstance(found := self._versions.borrow(version), Loaded):
+                self._kept[found.key], group = found, found.group
+            else:
+                group = found
+            self._groups[position] = group
+        return group
+
+    def _values(self) -> list[Any]:
+        values = [*self.args, *self.kwargs.values(), *self.bound, self.function]
+        return [value for value in values if type(value) not in ATOMS]
+
+    def _foreign(self) -> dict[int, Any]:
+        """Return the objects that the task may write or that belong to an input, by id."""
+        foreign = [*self.borrowed, *self.objects[: self._own], *(self._paths or ())]
+        if self._own and self.table:
+            written = {block for number, block, _ in self.table if number < self._own}
+            foreign += [self.objects[number] for number, block, _ in self.table if block in written]
+        return {id(value): value for value in foreign if type(value) not in ATOMS}
+
+    def _compare_own(self) -> None:
+        self._kept = {key: kept for key, kept in self._kept.items() if type(kept) is Loaded}
+        self.mapped = []
+        untouched = Arguments(self._call, self._program, self._versions, self._paths)
+        untouched._groups = self._groups
+        untouched.decode(marshal.loads(self._call[3]), binding=False)
+        foreign = self._foreign()
+        for (_, old, _), (name, new, is_argument) in zip(
+            untouched.named(), self.named(), strict=True
+        ):
+            if (path := difference(old, new, foreign)) is not None:
+                raise changed_read(name, path, is_argument=is_argument)
+
+    def _compare_input(self, loaded: Loaded) -> None:
+        untouched = codec.decode(self._versions.read(loaded.version))
+        for old, new in zip(untouched, loaded.group, strict=True):
+            if (path := difference(old, new)) is not None:
+                raise self._blame(loaded, new, path)
+
+    def _blame(self, loaded: Loaded, changed: Any, path: str) -> Exception:
+        """Return an error that names the argument through which the task reached an input."""
+        for name, value, is_argument in self.named():
+            if value is changed:
+                return changed_read(name, path, is_argument=is_argument)
+        known = set(map(id, loaded.objects))
+        for name, value, is_argument in self.named():
+            if _meets(mutable_objects([value], self.outside(set())), known):
+                return changed_read(name, "", is_argument=is_argument)
+        return changed_read("?", path, is_argument=True)
+
+
+def _meets(objects: list[Any], ids: set[int]) -> bool:
+    bases = [value.base for value in objects if isinstance(value, np.ndarray)]
+    return not ids.isdisjoint(map(id, objects + bases))

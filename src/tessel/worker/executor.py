@@ -1,0 +1,346 @@
+"""Running a unit's calls, and holding each task to what it declared.
+
+For each call the executor binds the task's program, takes on the script's process state, decodes
+the arguments, runs the function, checks what it did and stores its outputs. Whatever goes wrong on
+the way is that task's failure, except for the node's own faults, which pass through.
+"""
+
+import marshal
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from tessel.values import blanks, codec, errors, hooks, process, recorder, setup
+from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.generators import GENERATORS
+from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.report import Shared, TaskReport
+from tessel.wire.work import Call, Kind, Setup
+from tessel.worker import failures
+from tessel.worker.arguments import Arguments
+from tessel.worker.output import Capture
+from tessel.worker.programs import Program
+from tessel.worker.sandbox import Sandbox
+from tessel.worker.sharing import find_sharing, is_mutable
+from tessel.worker.storage import CorruptInput, Inputs, Outputs
+from tessel.worker.versions import Versions
+
+_BOUND, _BLOCKS, _DESCRIPTION, _STATE = 1, 6, 7, 10  # Positions in a call.
+_PYTHON, _NUMPY = GENERATORS
+_clock = time.perf_counter
+
+
+class NodeFault(BaseException):
+    """Carries an OSError of the node's own past the handlers for a task's errors."""
+
+
+def prepare(job: Setup) -> None:
+    """Get a job's template process ready to fork workers, or refuse this node for the job."""
+    hooks.in_worker = True
+    setup.adopt(job)
+
+
+class Executor:
+    def __init__(self, folder: Path) -> None:
+        hooks.in_worker = True
+        self._folder, self._pid = str(folder), os.getpid()
+        self._kinds: dict[int, Kind] = {}
+        self._programs: dict[int, Program] = {}
+        self._bound: Program | None = None
+        self._state: bytes | None = None  # The process state in force, and its probe.
+        self._probe: Any = None
+        self._cores = 1
+        self._script_seeded: tuple[bool, ...] = ()
+        self._versions, self._capture, self._sandbox = Versions(), Capture(), Sandbox(folder)
+        for generator in GENERATORS:
+            generator.scramble()
+
+    def define(self, number: int, kind: Kind) -> None:
+        self._kinds[number] = kind
+
+    def run(
+        self,
+        calls: list[Call],
+        unstored: set[int],
+        inputs: Inputs,
+        outputs: Outputs,
+        may_start: Callable[[int], bool],
+    ) -> tuple[list[float], bool]:
+        """Run calls in order. Return the seconds of each one started, and whether the last failed."""
+        self._outputs = outputs
+        self._versions.begin(calls, unstored, inputs, outputs)
+        self._sandbox.begin(calls, unstored, inputs, outputs)
+        seconds: list[float] = []
+        failed = False
+        try:
+            for index, call in enumerate(calls):
+                if failed or not may_start(index):
+                    break
+                failed = self._run_call(call)
+                seconds.append(self._seconds)
+                if index and call[4]:
+                    self._versions.has_read(call[4])
+        except NodeFault as fault:
+            raise fault.args[0] from None
+        self._versions.end()
+        self._sandbox.end(len(seconds))
+        return seconds, failed
+
+    def _run_call(self, call: Call) -> bool:
+        """Run one call, store its outputs and its report, and return whether it failed."""
+        self._seconds = 0.0
+        self._has_files = self._in_sandbox = False
+        self._arguments: Arguments | None = None
+        self._stored = 0  # How many of its outputs.
+        self._report: TaskReport | None = None
+        failed = False
+        try:
+            self._attempt(call)
+        except (CorruptInput, NodeFault):
+            raise
+        except BaseException as error:
+            self._fail(call, errors.raised[0] if errors.raised else error)
+            failed = True
+        if self._arguments is not None:
+            self._arguments.release(reusable=not failed)
+            self._arguments = None
+        if self._has_files:
+            printed, note = self._capture.take(self._sandbox.restore_bytes), self._sandbox.note()
+        else:
+            printed, note = self._capture.take(), b""
+        if printed or note or self._report is not None:
+            report = self._reporting()
+            report.printed, report.files = printed, note
+            self._outputs.add(call[1], [report.dump()])
+        return failed
+
+    def _attempt(self, call: Call) -> None:
+        parts = marshal.loads(call[3])
+        program = self._programs.get(call[0])
+        if program is None or program is not self._bound:
+            program = self._bind(call[0])
+        if type(parts) is tuple:
+            if program.state is not self._state or program.cores != self._cores:
+                self._enter_state(program.state, program.cores)
+            if not program.ready:
+                self._finish_loading(program)
+            result = self._call(program, program.function, parts, {})
+            if type(result) in ATOMS and program.results == 1 and not program.split:
+                self._add(call[1] + 1, [codec.ATOM_FORM + marshal.dumps(result, MARSHAL_VERSION)])
+            else:
+                self._store(call, program, self._results(program, result), [])
+            return
+        arguments = self._prepare(call, program, parts)
+        function = arguments.function or program.function
+        result = self._call(program, function, arguments.args, arguments.kwargs)
+        if self._in_sandbox:
+            self._leave_sandbox(failed=False)
+        arguments.verify()
+        for blank in self._blanks:
+            blanks.require_written(blank, arguments.name_of(blank))
+        groups = self._results(program, result) + self._written(arguments)
+        del result
+        self._store(call, program, groups, self._sharing(call, program, arguments, groups))
+
+    def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
+        state = parts[_STATE] or program.state
+        if state is not self._state or program.cores != self._cores:
+            self._enter_state(state, program.cores)
+        paths = None
+        if parts[_DESCRIPTION] is not None:
+            try:
+                paths = self._sandbox.enter(parts[_DESCRIPTION], call)
+            except OSError as error:
+                raise NodeFault(error) from None
+            self._has_files = self._in_sandbox = True
+        if program.caches and program.dynamic:
+            program.clear_stale_caches(codec.dumps((parts[_BOUND], parts[_BLOCKS], call[4])))
+        blanks.made.clear()
+        arguments = Arguments(call, program, self._versions, paths)
+        arguments.decode(parts)
+        self._arguments, self._blanks = arguments, blanks.made[:]
+        if not program.ready:
+            self._finish_loading(program)
+        arguments.watch()
+        return arguments
+
+    def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        began = _clock()
+        try:
+            result = function(*args, **kwargs)
+        finally:
+            self._seconds = _clock() - began
+            if process.probe() != self._probe:
+                self._state = None
+        if _PYTHON.moved() or _NUMPY.moved() or _PYTHON.seeded or _NUMPY.seeded:
+            self._check_generators()
+        if errors.raised:
+            raise errors.raised[0]
+        if not program.intact():
+            program.verify()
+        return result
+
+    def _bind(self, number: int) -> Program:
+        if self._bound is not None:
+            self._bound.unbind()
+            self._bound = None
+        if number not in self._programs:
+            self._programs[number] = Program(self._kinds[number])
+        program = self._programs[number]
+        program.bind()
+        self._bound = program
+        if program.caches and not program.dynamic:
+            program.clear_stale_caches(b"")
+        return program
+
+    def _finish_loading(self, program: Program) -> None:
+        program.finish_loading()
+        self._capture.take()  # The script has shown what its imports print.
+        for generator in GENERATORS:
+            generator.scramble()
+
+    def _enter_state(self, state: bytes, cores: int) -> None:
+        if state != self._state or cores != self._cores:
+            self._script_seeded = process.apply(state, cores, self._folder).seeded
+            self._probe = process.probe()
+        if cores != self._cores:
+            process.limit_threads(cores)
+        self._state, self._cores = state, cores
+
+    def _check_generators(self) -> None:
+        report = self._reporting()
+        for generator, script_seeded in zip(GENERATORS, self._script_seeded, strict=True):
+            moved = generator.moved()
+            if generator.drew_first or (moved and not generator.seeded):
+                report.drew += (generator.name,)
+                if script_seeded:
+                    errors.misuse(
+                        f"the task draws from the global generator of {generator.name}, which the"
+                        " script has seeded, and tasks that run at once cannot share one stream."
+                        " Pass each task a seed, and use numpy.random.default_rng(seed) in it"
+                    )
+            if generator.seeded and moved:
+                report.seeded += (generator.name,)
+            generator.scramble() if generator.seeded else generator.mark()
+
+    def _results(self, program: Program, result: Any) -> list[list[Any]]:
+        if not program.split:
+            return [[result]] * program.results
+        values = list(result) if hasattr(result, "__iter__") else None
+        if values is None or len(values) != program.results:
+            got = f"a {type(result).__name__}" if values is None else f"{len(values)} values"
+            raise TaskMisuse(f"the task declares returns={program.results}, but returned {got}")
+        return [[value] for value in values]
+
+    def _written(self, arguments: Arguments) -> list[list[Any]]:
+        return [
+            [recorder.finish(group[0])] if type(group[0]) is recorder.Handle else group
+            for group in arguments.writes
+        ]
+
+    def _sharing(
+        self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
+    ) -> list[Shared]:
+        mutable = [index for index, group in enumerate(groups) if is_mutable(group)]
+        kept = bool(mutable) and arguments.may_have_kept()
+        if not kept and len(mutable) < 2:
+            return []
+        walk = len(mutable) > 1 or mutable[0] < program.results
+        walk = walk or call[1] + 1 + mutable[0] not in self._versions.unstored
+        shared = find_sharing(arguments, groups, reads=kept, walk=walk)
+        if shared:
+            self._reporting().shared = shared
+        return shared
+
+    def _store(
+        self, call: Call, program: Program, groups: list[list[Any]], shared: list[Shared]
+    ) -> None:
+        # Outputs that share with each other must come apart, as they would if they were stored.
+        apart = self._has_files or any(item.partner is not None for item in shared)
+        for index, group in enumerate(groups):
+            version = call[1] + 1 + index
+            try:
+                if apart or not self._versions.hand_on(version, group):
+                    marked = any(index in (item.output, item.partner) for item in shared)
+                    self._encode_output(version, group, shared=marked)
+            except CannotTravel as error:
+                what = "the result" if index < program.results else "a written argument"
+                raise error.within(f"in task {program.name}, {what}") from None
+            self._stored = index + 1
+
+    def _encode_output(self, version: int, group: list[Any], *, shared: bool) -> None:
+        if not self._has_files and len(group) == 1 and type(group[0]) in ATOMS:
+            self._add(version, codec.encode(group))
+            return
+        encoding = codec.Encoding(group)
+        if not self._restore_paths(encoding) and self._has_files and not shared:
+            if self._versions.hand_on(version, group):
+                return
+        self._add(version, encoding.pieces(shared=shared))
+
+    def _restore_paths(self, encoding: codec.Encoding) -> bool:
+        """Put the script's paths in place of the task's private ones, if there are any."""
+        found = self._has_files and self._sandbox.marker in encoding.tree
+        if found:
+            encoding.map_text(self._sandbox.restore, self._sandbox.restore_bytes)
+        return found
+
+    def _encode_now(self, group: list[Any]) -> bytes:
+        encoding = codec.Encoding(group)
+        self._restore_paths(encoding)
+        return b"".join(encoding.pieces())
+
+    def _add(self, version: int, pieces: list[codec.Buffer], *, store: bool = False) -> None:
+        try:
+            self._versions.add(version, pieces, store=store)
+        except OSError as error:
+            raise NodeFault(error) from None
+
+    def _leave_sandbox(self, *, failed: bool) -> None:
+        self._in_sandbox = False
+        try:
+            self._sandbox.leave(failed)
+        except OSError as error:
+            raise NodeFault(error) from None
+
+    def _fail(self, call: Call, error: BaseException) -> None:
+        """Report an exception, and store what the task writes as it left it."""
+        if os.getpid() != self._pid:  # A child that the task forked has called `sys.exit`.
+            os._exit(error.code or 0 if isinstance(error, SystemExit) else 1)  # type: ignore[arg-type]
+        if self._in_sandbox:
+            self._leave_sandbox(failed=True)
+        failure = failures.describe(error, self._kinds[call[0]].name, self._encode_now)
+        if self._has_files:
+            restore = self._sandbox.restore
+            failure = failure._replace(
+                message=restore(failure.message), traceback=restore(failure.traceback)
+            )
+        self._reporting().failure = failure
+        if self._arguments is not None and self._bound is not None:
+            self._store_partial(call[1] + 1, self._bound.results, self._arguments)
+        errors.raised.clear()
+        for generator in GENERATORS:
+            generator.scramble()
+        if self._bound is not None:
+            self._bound.bind()
+
+    def _store_partial(self, first: int, results: int, arguments: Arguments) -> None:
+        for index, group in enumerate(arguments.writes, results):
+            if index < self._stored:
+                continue
+            try:
+                for blank in self._blanks:
+                    if blank is group[0]:
+                        blanks.require_written(blank, "")
+                log = type(group[0]) is recorder.Handle
+                data = self._encode_now([recorder.finish(group[0])] if log else group)
+            except Exception:
+                continue  # Whoever asks for this output gets the task's exception instead.
+            self._add(first + index, [data], store=True)
+
+    def _reporting(self) -> TaskReport:
+        if self._report is None:
+            self._report = TaskReport()
+        return self._report

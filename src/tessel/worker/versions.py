@@ -1,0 +1,132 @@
+"""The versions that a worker holds as objects.
+
+An output that has one reader in the unit, and none outside it, is handed over as it is. Any other
+is encoded, so that each reader can have it as it was. A decoded input is kept for later readers for
+as long as every task leaves it unchanged and keeps no part of it.
+"""
+
+import itertools
+import marshal
+from collections import Counter
+from typing import Any
+
+import numpy as np
+
+from tessel.values import codec
+from tessel.values.snapshot import Mapped, Snapshot
+from tessel.wire.work import LARGE_BYTES, Call
+from tessel.worker.storage import Inputs, Outputs
+
+_MAX_KEPT = 64
+_ATOM = codec.ATOM_FORM[0]
+
+
+class Loaded:
+    """A decoded version that tasks may only read."""
+
+    __slots__ = ("group", "key", "mapped", "objects", "snapshot", "version")
+
+    def __init__(self, version: int, key: Any, data: bytes | memoryview) -> None:
+        self.version, self.key = version, key
+        self.mapped = [Mapped(data)] if _is_mapped(data) else []  # type: ignore[arg-type]
+        decoder = codec.GroupDecoder(data)
+        self.group = decoder.group
+        #: All that a task could keep a reference to. A view refers to its block.
+        self.objects = decoder.objects + [b for b in decoder.blocks if type(b) is np.ndarray]
+        self.snapshot = Snapshot(self.group, {}, self.mapped)
+
+
+class Versions:
+    def __init__(self) -> None:
+        self._kept: dict[Any, Any] = {}  # By identity, oldest use first.
+        self._kept_before: dict[Any, Any] = {}  # By the last unit, and not yet used by this one.
+        self._live: dict[int, list[Any]] = {}
+        self._local: dict[int, bytes] = {}
+        self._readers: Counter[int] = Counter()
+
+    def begin(
+        self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
+    ) -> None:
+        self.unstored, self._inputs, self._outputs = unstored, inputs, outputs
+        self._kept_before, self._kept = self._kept, {}
+        self._live, self._local = {}, {}
+        later = itertools.islice(calls, 1, None)
+        self._readers = Counter(itertools.chain.from_iterable(call[4] for call in later))
+
+    def take(self, version: int) -> list[Any]:
+        """Return a version's group for the task to change."""
+        if version in self._live:
+            return self._live.pop(version)
+        loaded = self.claim(self._key(version))
+        return loaded.group if type(loaded) is Loaded else codec.decode(self.read(version))
+
+    def borrow(self, version: int) -> list[Any] | Loaded:
+        """Return a version for the task to read: as a bare group if no change could be noticed."""
+        if version in self._live:
+            return self._live.pop(version)
+        key = self._key(version)
+        if (loaded := self.claim(key)) is not None:
+            return loaded  # type: ignore[no-any-return]
+        data = self.read(version)
+        return [marshal.loads(data[1:])] if data[0] == _ATOM else Loaded(version, key, data)
+
+    def block(self, version: int) -> tuple[Any, Mapped | bytes]:
+        """Return a blob of raw bytes for the task to read, and a key to `keep` it under."""
+        key = "block", self._key(version)
+        if (block := self.claim(key)) is None:
+            data = self.read(version)
+            block = Mapped(data) if _is_mapped(data) else bytes(data)  # type: ignore[arg-type]
+        return key, block
+
+    def read(self, version: int) -> bytes | memoryview:
+        return self._local[version] if version in self._local else self._inputs.read(version)
+
+    def claim(self, key: Any) -> Any:
+        return self._kept.pop(key, None) or self._kept_before.pop(key, None)
+
+    def keep(self, key: Any, loaded: Any) -> None:
+        self._kept[key] = loaded
+        if len(self._kept) > _MAX_KEPT:
+            del self._kept[next(iter(self._kept))]
+
+    def has_read(self, versions: list[int]) -> None:
+        """Free what a call, other than the unit's first, was the last to read."""
+        for version in versions:
+            if version in self._local:
+                self._readers[version] -= 1
+                if not self._readers[version]:
+                    self._kept.pop(self._key(version), None)
+                    del self._local[version]
+
+    def hand_on(self, version: int, group: list[Any]) -> bool:
+        """Keep an output as it is, if nothing needs it encoded."""
+        if version not in self.unstored:
+            return False
+        readers = self._readers.get(version, 0)
+        if readers == 1:
+            self._live[version] = group
+        return readers <= 1
+
+    def add(self, version: int, pieces: list[codec.Buffer], *, store: bool = False) -> None:
+        if store or version not in self.unstored:
+            self._outputs.add(version, pieces)
+            self.unstored.discard(version)
+        if version in self._readers:
+            self._local[version] = b"".join(pieces)
+
+    def end(self) -> None:
+        """Store the unstored outputs that a call which did not run would read."""
+        for version, group in self._live.items():
+            self._outputs.add(version, codec.encode(group))
+        for version, data in self._local.items():
+            self._kept.pop(self._key(version), None)
+            if version in self.unstored:
+                self._outputs.add(version, [data])
+        self._live, self._local, self._kept_before = {}, {}, {}
+
+    def _key(self, version: int) -> Any:
+        return version if version in self._local else self._inputs.identity(version)
+
+
+def _is_mapped(data: bytes | memoryview) -> bool:
+    return type(data) is memoryview and len(data) >= LARGE_BYTES
