@@ -88,10 +88,11 @@ class Catalog:
         return namespace
 
     def body(self, code: CodeType, names: dict[str, Any]) -> Body:
-        code = hooks.original_code(code)
         body = self._bodies.get((code, id(names)))
         if body is None:
-            body = self._bodies[code, id(names)] = Body(code, self.namespace(names))
+            original = hooks.original_code(code)
+            body = self._bodies.get((original, id(names))) or Body(original, self.namespace(names))
+            self._bodies[code, id(names)] = self._bodies[original, id(names)] = body
         return body
 
     def make_portable(self, key: str, *, supplied: bool = False) -> None:

@@ -3,32 +3,37 @@
 Line by line, every draw continues one stream, and tasks that run at once cannot. That matters only
 once somebody has seeded the stream, so this module tells draws from seedings. It compares the raw
 state, since asking a generator for its state takes longer than a small task.
+
+Import it before the script's first line. It leaves NumPy for the script to import.
 """
 
 import ctypes
 import functools
+import importlib.machinery
 import random
-from collections.abc import Callable
+import struct
+import sys
 from types import ModuleType
 from typing import Any
-
-import numpy as np
-import numpy.random
 
 _STATE_BYTES = 625 * 4  # A Mersenne Twister's words, and its position in them.
 
 
 class GlobalGenerator:
-    def __init__(self, module: ModuleType, address: int, restore: str) -> None:
+    def __init__(self, module: ModuleType, owner: object, address: int, restore: str) -> None:
         self.name = module.__name__
-        self.seeded = False  #: Whether the stream is repeatable now.
         self.drew_first = False  #: Whether there was a draw between `mark` and a seeding.
-        self.on_seeding: Callable[[], None] = lambda: None
+        self._owner = owner  # Held, so that its state stays where it is.
         self._state = memoryview((ctypes.c_char * _STATE_BYTES).from_address(address)).cast("B")
         self._marked = bytearray(self._state)
         self._seed = module.seed
         for name in "seed", restore:
             self._watch(module, name)
+
+    @property
+    def seeded(self) -> bool:
+        """Whether the stream is repeatable now."""
+        return self.name in seeded
 
     def moved(self) -> bool:
         """Return whether the state differs from that at the last `mark`."""
@@ -41,8 +46,12 @@ class GlobalGenerator:
     def scramble(self) -> None:
         """Start an unrepeatable stream."""
         self._seed()
-        self.seeded = False
+        self._set_seeded(False)
         self.mark()
+
+    def _set_seeded(self, repeatable: bool) -> None:
+        global seeded
+        seeded = tuple(sorted({*seeded, self.name} if repeatable else {*seeded} - {self.name}))
 
     def _watch(self, module: ModuleType, name: str) -> None:
         original = getattr(module, name)
@@ -51,20 +60,45 @@ class GlobalGenerator:
         def seed(*args: Any, **kwargs: Any) -> None:
             self.drew_first |= not self.seeded and self.moved()
             original(*args, **kwargs)
-            self.seeded = any(value is not None for value in (*args, *kwargs.values()))
-            self.on_seeding()
+            self._set_seeded(any(value is not None for value in (*args, *kwargs.values())))
 
         seed.__module__, seed.__qualname__ = module.__name__, name
         setattr(module, name, seed)
 
 
-_twister = np.random.mtrand._rand._bit_generator  # Held, so that its state stays where it is.
-_probe = random.Random(1)
-assert ctypes.string_at(id(_probe) + object.__basicsize__ + 4, 8) == (
-    np.array(_probe.getstate()[1][:2], np.uint32).tobytes()
-), "this Python lays out random.Random in an unknown way"
+#: Those that are loaded.
+GENERATORS: list[GlobalGenerator] = []
+#: Names of the modules whose streams are repeatable now.
+seeded: tuple[str, ...] = ()
 
-GENERATORS = (
-    GlobalGenerator(random, id(random._inst) + object.__basicsize__, "setstate"),  # type: ignore[attr-defined]
-    GlobalGenerator(np.random, _twister.ctypes.state_address, "set_state"),
-)
+
+def _watch_python() -> None:
+    probe, start = random.Random(1), object.__basicsize__
+    *words, position = probe.getstate()[1]
+    if ctypes.string_at(id(probe) + start, _STATE_BYTES) != struct.pack("625I", position, *words):
+        raise ImportError("this Python lays out random.Random in a way that Tessel does not know")
+    owner = vars(random)["_inst"]
+    GENERATORS.append(GlobalGenerator(random, owner, id(owner) + start, "setstate"))
+
+
+def _watch_numpy(module: ModuleType) -> None:
+    twister = module.get_bit_generator()
+    GENERATORS.append(GlobalGenerator(module, twister, twister.ctypes.state_address, "set_state"))
+
+
+class _NumpyFinder:
+    """Watches `numpy.random` from the moment that it is imported."""
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> Any:
+        spec: Any = name == "numpy.random" and importlib.machinery.PathFinder.find_spec(name, path)
+        if spec:
+            execute = spec.loader.exec_module
+            spec.loader.exec_module = lambda module: (execute(module), _watch_numpy(module))
+        return spec or None
+
+
+_watch_python()
+if "numpy.random" in sys.modules:
+    _watch_numpy(sys.modules["numpy.random"])
+else:
+    sys.meta_path.insert(0, _NumpyFinder())

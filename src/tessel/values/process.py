@@ -1,7 +1,7 @@
 """The state of the script's process that a task would see line by line.
 
 Every call must notice a change, so `probe` gathers only what is cheap to read, and the rest is
-watched by wrapping the functions that change it. Import this before the script's first line.
+watched by wrapping the functions that change it.
 """
 
 import decimal
@@ -17,13 +17,9 @@ import numpy as np
 from numpy._core.printoptions import format_options
 from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,unused-ignore]
 
-from tessel.values import codec
+from tessel.values import codec, generators, origin
 from tessel.values.errors import CannotTravel
-from tessel.values.generators import GENERATORS
 from tessel.values.modules import is_user_class, is_user_file
-
-THREAD_VARIABLES = ("OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS")
-THREAD_VARIABLES += ("BLIS_NUM_THREADS", "NUMEXPR_NUM_THREADS")  # type: ignore[assignment]
 
 
 class Meaning(NamedTuple):
@@ -34,7 +30,7 @@ class Meaning(NamedTuple):
     float_errors: Any
     print_options: Any
     precision: tuple[int, str]
-    seeded: tuple[bool, ...]
+    seeded: tuple[str, ...]
     fatal_warnings: bool
 
 
@@ -56,8 +52,6 @@ class State(NamedTuple):
     definitions: list[str]  #: Keys of the user's functions in it, such as print formatters.
 
 
-initial_environment = dict(os.environ)
-_start = os.getcwd()
 _changes = 0
 _last: tuple[Any, State] = (None, State(b"", 0, []))
 
@@ -72,6 +66,7 @@ def probe() -> tuple[Any, ...]:
     return (
         directory,
         _changes,
+        generators.seeded,
         _extobj_contextvar.get(),
         format_options.get(),
         context.prec,
@@ -96,7 +91,9 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
         os.chdir(os.path.normpath(os.path.join(manner.start, meaning.directory)))
     except OSError:
         os.chdir(fallback)
-    wanted = initial_environment | dict.fromkeys(THREAD_VARIABLES, str(cores)) | meaning.variables
+    wanted = (
+        origin.environment | dict.fromkeys(origin.THREAD_VARIABLES, str(cores)) | meaning.variables
+    )
     for name, value in _differences(dict(os.environ), wanted).items():
         if value is None:
             os.environ.pop(name, None)
@@ -128,18 +125,20 @@ def _capture() -> State:
     # Filters for a library's warnings come back when a worker imports that library.
     filters = [f for f in warnings.filters if _is_everywhere(f[2])]
     meaning = Meaning(
-        os.path.relpath(os.fsdecode(probe()[0]) or _start, _start),
-        _differences(initial_environment, dict(os.environ)),
+        os.path.relpath(os.fsdecode(probe()[0]) or origin.directory, origin.directory),
+        _differences(origin.environment, dict(os.environ)),
         np.geterr(),
         format_options.get(),
         (context.prec, context.rounding),
-        tuple(generator.seeded for generator in GENERATORS),
+        generators.seeded,
         any(action == "error" for action, *_ in filters),
     )
     umask = os.umask(0o077)
     os.umask(umask)
     path = [os.path.abspath(entry) for entry in sys.path if is_user_file(os.path.join(entry, "x"))]
-    manner = Manner(_start, sys.argv, path, filters, _loggers(), sys.getrecursionlimit(), umask)
+    manner = Manner(
+        origin.directory, sys.argv, path, filters, _loggers(), sys.getrecursionlimit(), umask
+    )
     try:
         encoding = codec.Encoding([meaning, manner])
     except CannotTravel as error:
@@ -208,5 +207,3 @@ for _name in "putenv", "unsetenv", "umask":
     _watch(os, _name)
 for _name in "addHandler", "removeHandler", "setLevel":
     _watch(logging.Logger, _name)
-for _generator in GENERATORS:
-    _generator.on_seeding = _note_change

@@ -5,7 +5,7 @@ import functools
 import marshal
 from typing import Any, NamedTuple
 
-from tessel.values import codec
+from tessel.values.nodes import MARSHAL_VERSION
 
 _FORMAT = 1
 
@@ -47,13 +47,15 @@ class TaskReport:
     def dump(self) -> bytes:
         shared, failure = list(map(tuple, self.shared)), self.failure and tuple(self.failure)
         fields = self.printed, self.files, self.seeded, self.drew, shared, failure
-        return codec.dumps((_FORMAT, *fields))
+        return marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
 
     @functools.cached_property
     def error(self) -> BaseException | None:
         """The task's exception, with its traceback as a note."""
         if self.failure is None:
             return None
+        from tessel.values import codec  # Not earlier: it imports NumPy.
+
         try:
             error: BaseException = codec.decode(self.failure.encoded)[0]
         except Exception:

@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
 
-from tessel.values import process
+from tessel.values import generators, origin  # noqa: F401  (It must see the script seed.)
 from tessel.values.modules import is_user_file, is_user_module
 from tessel.values.nodes import MARSHAL_VERSION
 from tessel.wire.work import Setup
@@ -30,13 +30,10 @@ _script_versions: dict[str, str] = {}
 
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
-    inherited = {
-        k: v for k, v in process.initial_environment.items() if not _NODES_OWN.fullmatch(k)
-    }
+    inherited = {k: v for k, v in origin.environment.items() if not _NODES_OWN.fullmatch(k)}
     payload = _FORMAT, _python(), _installed(), sorted(set(_libraries())), inherited
-    environment = dict.fromkeys(process.THREAD_VARIABLES, "1")
-    if "PYTHONHASHSEED" in os.environ:
-        environment["PYTHONHASHSEED"] = os.environ["PYTHONHASHSEED"]
+    environment = dict.fromkeys(origin.THREAD_VARIABLES, "1")
+    environment["PYTHONHASHSEED"] = os.environ.get("PYTHONHASHSEED", "0")
     return Setup(environment, marshal.dumps(payload, MARSHAL_VERSION))
 
 
@@ -51,7 +48,7 @@ def adopt(setup: Setup) -> None:
     own = {k: v for k, v in os.environ.items() if _NODES_OWN.fullmatch(k)}
     os.environ.clear()
     os.environ.update(inherited | own | setup.environment)
-    process.initial_environment = dict(os.environ)
+    origin.environment = dict(os.environ)
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):

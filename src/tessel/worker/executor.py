@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tessel.values import blanks, codec, errors, hooks, process, recorder, setup
+from tessel.values import blanks, codec, errors, generators, hooks, process, recorder, setup
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.generators import GENERATORS
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
@@ -28,7 +28,6 @@ from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.versions import Versions
 
 _BOUND, _BLOCKS, _DESCRIPTION, _STATE = 1, 6, 7, 10  # Positions in a call.
-_PYTHON, _NUMPY = GENERATORS
 _clock = time.perf_counter
 
 
@@ -52,7 +51,7 @@ class Executor:
         self._state: bytes | None = None  # The process state in force, and its probe.
         self._probe: Any = None
         self._cores = 1
-        self._script_seeded: tuple[bool, ...] = ()
+        self._script_seeded: tuple[str, ...] = ()
         self._versions, self._capture, self._sandbox = Versions(), Capture(), Sandbox(folder)
         for generator in GENERATORS:
             generator.scramble()
@@ -174,7 +173,7 @@ class Executor:
             self._seconds = _clock() - began
             if process.probe() != self._probe:
                 self._state = None
-        if _PYTHON.moved() or _NUMPY.moved() or _PYTHON.seeded or _NUMPY.seeded:
+        if generators.seeded or GENERATORS[0].moved() or GENERATORS[-1].moved():
             self._check_generators()
         if errors.raised:
             raise errors.raised[0]
@@ -211,11 +210,11 @@ class Executor:
 
     def _check_generators(self) -> None:
         report = self._reporting()
-        for generator, script_seeded in zip(GENERATORS, self._script_seeded, strict=True):
+        for generator in GENERATORS:
             moved = generator.moved()
             if generator.drew_first or (moved and not generator.seeded):
                 report.drew += (generator.name,)
-                if script_seeded:
+                if generator.name in self._script_seeded:
                     errors.misuse(
                         f"the task draws from the global generator of {generator.name}, which the"
                         " script has seeded, and tasks that run at once cannot share one stream."
