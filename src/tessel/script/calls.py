@@ -2,18 +2,17 @@
 
 import threading
 import time
-from collections.abc import Callable
 from types import FrameType
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from tessel.script import loader, sources
 from tessel.script.cell import Cell
+from tessel.script.containers import Search
 from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
 from tessel.script.future import Future, make_future, set_value, set_version
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape, Use
-from tessel.script.objects import Objects
 from tessel.script.output import Output
 from tessel.script.plan import (
     Aliased,
@@ -28,7 +27,11 @@ from tessel.script.sites import Site, Sites
 from tessel.script.tasks import Task
 from tessel.values import builtin, tree
 from tessel.values.calls import PackedTask, Packer
+from tessel.values.codec import encode
 from tessel.values.marks import Ref, Slot
+
+if TYPE_CHECKING:
+    from tessel.script.waits import Waiter
 
 #: Updates are replayed when one accumulator has this many, and after this many in all. Counts, not
 #: times or sizes, so that every run of a script submits the same tasks.
@@ -73,7 +76,7 @@ class Caller:
     def __init__(
         self,
         link: Link,
-        objects: Objects,
+        waiter: "Waiter",
         sites: Sites,
         files: Files,
         output: Output,
@@ -81,12 +84,9 @@ class Caller:
     ) -> None:
         self.helper_tasks = 0  #: How many of the submitted tasks are not the user's.
         self.first_call = self.last_call = 0.0
-        #: Releases objects. Waits for a call and raises its exception. Both are set by the session.
-        self.release: Callable[[list[object]], None]
-        self.wait_for: Callable[[Any, int, list[Cell]], Any]
-        self._link, self._objects, self._sites = link, objects, sites
+        self._link, self._waiter, self._objects, self._sites = link, waiter, waiter.objects, sites
         self._files, self._output, self._lock = files, output, lock
-        self._reader = Reader(objects)
+        self._reader = Reader(waiter.objects)
         self._packer = Packer(link, self._reader.refer)
         self._replay = self._packer.task(builtin.replay, results=0)
         self._identity = self._packer.task(builtin.identity)
@@ -122,13 +122,19 @@ class Caller:
             self.last_call = time.perf_counter()
             if site.may_wait and not waits:
                 waits = site.from_library or self._waits_for_try(site, caller)
-        return self.wait_for(result, ticket, cells) if waits else result
+        return self._waiter.wait_for_call(result, ticket, cells) if waits else result
 
     def put(self, value: object, caller: FrameType) -> Future:
-        """Snapshot a value that has futures or written objects in it."""
-        site = self._sites.find(caller, "put")
-        self.helper_tasks += 1
-        return make_future(self._submit(self._identity, site, _NO_USES, (value,), {})[0] + 1)
+        with self._lock:
+            search = Search(paths=False)
+            search.add((value,))
+            if not (search.met_future or search.trapped):
+                return make_future(self._link.put(encode([value])))
+            # Some of it may be on the cluster already, so a task puts it together.
+            site = self._sites.find(caller, "put")
+            ticket, _ = self._submit(self._identity, site, _NO_USES, (value,), {})
+            self.helper_tasks += 1
+            return make_future(ticket + 1)
 
     def replay(self, cells: list[Cell] | None = None) -> None:
         """Submit the tasks that apply pending `Accumulate` updates: these cells', or all."""
@@ -174,7 +180,7 @@ class Caller:
             except NeedsRelease as need:
                 if need.shared:
                     self._advise_on_sharing(site, need.instances[0])
-                self.release(need.instances)
+                self._waiter.release(need.instances)
             except NeedsCell as need:
                 self._start_accumulator(need.instance, site)
             except Aliased as need:
@@ -225,7 +231,7 @@ class Caller:
                 output.version = version
                 cells.append(output)
             else:
-                cell, members = output  # type: ignore[misc]
+                cell, members = output  # type: ignore[misc,attr-defined]
                 cells.append(cell)
                 if members is None:
                     self._log(cell, version, site)

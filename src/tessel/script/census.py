@@ -123,7 +123,8 @@ class Census:
 
 def _family(cls: type) -> Iterator[type]:
     yield cls
-    for child in type.__subclasses__(cls):
+    children: list[type] = type.__subclasses__(cls)
+    for child in children:
         yield from _family(child)
 
 

@@ -14,15 +14,17 @@ from collections.abc import Iterable
 from typing import Any
 
 from tessel.script import native
+from tessel.script.by_class import ByClass
 from tessel.script.future import Future, is_settled
+from tessel.script.sources import is_users
 
 _NUMBERS = frozenset({bool, int, float, complex, types.NoneType})
 ATOMS = _NUMBERS | {str, bytes}
-_DICT_VIEWS = (type({}.values()), type({}.items()))
+_DICT_VIEWS: tuple[type, ...] = (type({}.values()), type({}.items()))
 _LEAF, _LIST, _DICT, _TUPLE, _INSTANCE, _VIEW, _SET, _PATH = range(8)
 
 
-@functools.lru_cache(maxsize=4096)
+@ByClass
 def _kind(cls: type) -> int:
     if issubclass(cls, str | bytes | os.PathLike):
         return _PATH
@@ -40,8 +42,6 @@ def _kind(cls: type) -> int:
 
 
 def is_users_class(cls: type) -> bool:
-    from tessel.script.sources import is_users
-
     module = sys.modules.get(cls.__module__)
     return cls.__module__ == "__main__" or is_users(getattr(module, "__file__", None) or "<frozen>")
 
@@ -89,7 +89,7 @@ class Search:
                         unvisited.append((item._tessel_value,))
                 elif cls in native.real_types:
                     self.trapped.append(item)
-                elif (kind := _kind(cls)) == _PATH:
+                elif (kind := _kind[cls]) == _PATH:
                     if self._wants_paths:
                         self.paths.append(item)
                 elif kind and id(item) not in seen:
@@ -104,14 +104,14 @@ def _contents(item: Any, kind: int) -> Iterable[Any]:
         return [*dict.keys(item), *dict.values(item)]
     if kind == _VIEW:
         return gc.get_referents(item)
-    return _fields(item).values() if kind == _INSTANCE else item  # type: ignore[no-any-return]
+    return _fields(item).values() if kind == _INSTANCE else item
 
 
 def fill(item: Any, done: dict[int, Any]) -> Any:
     """Return `item` with each future in it replaced by its value. All must have been synced."""
     while type(item) is Future:
         item = item._tessel_value
-    if type(item) in ATOMS or not (kind := _kind(type(item))) or kind == _PATH:
+    if type(item) in ATOMS or not (kind := _kind[type(item)]) or kind == _PATH:
         return item
     if id(item) in done:
         return done[id(item)]

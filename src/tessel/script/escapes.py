@@ -9,6 +9,8 @@ import gc
 import sys
 import types
 
+import numpy as np
+
 from tessel.script import native
 from tessel.script.objects import is_array
 from tessel.script.sites import Site
@@ -41,7 +43,7 @@ def _is_pointer(holder: object) -> bool:
 def _is_backed_by_file(member: object) -> bool:
     """Say whether this is an `np.memmap` or a view of one: its file would be out of date."""
     while is_array(member):
-        if issubclass(native.real_type(member), sys.modules["numpy"].memmap):
+        if issubclass(native.real_type(member), np.memmap):
             return True
         member = native.array_base(member)
     return False

@@ -1,7 +1,7 @@
 """Tasks' exceptions, on their way to the script.
 
-A failure is *seen* once it has been raised in the script. The earliest one that has not comes out of
-the next barrier, or ends the run.
+A failure is *seen* once it has been raised in the script. The earliest one that has not comes out
+of the next barrier, or ends the run.
 """
 
 import threading

@@ -19,11 +19,11 @@ class Hooks:
 class Future:
     """Beware: `isinstance`, `==` and `hash` are uses. Test with `type(x) is Future`.
 
-    | `_tessel_version` | `_tessel_value` | The future                                              |
-    | its own           | PENDING         | waits for that version                                  |
-    | 0                 | PENDING         | is part of a written object; see `tessel.script.objects` |
-    | its own           | set             | is an argument that its task returns, if it succeeds    |
-    | 0                 | set             | has been synced                                         |
+    version   value     the future
+    its own   PENDING   waits for that version
+    0         PENDING   is part of a written object; see `tessel.script.objects`
+    its own   set       is the argument that its task returns, if the task succeeds
+    0         set       has been synced
     """
 
     __slots__ = ("__weakref__", "_tessel_value", "_tessel_version")

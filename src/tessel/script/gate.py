@@ -15,10 +15,11 @@ import math
 import random
 import sys
 import types
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import loader, native
+from tessel.script.by_class import ByClass
 from tessel.script.containers import ATOMS, is_users_class
 from tessel.script.future import Future, is_settled, value_of
 from tessel.script.rewrite import NAME
@@ -104,7 +105,7 @@ def decorator(function: Any) -> Any:
 
 def target(container: Any) -> Any:
     cls = type(container)
-    if cls is list or cls is dict or _keeps_futures(cls):
+    if cls is list or cls is dict or _keeps_futures[cls]:
         return container
     return _Store(container)
 
@@ -139,11 +140,11 @@ def _passes_futures(function: Any, cls: type) -> bool:
         inner = function.__func__ if cls is _METHOD else function.func
         return _passes_futures(inner, type(inner))
     if issubclass(cls, type):
-        return _keeps_futures(function)
-    return cls is not Future and _keeps_futures(cls)
+        return _keeps_futures[function]
+    return cls is not Future and _keeps_futures[cls]
 
 
-@functools.lru_cache(maxsize=4096)
+@ByClass
 def _keeps_futures(cls: type) -> bool:
     """Say whether only the user's own code, or plain storage, is behind a class."""
     plain = {*_CONTAINERS, object, tuple, types.SimpleNamespace, types.ModuleType}

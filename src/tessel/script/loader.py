@@ -28,7 +28,9 @@ _noticed = False
 
 
 def compile_gated(tree: ast.Module, file: str, flags: int = 0) -> CodeType:
-    return compile(Rewriter().visit(tree), file, "exec", flags & _FUTURE_FLAGS, dont_inherit=True)
+    Rewriter().visit(tree)
+    code: CodeType = compile(tree, file, "exec", flags & _FUTURE_FLAGS, dont_inherit=True)
+    return code
 
 
 def parse(file: str, data: bytes) -> ast.Module:

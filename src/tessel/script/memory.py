@@ -19,7 +19,7 @@ from tessel.script.layout import Layout, assemble
 from tessel.values.marks import Apply, Ref
 
 Array = np.ndarray[Any, Any]
-_OVERLAP_EFFORT = 100_000
+_OVERLAP_EFFORT: Any = 100_000
 _low = operator.attrgetter("low")
 _stamps = itertools.count()
 # These look past a subclass's properties.
@@ -39,7 +39,7 @@ class Region:
     index: int  #: The array's place in the cell.
     stamp: int
 
-    def __init__(self, array: Array) -> None:
+    def __init__(self, array: Any) -> None:
         cls, real = type(array), native.real_type(array)
         native.set_type(array, real)
         shape, strides, dtype, flags = [get(array) for get in _GETTERS]
@@ -58,7 +58,7 @@ class Region:
             address, shape, strides, dtype = self.layout
             interface = {"version": 3, "data": (address, not self.writeable), "shape": shape}
             interface.update(
-                strides=strides, typestr="|O" if dtype == object else f"|V{dtype.itemsize}"
+                strides=strides, typestr="|O" if dtype.kind == "O" else f"|V{dtype.itemsize}"
             )
             window = np.asarray(_Pointer(interface))
             self._window = window if dtype.hasobject else window.view(dtype)

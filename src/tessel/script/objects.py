@@ -11,32 +11,32 @@ lets go of those that nothing else refers to. No task and no argument depends on
 
 import sys
 from collections.abc import Callable, Iterable
-from typing import TYPE_CHECKING, Any
+from typing import Any
+
+import numpy as np
 
 from tessel.script import native
+from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
+from tessel.script.census import Census, owner_of
 from tessel.script.future import PENDING, Future, set_value, set_version
+from tessel.script.layout import overwrite
 from tessel.script.link import Value
+from tessel.script.memory import Block, Region
 from tessel.script.trap import Traps, disarm
 from tessel.values.codec import decode
-
-if TYPE_CHECKING:
-    from tessel.script.census import Census
-    from tessel.script.memory import Block, Region
 
 _FIRST_SWEEP = 8
 _SWEEP_UNIT_BYTES = 2**20
 
 
 def is_array(instance: object) -> bool:
-    numpy = sys.modules.get("numpy")
-    return numpy is not None and issubclass(native.real_type(instance), numpy.ndarray)
+    return _is_array_class[type(instance)]
 
 
-def region_of(array: Any) -> "Region":
-    from tessel.script.memory import Region  # NumPy is slow to import, and may not be needed.
-
-    return Region(array)
+@ByClass
+def _is_array_class(cls: type) -> bool:
+    return issubclass(native.real_types.get(cls, cls), np.ndarray)
 
 
 class Objects:
@@ -73,11 +73,8 @@ class Objects:
         if self._room < 0:
             self.sweep()
 
-    def watch(self, array: object) -> "Block":
+    def watch(self, array: object) -> Block:
         """Trap every array that shares an owner with this one."""
-        from tessel.script.census import Census, owner_of
-        from tessel.script.memory import Block
-
         self._census = self._census or Census()
         owner = owner_of(array)
         block = self.blocks.get(id(owner)) or self.blocks.setdefault(id(owner), Block(owner))
@@ -114,7 +111,7 @@ class Objects:
             if held.cell is not None:
                 cells[held.cell] = None
             if held.block is not None:
-                unvisited += held.block.overlapping(region_of(instance))
+                unvisited += held.block.overlapping(Region(instance))
         seen = set(unvisited)
         while unvisited:
             region = unvisited.pop()
@@ -214,7 +211,8 @@ class Objects:
         disarm(held.instance)
         self.held.pop(id(held.instance), None)
         if held.cell is not None:
-            held.cell.members[held.index] = held.cell = None
+            held.cell.members[held.index] = None
+            held.cell = None
         if held.block is not None and self._census is not None:
             del held.block.trapped[id(held.instance)]
             self._census.give_back(held.instance, held.block.owner)
@@ -232,7 +230,7 @@ class Objects:
         if not cell.regions and not any(cell.members):
             self._retire(cell)
 
-    def _close_if_idle(self, block: "Block") -> None:
+    def _close_if_idle(self, block: Block) -> None:
         if not block.regions and not block.unchanged:
             for held in list(block.trapped.values()):
                 if held.cell is None:
@@ -258,19 +256,17 @@ def _overwrite_unnamed(cell: Cell, group: list[Any]) -> None:
     """Update the memory of arrays that are gone, since other views may still show it."""
     for region in cell.regions:
         if cell.members[region.index] is None and region.writeable:
-            from tessel.script.layout import overwrite
-
             overwrite(region.window, group[region.index])
 
 
-def _check_peeks(members: list[Held], regions: list["Region"]) -> None:
+def _check_peeks(members: list[Held], regions: list[Region]) -> None:
     """Raise if a task changed something that was given out earlier without waiting."""
     before = {region.index: region.layout for region in regions}
     for held in members:
         if not held.peeked:
             continue
         if is_array(held.instance):
-            now = region_of(held.instance).layout
+            now = Region(held.instance).layout
             changed = {"shape"} if before.get(held.index, now)[1:] != now[1:] else set()
         else:
             changed = set(held.peeked.intersection(getattr(held.instance, "__dict__", ())))

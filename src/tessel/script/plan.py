@@ -10,23 +10,21 @@ When arguments turn out to share memory or inner objects, the call is planned ag
 in one new cell, so that the task sees them alias as they do in the script.
 """
 
-import functools
 import types
 from collections.abc import Callable
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from tessel.script import native
+from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.future import PENDING, Future
+from tessel.script.memory import Region, assembled
 from tessel.script.modes import Mode
-from tessel.script.objects import Objects, is_array, region_of
+from tessel.script.objects import Objects, is_array
 from tessel.script.trap import disarm
 from tessel.values.builtin import identity
 from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
 from tessel.values.members import members
-
-if TYPE_CHECKING:
-    from tessel.script.memory import Region
 
 _FIXED = {bool, int, float, complex, str, bytes, range, tuple, frozenset, types.NoneType}
 _FIXED |= {types.ModuleType, types.FunctionType, types.BuiltinFunctionType}
@@ -66,11 +64,11 @@ def unwrap(item: Any) -> Any:
 
 def is_fixed(item: object) -> bool:
     """Say whether this is something that no task can change, or that the whole process shares."""
-    return _is_fixed_class(native.real_type(item))
+    return _fixed[type(item)]
 
 
-@functools.lru_cache(maxsize=1024)
-def _is_fixed_class(cls: type) -> bool:
+@ByClass
+def _fixed(cls: type) -> bool:
     names = {(base.__module__, base.__name__) for base in cls.__mro__}
     return cls in _FIXED or not names.isdisjoint(_FIXED_FAMILIES)
 
@@ -107,10 +105,8 @@ class Reader:
         self.plan, self.lent = None, []
 
     def _refer_to_memory(self, held: Held) -> Any:
-        from tessel.script.memory import assembled
-
         assert held.block is not None
-        wanted = region_of(held.instance)
+        wanted = Region(held.instance)
         if (cell := held.block.exactly(wanted)) is not None and not cell.logs:
             return Ref(cell.version)
         if regions := pending_under(held, wanted):
@@ -122,7 +118,7 @@ class Reader:
         return None
 
 
-def pending_under(held: Held, wanted: "Region") -> list["Region"]:
+def pending_under(held: Held, wanted: Region) -> list[Region]:
     """Return the regions that an array can be assembled from."""
     regions = held.block.overlapping(wanted) if held.block else []
     if any(region.cell.logs for region in regions):
@@ -186,7 +182,7 @@ class Plan:
             return self._continue(item, cell, mode)
         if held is None:
             if mode is Mode.WRITE and can_blank(item) and item.flags.writeable:
-                return self._replace_array(item, region_of(item), Blank(item))
+                return self._replace_array(item, Region(item), Blank(item))
             self._write_together([item])
         elif id(held.cell) not in self._claimed:
             return self._write_over(held, mode)
@@ -197,7 +193,7 @@ class Plan:
         cell = Cell()
         for index, instance in enumerate(group):
             self._claim(instance)
-            if is_array(instance) and (region := region_of(instance)).high:
+            if is_array(instance) and (region := Region(instance)).high:
                 region.cell, region.index = cell, index
                 cell.regions.append(region)
         self._occupy(cell.regions)
@@ -205,13 +201,13 @@ class Plan:
         self.outputs.append((cell, group))
 
     def check_read(self, item: object) -> None:
-        """Raise if the task would reach, through `item`, something that it writes by another name."""
+        """Raise if the task could reach through `item` something that it writes by another name."""
         held = self._objects.held.get(id(item))
         cell = id(held.cell) if held is not None else 0
         if id(item) in self._replaced or cell in self._replaced:
             raise Aliased(item)
         if self._regions and cell not in self._claimed and is_array(item):  # noqa: SIM102
-            if id(item) not in self._claimed and any(map(region_of(item).overlaps, self._regions)):
+            if id(item) not in self._claimed and any(map(Region(item).overlaps, self._regions)):
                 raise Aliased(item)
 
     def _cell_of(self, held: Held) -> Cell | None:
@@ -219,7 +215,7 @@ class Plan:
         cell = held.cell
         if cell is not None and not cell.covered:
             return cell if held.index == 0 else None
-        return held.block.exactly(region_of(held.instance)) if held.block else None
+        return held.block.exactly(Region(held.instance)) if held.block else None
 
     def _continue(self, item: object, cell: Cell, mode: Mode) -> object:
         if cell.logs:
@@ -241,10 +237,8 @@ class Plan:
 
     def _write_over(self, held: Held, mode: Mode) -> object:
         """Write an array on top of the regions that it overlaps."""
-        from tessel.script.memory import assembled
-
         if held.block is not None and (held.cell is None or held.cell.covered):
-            wanted = region_of(held.instance)
+            wanted = Region(held.instance)
             regions = pending_under(held, wanted)
             if wanted.is_plain and all(region.cell.is_plain for region in regions):
                 if mode is Mode.WRITE and _is_blankable(wanted):
@@ -253,7 +247,7 @@ class Plan:
                     return self._replace_array(held.instance, wanted, assembled(wanted, regions))
         raise NeedsRelease([held.instance])
 
-    def _replace_array(self, array: object, region: "Region", mark: object) -> object:
+    def _replace_array(self, array: object, region: Region, mark: object) -> object:
         cell = Cell()
         if region.high:
             region.cell, region.index = cell, 0
@@ -274,7 +268,7 @@ class Plan:
             raise Aliased
         self._claimed.add(id(claimed))
 
-    def _occupy(self, regions: list["Region"]) -> None:
+    def _occupy(self, regions: list[Region]) -> None:
         if self._regions and any(new.overlaps(old) for new in regions for old in self._regions):
             raise Aliased
         self._regions += regions
@@ -307,7 +301,7 @@ class Plan:
         return True
 
 
-def _is_blankable(region: "Region") -> bool:
+def _is_blankable(region: Region) -> bool:
     return region.writeable and bool(can_blank(region.window))
 
 

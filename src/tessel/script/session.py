@@ -8,25 +8,25 @@ import sys
 import threading
 import time
 from pathlib import Path
-from typing import Any
+from types import FrameType
+from typing import TYPE_CHECKING, Any
 
 from tessel.launch.embedded import Embedded
 from tessel.script import engine, gate, native
-from tessel.script.calls import Caller
-from tessel.script.containers import Search
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.future import Hooks, make_future, value_of
+from tessel.script.future import Hooks
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
-from tessel.script.objects import Objects
 from tessel.script.options import RunOptions
 from tessel.script.output import Output
 from tessel.script.sites import Sites
-from tessel.script.waits import Waiter
-from tessel.values.codec import encode
 from tessel.values.report import read_report
 from tessel.values.setup import make_setup
 from tessel.wire.script import Report, Summary
+
+if TYPE_CHECKING:
+    from tessel.script.tasks import Task
+    from tessel.script.waits import Waiter
 
 
 class Session(engine.Engine):
@@ -39,59 +39,47 @@ class Session(engine.Engine):
         self._report = options.report and options.report.absolute()
         self._embedded, self._started = embedded, started
         self.is_resumable = True  #: False if no later run could have this job's name.
-        self._lock = lock = threading.RLock()
+        self._lock = threading.RLock()
         self._built = threading.Event()
         self._link = link = Link(
             cluster,
             job,
             make_setup(),
             self._on_progress,
-            lambda: self._objects.sweep(),
+            self._sweep,
             fresh=options.fresh,
             window=options.window or DEFAULT_WINDOW_BYTES,
         )
-        sites = Sites(link)
-        self._objects: Objects = Objects(link.drop, self._release, lock)
-        self._failures = Failures(sites, lambda ticket: self._files.caught(ticket))
-        self._files: Files = Files(
-            link, f"{job} {cluster}", self._plain, self._failures.raise_error
-        )
+        self._sites = Sites(link)
+        self._failures = Failures(self._sites, lambda ticket: self._files.caught(ticket))
+        raise_error = self._failures.raise_error
+        self._files: Files = Files(link, f"{job} {cluster}", gate.value, raise_error)
         self._output = Output(link)
-        self._caller = Caller(link, self._objects, sites, self._files, self._output, lock)
-        self._waiter = Waiter(
-            link, self._objects, self._caller, self._failures, self._files, self._output, lock
-        )
-        self._caller.release = self._waiter.release
-        self._caller.wait_for = self._waiter.wait_for_call
+        self._waiter: Waiter | None = None
         self._built.set()
-        Hooks.drop, Hooks.resolve = link.drop, self._waiter.resolve
-        gate.open_for(self._waiter, self._files)
         os.register_at_fork(after_in_child=self._leave_to_parent)
-        self.call = self._caller.call  # type: ignore[method-assign]
+
+    def call(
+        self, task: "Task", args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
+    ) -> Any:
+        return self._open().caller.call(task, args, kwargs, caller)
 
     def sync(self, value: Any) -> Any:
         self._note_survival()
-        return self._waiter.sync(value, paths=True, explicit=True)
+        return self._open().sync(value, paths=True, explicit=True)
 
     def barrier(self) -> None:
         self._note_survival()
         with self._lock:
-            self._caller.replay()
-            self._link.wait()
-            self._waiter.update_cells(self._objects.all_cells(), partial=True)
+            self._open().update_everything()
             report = self._failures.earliest_unseen()
-            self._files.publish_all(report and report.ticket)
+            self._files.publish_all(None if report is None else report.ticket)
             self._output.catch_up()
         if report is not None:
             self._failures.raise_error(report)
 
     def put(self, value: Any) -> Any:
-        with self._lock:
-            search = Search(paths=False)
-            search.add((value,))
-            if search.met_future or search.trapped:
-                return self._caller.put(value, sys._getframe(2))
-            return make_future(self._link.put(encode([value])))
+        return self._open().caller.put(value, sys._getframe(2))
 
     def scratch(self, name: str) -> Path:
         return self._files.scratch(name)
@@ -110,8 +98,10 @@ class Session(engine.Engine):
             error = late
         finished = finished or not self.is_resumable
         with contextlib.ExitStack() as cleanup:
-            cleanup.callback(self._objects.close)
-            cleanup.callback(lambda: self._embedded and self._embedded.stop(discard=finished))
+            if self._waiter is not None:
+                cleanup.callback(self._waiter.objects.close)
+            if embedded := self._embedded:
+                cleanup.callback(lambda: embedded.stop(discard=finished))
             cleanup.callback(lambda: self._files.close(finished))
             self._output.close()
             try:
@@ -124,11 +114,12 @@ class Session(engine.Engine):
         return error
 
     def _settle(self, error: BaseException | None) -> tuple[BaseException | None, bool]:
-        """Finish what a sequential run would have. Return its exception, and if it got to its end."""
+        """Do what a sequential run would have. Return its exception, and if it got to its end."""
         link, failures = self._link, self._failures
         last = failures.ticket_of(error)
         self._note_survival(but=last)
-        self._caller.replay()
+        if self._waiter is not None:
+            self._waiter.caller.replay()
         while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
             link.wait(link.settled)
         ticket, error = failures.earliest_fatal(error) or (None, error)
@@ -142,14 +133,26 @@ class Session(engine.Engine):
             if (ticket := self._failures.raised.pop()) != but:
                 self._output.release(ticket)
 
-    def _release(self, instance: object) -> None:
-        self._waiter.release([instance])
+    def _open(self) -> "Waiter":
+        """Load the parts that handle values.
 
-    def _plain(self, item: object) -> object:
-        item = value_of(item)
-        if type(item) in native.real_types:
-            self._release(item)
-        return item
+        They import NumPy, which must wait until the script has had its chance to set thread counts.
+        """
+        with self._lock:
+            if self._waiter is None:
+                from tessel.script.waits import Waiter
+
+                self._waiter = Waiter(
+                    self._link, self._sites, self._failures, self._files, self._output, self._lock
+                )
+                Hooks.drop, Hooks.resolve = self._link.drop, self._waiter.resolve
+                gate.open_for(self._waiter, self._files)
+                self.call = self._waiter.caller.call  # type: ignore[method-assign]
+            return self._waiter
+
+    def _sweep(self) -> None:
+        if self._waiter is not None:
+            self._waiter.objects.sweep()
 
     def _on_progress(self, settled: int, reports: list[Report]) -> None:
         self._built.wait()
@@ -181,7 +184,8 @@ class Session(engine.Engine):
 
     def _figures(self, summary: Summary) -> dict[str, float]:
         # The master cannot tell Tessel's own tasks from the user's, so they are shared out.
-        helpers, done = self._caller.helper_tasks, summary.executed + summary.skipped
+        caller = self._waiter.caller if self._waiter else None
+        helpers, done = caller.helper_tasks if caller else 0, summary.executed + summary.skipped
         helpers_done = round(helpers * min(1, done / max(1, self._link.submitted)))
         helpers_skipped = round(helpers_done * summary.skipped / max(1, done))
         own_peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
@@ -191,7 +195,7 @@ class Session(engine.Engine):
             "skipped": summary.skipped - helpers_skipped,
             "helper_tasks": helpers,
             "seconds": time.perf_counter() - self._started,
-            "submit_seconds": self._caller.last_call - self._caller.first_call,
+            "submit_seconds": caller.last_call - caller.first_call if caller else 0.0,
             "task_seconds": summary.task_seconds,
             "master_peak_bytes": summary.master_peak_bytes + own_peak,
             "stored_peak_bytes": summary.stored_peak_bytes,

@@ -27,9 +27,6 @@ class Around(enum.Enum):
 
 
 class Site:
-    __slots__ = ("code", "file", "from_library", "line", "may_wait", "most_references", "name")
-    __slots__ += ("has_escapes", "number", "waits")  # type: ignore[assignment]
-
     def __init__(self, number: int, name: str, frame: FrameType, around: Around) -> None:
         self.number, self.name = number, name
         self.code, self.file, self.line = frame.f_code, frame.f_code.co_filename, frame.f_lineno

@@ -1,8 +1,8 @@
 """Turns `python script.py` into `tessel run script.py`, from the import of Tessel onwards.
 
-The script is already running, compiled without the gate, and no line of it may run twice. So a trace
-function waits until the script is about to begin its next statement, runs the rest of the file in
-the same globals, rewritten, and exits. Functions that exist by then are given rewritten code.
+The script is already running, compiled without the gate, and no line of it may run twice. So a
+trace function waits until the script is about to begin its next statement, runs the rest of the
+file in the same globals, rewritten, and exits. Functions that exist by then get rewritten code.
 """
 
 import ast
@@ -59,7 +59,7 @@ def take_over_if_script() -> None:
 
 
 def _main_frame() -> FrameType | None:
-    """Return the script's own frame, if only the user's code and imports lie between it and here."""
+    """Return the script's own frame, if only imports and the user's code lie on the way to it."""
     frame: FrameType | None = sys._getframe()
     while frame is not None and frame.f_globals.get("__name__", "").partition(".")[0] == "tessel":
         frame = frame.f_back

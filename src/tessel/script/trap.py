@@ -6,10 +6,11 @@ class is unrelated, C code that checks types fails or takes a general path, and 
 memory. A few questions whose answers no task changes are answered without waiting.
 """
 
-import sys
 import types
 from collections.abc import Callable
 from typing import Any, Protocol
+
+import numpy as np
 
 from tessel.script import native
 from tessel.script.forwarding import UNIVERSAL, special_methods
@@ -61,14 +62,14 @@ class Traps:
             if _defined(real, name) in (None, vars(object)[name]):
                 methods[name] = _defined(real, name)
         methods["__getattribute__"] = self._attribute_getter(real)
-        if real is getattr(sys.modules.get("numpy"), "ndarray", None):
+        if real is np.ndarray:
             methods.update(self._array_methods())
         for name, method in methods.items():
             setattr(trap, name, method)
         return trap
 
     def _attribute_getter(self, real: type) -> Callable[[object, str], Any]:
-        is_array = real is getattr(sys.modules.get("numpy"), "ndarray", None)
+        is_array = real is np.ndarray
         is_ordinary = _defined(real, "__getattribute__") is vars(object)["__getattribute__"]
 
         def get(instance: object, name: str) -> Any:
@@ -111,11 +112,10 @@ def _defined(cls: type, name: str) -> Any:
 
 def _gives_view(index: Any, dimensions: int) -> bool:
     """Say whether indexing an array so only describes part of it, and reads nothing."""
-    integer = sys.modules["numpy"].integer
     parts = index if type(index) is tuple else (index,)
     picked = 0
     for part in parts:
-        if type(part) is int or issubclass(type(part), integer):
+        if type(part) is int or issubclass(type(part), np.integer):
             picked += 1
         elif not (type(part) is slice or part is None or part is Ellipsis):
             return False

@@ -12,6 +12,7 @@ from tessel.script.future import PENDING, Future, is_settled, set_value, set_ver
 from tessel.script.link import Link, Value
 from tessel.script.objects import Objects
 from tessel.script.output import Output
+from tessel.script.sites import Sites
 from tessel.values.codec import decode
 from tessel.wire.script import Report
 
@@ -22,15 +23,16 @@ class Waiter:
     def __init__(
         self,
         link: Link,
-        objects: Objects,
-        caller: Caller,
+        sites: Sites,
         failures: Failures,
         files: Files,
         output: Output,
         lock: threading.RLock,
     ) -> None:
-        self._link, self._objects, self._caller, self._failures = link, objects, caller, failures
+        self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
+        self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
+        self.caller = Caller(link, self, sites, files, output, lock)
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
@@ -61,22 +63,27 @@ class Waiter:
         cannot go on with old contents. With `partial`, it gets what the task left in it.
         """
         failed = self._fetch_futures(futures)
-        if trapped := [*trapped, *(f for f in futures if id(f) in self._objects.held)]:
+        if trapped := [*trapped, *(f for f in futures if id(f) in self.objects.held)]:
             with self._lock:
-                blocked = self.update_cells(self._objects.cells_behind(trapped), partial=partial)
+                blocked = self._update_cells(self.objects.cells_behind(trapped), partial=partial)
                 failed += blocked
                 if not blocked:
                     for instance in trapped:
-                        self._objects.touch(instance)
+                        self.objects.touch(instance)
         self._output.catch_up()
         if failed:
             self._failures.raise_error(min(failed, key=lambda report: report.ticket))
 
-    def update_cells(self, cells: list[Cell], *, partial: bool) -> list[Report]:
+    def update_everything(self) -> None:
+        self.caller.replay()
+        self._link.wait()
+        self._update_cells(self.objects.all_cells(), partial=True)
+
+    def _update_cells(self, cells: list[Cell], *, partial: bool) -> list[Report]:
         """Write the cells' versions into their objects, and return the failures met."""
         if not cells:
             return []
-        self._caller.replay(cells)
+        self.caller.replay(cells)
         versions = [cell.version for cell in cells]
         values = self._link.fetch(versions)
         failed = [value for value in values if type(value) is Report]
@@ -87,7 +94,7 @@ class Waiter:
         spoilt = {r.block for cell, value in pairs if type(value) is Report for r in cell.regions}
         for cell, value in pairs:
             if type(value) is not Report and not any(r.block in spoilt for r in cell.regions):
-                self._objects.update(cell, value)
+                self.objects.update(cell, value)
         return failed
 
     def wait_for_call(self, result: Any, ticket: int, cells: list[Cell]) -> Any:
