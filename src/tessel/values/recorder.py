@@ -95,6 +95,8 @@ class Handle:
         object.__setattr__(self, "fields", (recording, number))
 
     def __getattribute__(self, name: str) -> Any:
+        if name == "__class__" and sys._getframe(1).f_globals["__name__"].startswith("tessel."):
+            return Handle
         if name.startswith("__") and name.endswith("__"):
             raise _look(f"asks for its {name}")
         return _fields(self)[0].select("getattr", self, name)
