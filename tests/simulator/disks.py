@@ -67,11 +67,13 @@ class SimulatedDisk(Disk):
     def __init__(self, process, drive, job):
         super().__init__(drive.folder / job)
         self._process, self._drive = process, drive
+        self._unsynced = {}  # Extents, by file.
 
     def write(self, extent, position, data):
         if self._drive.full:
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
         super().write(extent, position, data)
+        self._unsynced.setdefault(self.locate(extent)[0], []).append(extent)
 
     def sync(self, extents, done):
         extents = list(extents)
@@ -79,6 +81,7 @@ class SimulatedDisk(Disk):
 
         def work():
             for path in paths:
+                extents.extend(self._unsynced.pop(path, ()))
                 if os.path.exists(path):
                     self._drive.synced[path] = Path(path).read_bytes()
             self._process.world.checker.synced(self._drive, extents)

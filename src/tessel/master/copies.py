@@ -37,6 +37,7 @@ class Pack:
     visitors: dict[Host, None] = field(default_factory=dict)  #: Left with a log that they read.
     away: set[str] = field(default_factory=set)  #: Nodes that had it, and haven't been seen since.
     doubted: set[int] = field(default_factory=set)
+    untidy: bool = False  #: Its copies may have extents that we never heard of.
     failures: int = 0  #: Repairs in a row that fell short.
     retry_at: float = 0.0
 
@@ -230,7 +231,8 @@ class Copies:
                 self._ask(pack, host, [], [])
         if pack.asked:
             return
-        if pack.doubted:
+        if pack.doubted or pack.untidy:
+            pack.untidy = False
             live = self._extents.references
             doubted = [self._extents[extent] for extent in pack.doubted if live[extent] != FREED]
             pack.doubted.clear()

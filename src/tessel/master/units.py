@@ -74,7 +74,7 @@ class Planner:
                 or tasks.arguments[task + 1] - tasks.arguments[task] > _MAX_ARGUMENT_BYTES // 1024
             ):
                 break
-        return self._describe(list(members), max(_MIN_PATIENCE_SECONDS, 3 * spent))
+        return self._describe(sorted(members), max(_MIN_PATIENCE_SECONDS, 3 * spent))
 
     def _follow(
         self, task: int, members: dict[int, None], spent: float, wanted: object, saturated: bool

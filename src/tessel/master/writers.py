@@ -10,7 +10,7 @@ from dataclasses import dataclass
 
 from tessel.master.copies import Copies, Pack
 from tessel.master.hosts import Host
-from tessel.wire.nodes import Extent, Open, pack_number
+from tessel.wire.nodes import Extent, Open, Seal, pack_number
 
 _MAX_LOG_BYTES = 32 * 2**20
 _MAX_BYTES = 2**30
@@ -82,7 +82,8 @@ class Writers:
         orphans = [n for n, (writer, _) in self._unsealed.items() if writer is host]
         for number in orphans:
             del self._unsealed[number]
-            self._copies.packs[number].sealed = True
+            pack = self._copies.packs[number]
+            pack.sealed = pack.untidy = True
         for writing in self._writing.values():
             writing.due |= writing.partner is host
         return [self._copies.packs[number] for number in orphans]
@@ -102,7 +103,7 @@ class Writers:
         for host, writing in list(self._writing.items()):
             if writing.due and host.member.draining and not host.load:
                 del self._writing[host]
-                host.send(Open(0, host.member.address))  # Never written to: it only seals.
+                host.send(Seal())
             elif writing.due and not host.member.draining:
                 self.prepare(host, now)
 

@@ -6,7 +6,7 @@ from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Network, Transfers
-from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want
+from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want, pack_epoch
 from tessel.wire.work import Part
 
 
@@ -16,6 +16,8 @@ class JobData:
         self.shelf = Shelf(disk)
         self.transfers = Transfers(job, self.shelf, network)
         self.epoch, self.position = disk.load_mark()
+        # Packs that a master has settled. A writer that it gave up on may still be sending.
+        self._sealed: set[int] = set()
 
     def obey(self, epoch: int, position: int) -> None:
         """Remember how far the job's records had got, so that older ones can be recognised."""
@@ -25,13 +27,21 @@ class JobData:
 
     def free(self, order: Free) -> None:
         self.obey(self.epoch, order.position)
+        self._sealed.update(order.packs)
         self.transfers.free(order.extents, order.packs)
 
+    def packs(self) -> list[int]:
+        return sorted(self.shelf.packs() | self.transfers.packs())
+
     def vacate(self) -> None:
-        self.transfers.free([], list(self.shelf.packs()))
+        self.transfers.free([], self.packs())
 
     def keep(self, request: Keep, answer: Answer) -> None:
         """Mirror a round of another node's outcomes."""
+        pack = request.extents[0].pack
+        if pack in self._sealed or pack_epoch(pack) < self.epoch:
+            answer(None)
+            return
         try:
             for extent, data in zip(request.extents, request.data, strict=True):
                 if data is not None and checksum(data) == extent.checksum:
@@ -50,7 +60,9 @@ class JobData:
         for extent in order.doubted:
             self.shelf.doubt(extent)
         if trim:
-            self.shelf.trim(order.pack, order.extents)
+            self._sealed.add(order.pack)
+            here = self.shelf.extents(order.pack) | self.transfers.arriving(order.pack)
+            self.transfers.free(list(here.difference(order.extents)), [])
         wants = [Want(extent, order.sources) for extent in order.extents]
         self._make_durable(wants, finish, urgent=False, account=order.pack if trim else None)
 

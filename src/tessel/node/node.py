@@ -52,10 +52,7 @@ class Node:
         elif line in self._caretakers and isinstance(message, wire.Hold):
             self._caretakers[line].hold(message, line.send, trim=False)
         elif line in self._caretakers and isinstance(message, wire.Vacate):
-            data = self._caretakers[line]
-            # A master that has come back may have stored what the caretaker never heard of.
-            if all(session.data is not data for session in self._sessions.values()):
-                data.vacate()
+            self._caretakers[line].vacate()
         else:
             raise ProtocolError(
                 f"{type(message).__name__} from a peer that is not the job's master"
@@ -108,13 +105,16 @@ class Node:
             line.close()
             return
         data = self._data(attach.job)
-        line.send(wire.Attached(sorted(data.shelf.packs()), data.epoch, data.position))
+        if attach.setup is None and any(other.data is data for other in self._sessions.values()):
+            line.close()  # The job has a master, which would never learn of a caretaker's copies.
+            return
+        line.send(wire.Attached(data.packs(), data.epoch, data.position))
         if attach.setup is None:
             self._caretakers[line] = data
         elif attach.epoch < data.epoch:
             line.close()
         else:
-            self._disconnect(data, caretakers=False)
+            self._disconnect(data)
             data.obey(attach.epoch, data.position)
             self._sessions[line] = Session(
                 attach,
@@ -126,10 +126,9 @@ class Node:
                 self._machine.make_workers,
             )
 
-    def _disconnect(self, data: JobData, *, caretakers: bool) -> None:
+    def _disconnect(self, data: JobData) -> None:
         lines = [line for line, session in self._sessions.items() if session.data is data]
-        if caretakers:
-            lines += [line for line, tended in self._caretakers.items() if tended is data]
+        lines += [line for line, tended in self._caretakers.items() if tended is data]
         for line in lines:
             self.on_close(line)
             line.close()
@@ -137,7 +136,7 @@ class Node:
     def _discard(self, job: str, done: Callable[[], None]) -> None:
         if data := self._jobs.pop(job, None):
             self._finished.add(job)
-            self._disconnect(data, caretakers=True)
+            self._disconnect(data)
             self._sent_bytes += data.transfers.sent_bytes
             data.transfers.stop()
             data.shelf.disk.destroy(done)

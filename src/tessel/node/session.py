@@ -74,9 +74,10 @@ class Session:
             case Define(number, kind):
                 self._kinds[number] = kind
                 self._workers.define(message)
+            case wire.Seal():
+                self._seal()
             case wire.Open():
-                if self._writer:
-                    self._writer.seal()
+                self._seal()
                 self._writer = PackWriter(
                     self.data.id,
                     message,
@@ -161,6 +162,11 @@ class Session:
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
         self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
         self._writer.commit()
+
+    def _seal(self) -> None:
+        if self._writer:
+            self._writer.seal()
+        self._writer = None
 
     def _give_back(self, cores: int, widest: int) -> None:
         waiting = [b for b in self._bookings.values() if not b.started and b.cores <= widest]

@@ -6,7 +6,6 @@ one as somebody who knows their checksums asks for them.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
 from itertools import groupby
 
 from tessel.store.disk import Disk
@@ -34,6 +33,9 @@ class Shelf:
 
     def packs(self) -> set[int]:
         return {*self._extents, *self.inherited}
+
+    def extents(self, pack: int) -> set[Extent]:
+        return self._extents.get(pack, set())
 
     def add(self, extent: Extent, part: Part) -> None:
         """Store a part that was made on this machine. Raises OSError if the disk is full."""
@@ -70,15 +72,10 @@ class Shelf:
         ):
             self._dead_pages[extent.pack].update(pages(extent))
 
-    def trim(self, pack: int, live: Iterable[Extent]) -> None:
-        """Erase all of a pack but `live`, each of which has been looked for already."""
-        for extent in self._extents.get(pack, set()).difference(live):
-            self.erase(extent)
-
     def account_for(self, pack: int, keep: set[Extent]) -> None:
         """Erase what an inherited pack holds besides `keep` and what is on the shelf."""
         if self.inherited.pop(pack, None) is not None:
-            self.disk.trim(pack, keep | self._extents.get(pack, set()))
+            self.disk.trim(pack, keep | self.extents(pack))
 
     def drop(self, packs: list[int]) -> None:
         for pack in packs:

@@ -119,6 +119,9 @@ class Transfers:
         self._shelf.inherited.clear()
         self._active = 2 * _PULLS_AT_ONCE  # Nothing more can start.
 
+    def packs(self) -> set[int]:
+        return {extent.pack for extent in self._pulls}
+
     def arriving(self, pack: int) -> set[Extent]:
         """Return the pack's extents that are being fetched or checked."""
         return {e for group in (self._pulls, *self._checking) for e in group if e.pack == pack}

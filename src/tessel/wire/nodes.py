@@ -54,6 +54,10 @@ class Open(Message):
     partner: Address
 
 
+class Seal(Message):
+    """Seal the pack that outputs go to. No more work follows before the next Open."""
+
+
 class Run(Message):
     unit: int
     priority: int  #: Lowest first.
@@ -125,7 +129,7 @@ class Reply(Message):
     data: bytes | None
 
 
-FromMaster = Define | Open | Run | Cancel | Recall | Hold | Free | Vacate | Discard
+FromMaster = Define | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
 ToNode = Attach | FromMaster | Read | Keep
 
 

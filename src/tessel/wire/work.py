@@ -39,7 +39,7 @@ Call = tuple[int, int, int, bytes, list[int]]
 
 
 class Body(Record):
-    """A unit: calls for one worker to run in order. Later ones may read earlier ones' outputs."""
+    """A unit: calls for one worker, in program order. Later ones may read earlier ones' outputs."""
 
     calls: list[Call]
     unstored: list[int]  #: Outputs that nothing outside these calls can ever read.
