@@ -1,0 +1,1 @@
+"""Tessel's benchmarks. Run `python -m bench --list` in the checkout."""
