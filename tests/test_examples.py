@@ -1,0 +1,52 @@
+"""The example and the benchmarks, run as a user would run them, at small sizes."""
+
+import json
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.support.clusters import running_cluster
+from tests.support.commands import Command
+from tests.support.scripts import ORACLE, PYTHON, SEQUENTIAL, assert_same, read_files
+
+ROOT = Path(__file__).parents[1]
+EXAMPLE = ROOT / "examples" / "ensemble.py"
+SMALL = ["--members", "5", "--years", "6"]
+
+
+@pytest.fixture(scope="module")
+def expected(tmp_path_factory):
+    outcome = ORACLE.run(tmp_path_factory.mktemp("oracle"), EXAMPLE, args=SMALL)
+    assert outcome.status == 0, str(outcome)
+    assert "Mean warming 0.0" in outcome.stdout
+    assert not outcome.files
+    return outcome
+
+
+@pytest.mark.parametrize("runner", [SEQUENTIAL, PYTHON], ids=["sequential", "embedded"])
+def test_the_example_prints_the_line_by_line_answer(runner, expected, tmp_path):
+    before = read_files(EXAMPLE.parent)
+    assert_same(expected, runner.run(tmp_path, EXAMPLE, args=SMALL))
+    assert read_files(EXAMPLE.parent) == before
+
+
+def test_the_example_prints_the_same_on_four_nodes_of_four_slots(expected, tmp_path):
+    work = tmp_path / "work"
+    work.mkdir()
+    with running_cluster(tmp_path / "cluster", nodes=4, slots=4) as cluster:
+        outcome = cluster.runner.run(work, EXAMPLE, args=SMALL)
+    assert_same(expected, outcome)
+    assert outcome.report["executed"] >= 5 * (1 + 2 * 7)
+
+
+def test_the_benchmark_command_checks_and_reports_workloads(tmp_path):
+    results = tmp_path / "results.jsonl"
+    names = ["flat", "stencil", "directories"]
+    options = ["--runs", 1, "--size", 5, "--nodes", 2, "--slots", 1, "--json", results]
+    with Command([sys.executable, "-m", "bench", *names, *options], folder=ROOT) as command:
+        assert command.wait() == 0, str(command)
+        assert "\nstencil.efficiency_pct " in command.stdout
+    lines = [json.loads(line) for line in results.read_text().splitlines()]
+    assert [line["case"] for line in lines] == names
+    assert all(line["wall_s"]["median"] > 0 for line in lines)
