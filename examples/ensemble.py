@@ -26,7 +26,7 @@ def draw_parameters(seed: int, member: int) -> dict:
     random = np.random.default_rng([seed, member])
     feedback = random.uniform(1.6, 2.5)
     return {
-        "A": 232.0 - 14.0 * feedback,  # W/m2, tuned to keep today's climate near 14 C.
+        "A": 234.0 - 14.0 * feedback,  # W/m2, tuned to keep today's climate near 14 C.
         "B": feedback,  # W/m2/K
         "C": random.uniform(5.0, 9.0),  # W yr/m2/K: a mixed layer of 40 to 70 m.
         "D": random.uniform(0.45, 0.65),  # W/m2/K
