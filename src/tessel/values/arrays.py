@@ -109,7 +109,7 @@ def _split_interleaved(run: list[int], arrays: Sequence[np.ndarray]) -> list[lis
         return [run]
     label = {position: position for position in run}
     for first, second in itertools.combinations(run, 2):
-        if np.may_share_memory(arrays[first], arrays[second], max_work=10**5):  # type: ignore[call-overload,call-arg,unused-ignore]
+        if np.may_share_memory(arrays[first], arrays[second], max_work=10**5):  # type: ignore[arg-type]
             old, new = label[second], label[first]
             label = {position: new if mark == old else mark for position, mark in label.items()}
     return [[p for p in run if label[p] == mark] for mark in set(label.values())]

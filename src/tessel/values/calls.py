@@ -152,8 +152,11 @@ class Program:
         found, options = self.reach, self.options
         shape = options.results, options.split
         compiled = [k for k in found.recipes if is_compiled_function(type(catalog.objects[k]))]
-        parts = found.recipes, found.static, list(found.dynamic), compiled, sorted(found.libraries)
-        code = Code(self._key, *shape, *parts, found.sources, state.data)
+        contents: tuple[Any, Any, Any, Any]
+        contents = found.recipes, found.static, list(found.dynamic), compiled
+        code = Code(
+            self._key, *shape, *contents, sorted(found.libraries), found.sources, state.data
+        )
         # The environment as a whole differs from run to run, but what the code asks for matters.
         variables = [(name, os.environ[name]) for name in sorted(found.words & os.environ.keys())]
         arguments = sys.argv[1:] if "argv" in found.words else None
@@ -233,7 +236,8 @@ class PackedTask:
         program = self._program
         encoder = Encoder(self._packer.refer)
         node, positions, found = encoder.node, encoder.positions, program.reach
-        groups, bound, positional, keywords = [], [], [], None
+        groups: list[Any] = []
+        bound, positional, keywords = [], [], None
         try:
             for group in writes:
                 if type(group) is int:

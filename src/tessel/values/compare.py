@@ -58,10 +58,7 @@ class _Comparison:
             return None if old.__name__ == new.__name__ else ""
         if isinstance(old, collections.defaultdict):
             return self._entries(dict(old), self._without_defaults(old, new))
-        if reducers.is_plain(cls):
-            found = self._attributes(old, new)
-        else:
-            found = self._reduced(old, new)
+        found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
         return None if found is None or _library_finds_equal(old, new) else found
 
     def _first(self, pairs: Iterable[tuple[str, Any, Any]]) -> str | None:
@@ -163,8 +160,8 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
     if home.startswith("pandas") and hasattr(old, "iloc"):
         labels = [([axis.names for axis in frame.axes], frame.attrs) for frame in (old, new)]
         same_name = old.ndim == 2 or old.name == new.name
-        return bool(old.equals(new)) and same_name and difference(*labels) is None
+        return bool(old.equals(new)) and same_name and difference(labels[0], labels[1]) is None
     if home.startswith("xarray") and hasattr(old, "identical"):
         encodings = [getattr(value, "encoding", None) for value in (old, new)]
-        return bool(old.identical(new)) and difference(*encodings) is None
+        return bool(old.identical(new)) and difference(encodings[0], encodings[1]) is None
     return False

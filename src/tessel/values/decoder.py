@@ -170,7 +170,8 @@ def _overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
         np.ndarray.resize(target, source.shape)
     if target.flags.writeable:
         np.copyto(np.ndarray.view(target, np.ndarray), source)
-        target.flags.writeable = source.flags.writeable
+        if not source.flags.writeable:
+            target.flags.writeable = False
     return target
 
 

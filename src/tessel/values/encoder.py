@@ -9,7 +9,6 @@ import datetime
 import decimal
 import enum
 import fractions
-import functools
 import marshal
 import pathlib
 import re
@@ -208,7 +207,7 @@ class Encoder:
         if (function := definitions.task_function(value)) is not value:
             return self.node(function)
         first = len(self.objects) + 1
-        plain = _is_plain(type(value))
+        plain = reducers.is_plain(type(value))
         node = self._user_instance(value, key) if plain else self._object(value, key)
         self.sealed.append((range(first, len(self.objects)), value))
         return node
@@ -220,7 +219,7 @@ class Encoder:
         maker, arguments, state, items, pairs, setter = (*reduction, None, None, None, None)[:6]
         number = self._number(value, key)
         self.numbers[key] = _UNDER_CONSTRUCTION
-        making = self.node(maker), self.each(arguments, lambda _: "")
+        making = self.node(maker), self.each(arguments or (), lambda _: "")
         self.numbers[key] = number
         filling = (
             state,
@@ -339,7 +338,6 @@ def _remember_import(value: Any, name: tuple[str, str]) -> Node:
     return node
 
 
-_is_plain = functools.cache(reducers.is_plain)
 _imported: dict[int, tuple[Node, Any]] = {}
 Handler = Callable[[Encoder, Any, int], Node]
 _HANDLERS: dict[type, Handler] = {
@@ -366,7 +364,7 @@ def _choose_handler(cls: type) -> Handler:
     elif issubclass(cls, CONSTANT_TYPES):
         handler = Encoder._constant
     elif is_user_class(cls):
-        handler = Encoder._user_instance if _is_plain(cls) else Encoder._object
+        handler = Encoder._user_instance if reducers.is_plain(cls) else Encoder._object
     else:
         handler = Encoder._library_instance
     _HANDLERS[cls] = handler

@@ -93,7 +93,12 @@ class _NumpyFinder:
         spec: Any = name == "numpy.random" and importlib.machinery.PathFinder.find_spec(name, path)
         if spec:
             execute = spec.loader.exec_module
-            spec.loader.exec_module = lambda module: (execute(module), _watch_numpy(module))
+
+            def execute_and_watch(module: ModuleType) -> None:
+                execute(module)
+                _watch_numpy(module)
+
+            spec.loader.exec_module = execute_and_watch
         return spec or None
 
 

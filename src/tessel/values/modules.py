@@ -1,13 +1,22 @@
 """Which code is the user's own, and travels by value, and which is installed on every node."""
 
 import functools
+import importlib
 import os
 import sys
+from collections.abc import Callable
 from types import ModuleType
-from typing import Any
+from typing import Any, TypeVar, cast
 
 _STANDARD_LIBRARY = os.path.dirname(os.path.realpath(os.__file__)) + os.sep
 _TESSEL = os.path.dirname(os.path.dirname(os.path.realpath(__file__))) + os.sep
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+
+def by_class(function: Function) -> Function:
+    """Cache a function of a class. Type checkers doubt that a class is hashable."""
+    return cast(Function, functools.cache(function))
 
 
 @functools.cache
@@ -40,7 +49,7 @@ def is_user_module(module: ModuleType) -> bool:
 
 
 def is_user_class(cls: type) -> bool:
-    module = sys.modules.get(cls.__module__)
+    module = _nearest_module(cls.__module__)
     return module is None or is_user_module(module)
 
 
@@ -52,14 +61,23 @@ def find_import(value: Any, name: str | None = None) -> tuple[str, str] | None:
     home = getattr(value, "__module__", None)
     # Compiled functions, such as SciPy's ufuncs, may not say where they live.
     for candidate in [home] if isinstance(home, str) else _modules_that_hold(value, name):
-        module = sys.modules.get(candidate)
-        if isinstance(module, ModuleType) and not is_user_module(module):
-            found: Any = module
+        module = _nearest_module(candidate)
+        if module is not None and not is_user_module(module):
+            try:
+                found: Any = importlib.import_module(candidate)
+            except ImportError:
+                continue
             for part in name.split("."):
                 found = getattr(found, part, None)
             if found is value:
                 return candidate, name
     return None
+
+
+def _nearest_module(name: Any) -> ModuleType | None:
+    """Return a module or else its package: a class may name one that is not loaded yet."""
+    module = sys.modules.get(name) or sys.modules.get(str(name).partition(".")[0])
+    return module if isinstance(module, ModuleType) else None
 
 
 def _modules_that_hold(value: Any, name: str) -> list[str]:

@@ -58,7 +58,6 @@ class Stranded:
         raise misuse(object.__getattribute__(self, "message"))
 
 
-for (
-    _operation
-) in "setattr call bool len iter next contains getitem setitem enter exit repr eq".split():
+_USES = "setattr call bool len iter next contains getitem setitem enter exit repr eq"
+for _operation in _USES.split():
     setattr(Stranded, f"__{_operation}__", Stranded.__getattribute__)

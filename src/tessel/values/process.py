@@ -105,8 +105,9 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     context.prec, context.rounding = meaning.precision
     sys.argv[:] = manner.arguments
     sys.path += [entry for entry in manner.search_path if entry not in sys.path]
+    libraries_own = [entry for entry in warnings.filters if not _is_everywhere(entry[2])]
     warnings.resetwarnings()
-    warnings.filters.extend(manner.filters)  # type: ignore[attr-defined]
+    warnings.filters.extend(libraries_own + manner.filters)  # type: ignore[attr-defined]
     _restore_loggers(manner.loggers)
     sys.setrecursionlimit(manner.recursion_limit)
     os.umask(manner.umask)

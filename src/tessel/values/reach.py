@@ -9,8 +9,8 @@ functions, classes, closures and the attributes of the user's modules. Each plac
   each call, like an argument.
 
 A task can also meet code that it does not name, such as the methods of an object that another task
-returned. So a task that takes versions reaches the catalog's portable definitions too. They stay out
-of its digest where the digest of the task that made the value covers them.
+returned. So a task that takes versions reaches the catalog's portable definitions too. They stay
+out of its digest where the digest of the task that made the value covers them.
 """
 
 import builtins
@@ -60,7 +60,7 @@ _STATIC_TYPES = (
 #: Tables and caches that Python's own class and function builders make, and no script changes.
 _BOOKKEEPING = ("__dataclass", "__annotations__", "__pydantic", "__attrs", "__protocol", "__signa")
 _BOOKKEEPING += ("_member_", "_value2member", "_unhashable_", "_hashable_", "_field_defaults")  # type: ignore[assignment]
-_PRIVATE_CELLS = {"repr_running", "dispatch_cache", "cache_token"}
+_PRIVATE_CELLS = {"repr_running", "cache_token"}
 _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
 _ANY_MODULE = {"import_module", "__import__"}
@@ -203,9 +203,9 @@ class Reach:
             else:
                 self._add_static(place, value)
         if type(owner) is Namespace and name in self._passed and place in self.static:
-            if key := catalog.keys.get(id(definitions.task_function(value))):
-                if not isinstance(value, ModuleType):
-                    catalog.make_portable(key)
+            key = catalog.keys.get(id(definitions.task_function(value)))
+            if key and not isinstance(value, ModuleType):
+                catalog.make_portable(key)
 
     def _add_static(self, place: PlaceKey, value: Any) -> None:
         found: list[str] = []

@@ -140,8 +140,12 @@ def finish(handle: Handle) -> bytes:
 
 def replay(target: Any, *logs: bytes) -> None:
     """Apply logs to the accumulator, in order."""
-    for log in logs:
-        _Replay(target).run(log)
+    for number, log in enumerate(logs):
+        try:
+            _Replay(target).run(log)
+        except Exception as error:
+            vars(error)["tessel_log"] = number  # So that the script can name the call.
+            raise
 
 
 class _Replay:

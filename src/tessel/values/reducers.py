@@ -15,6 +15,7 @@ import pathlib
 import sys
 import types
 import uuid
+import weakref
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,7 @@ import cloudpickle
 import numpy as np
 
 from tessel.values.errors import CannotTravel
+from tessel.values.modules import by_class
 
 Reduction = tuple[Any, ...]
 
@@ -35,7 +37,7 @@ _BASES = {object, set, collections.defaultdict, collections.deque, list, *_MAPPI
 _HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
 
 
-def reduce(value: Any) -> Reduction | str:
+def reduce(value: Any) -> Any:
     """Return a reduction, or the name under which `value`'s module holds it."""
     try:
         return _reducer(type(value))(value)
@@ -45,6 +47,7 @@ def reduce(value: Any) -> Reduction | str:
         raise CannotTravel(f"it is a {type(value).__qualname__} ({error})") from None
 
 
+@by_class
 def is_plain(cls: type) -> bool:
     """Return whether an instance of `cls` is nothing but its `__dict__`."""
     simple = _reducer(cls) is _reduce_instance and _compiled_base(cls) is object
@@ -111,7 +114,7 @@ def reset(target: Any, fresh: Any) -> None:
         target.bit_generator.__setstate__(fresh.bit_generator.__getstate__())
 
 
-@functools.cache
+@by_class
 def _reducer(cls: type) -> Callable[[Any], Any]:
     if cls in _RULES:
         return _RULES[cls]
@@ -134,10 +137,10 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
     authors = {c for c in authors if "_fields" not in vars(c)} - {collections.Counter}
     if _compiled_base(cls) in _BASES and authors <= _BASES and cls is not object:
         return _reduce_instance
-    return lambda value: type(value).__reduce_ex__(value, 4)
+    return _reduce_as_pickle_does
 
 
-@functools.cache
+@by_class
 def _compiled_base(cls: type) -> Any:
     """Return the nearest ancestor that was not made by a `class` statement."""
     while cls.__flags__ & _HEAP_TYPE and not cls.__flags__ & _IMMUTABLE_TYPE:
@@ -156,7 +159,7 @@ def _own_slots(cls: type) -> dict[str, Any]:
     return {n: slot for n, slot in vars(cls).items() if type(slot) is types.MemberDescriptorType}
 
 
-@functools.cache
+@by_class
 def _slots(cls: type) -> dict[str, Any]:
     return {name: slot for c in reversed(cls.__mro__) for name, slot in _own_slots(c).items()}
 
@@ -177,6 +180,11 @@ def _set_contents(value: Any, base: Any, contents: Any) -> None:
             base.__setitem__(value, key, item)
     else:
         (base.update if base is set else base.extend)(value, contents)
+
+
+def _reduce_as_pickle_does(value: Any) -> Any:
+    cls: Any = type(value)
+    return cls.__reduce_ex__(value, 4)
 
 
 def _reduce_instance(value: Any) -> Reduction:
@@ -300,6 +308,12 @@ def _reduce_vectorized(value: np.vectorize) -> Reduction:
     return _new, (np.vectorize,), (None, vars(value) | {"_ufunc": {}}), None, None, _fill
 
 
+def _reduce_weak_keys(table: Any) -> Reduction:
+    # From classes to functions, it is the cache of a `singledispatch` function.
+    is_cache = all(isinstance(key, type) and callable(item) for key, item in table.items())
+    return weakref.WeakKeyDictionary, (), None, None, () if is_cache else table.items()
+
+
 def _refuse_file(file: Any) -> Reduction:
     raise CannotTravel(f"it is an open file ({getattr(file, 'name', type(file).__name__)!r})")
 
@@ -325,6 +339,7 @@ _RULES: dict[type, Callable[[Any], Any]] = {
     type({}.values()): lambda view: (_mapping_view, ("values", dict(enumerate(view)))),
     type({}.items()): lambda view: (_mapping_view, ("items", dict(view))),
     memoryview: _reduce_view,
+    weakref.WeakKeyDictionary: _reduce_weak_keys,
     np.vectorize: _reduce_vectorized,
     functools.cached_property: _reduce_cached_property,
     functools._lru_cache_wrapper: _reduce_cached_function,

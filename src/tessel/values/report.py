@@ -18,10 +18,11 @@ class Shared(NamedTuple):
     whole: bool  #: The output is that very object.
     fingerprint: int  #: Of the argument, as the task left it.
     partner: int | None  #: The argument's own output, if the task writes it; or another result.
+    parts: list[tuple[int, int]]  #: Fingerprints of some objects that meet: the output's, its own.
 
 
 class Failure(NamedTuple):
-    encoded: bytes | None  #: None if the exception cannot travel.
+    encoded: bytes  #: Empty if the exception cannot travel.
     type_name: str
     base_name: str  #: The nearest built-in class.
     message: str
@@ -74,7 +75,7 @@ def read_report(data: bytes | memoryview) -> TaskReport:
 
 
 def _stand_in(failure: Failure) -> BaseException:
-    """Return an exception with the name, message and built-in base of one that cannot be rebuilt."""
+    """Imitate the name, message and built-in base of an exception that cannot be rebuilt."""
     base = getattr(builtins, failure.base_name)
     if issubclass(base, BaseExceptionGroup):
         base = Exception

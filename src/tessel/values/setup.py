@@ -8,6 +8,7 @@ import os
 import platform
 import re
 import sys
+import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
@@ -52,10 +53,19 @@ def adopt(setup: Setup) -> None:
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):
-            importlib.import_module(library)
+            import_quietly(library)
     installed = _installed()
     _script_versions.update((k, v) for k, v in versions.items() if installed.get(k, v) != v)
     require_same_packages()
+
+
+def import_quietly(library: str) -> None:
+    """Import a library without the warnings that the script has shown already."""
+    show, warnings.showwarning = warnings.showwarning, lambda *_, **__: None
+    try:
+        importlib.import_module(library)
+    finally:
+        warnings.showwarning = show
 
 
 def require_same_packages() -> None:

@@ -1,12 +1,11 @@
 """Library objects of which each process has its own, and which therefore travel by name."""
 
 import enum
-import functools
 import sys
 import types
 from typing import Any
 
-from tessel.values.modules import find_import, is_user_module
+from tessel.values.modules import by_class, find_import, is_user_module
 
 Name = tuple[str, str]  #: A module, and a dotted name in it. An empty one is the module itself.
 
@@ -50,7 +49,7 @@ def find_definition(value: Any) -> Name | None:
     return find_import(value)
 
 
-@functools.cache
+@by_class
 def _instances(cls: type) -> dict[int, tuple[Name, Any]]:
     home = cls.__module__
     module = sys.modules.get(home)

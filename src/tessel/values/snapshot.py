@@ -71,9 +71,8 @@ class Snapshot:
 
     def _take(self) -> Any:
         values = self._values
-        if len(values) == 1 and type(array := values[0]) is np.ndarray and not self._mapped:
-            if array.flags.c_contiguous and array.dtype.kind in "biufc" and not self._foreign:
-                return array.shape, array.dtype, codec.checksum(array)
+        if len(values) == 1 and not (self._mapped or self._foreign) and _is_simple(values[0]):
+            return values[0].shape, values[0].dtype, codec.checksum(values[0])
         encoding = codec.Encoding(values, self._refer if self._foreign else None, views=False)
         return encoding.tree, list(encoding.encoder.positions), [*map(self._mark, encoding.buffers)]
 
@@ -98,6 +97,10 @@ def changed_read(what: str, path: str, *, is_argument: bool) -> TaskMisuse:
         f"the task changed {what}{where}, which the script and other tasks would never see. Pass it"
         " as a ReadWrite or Accumulate argument, or return the new value"
     )
+
+
+def _is_simple(value: Any) -> bool:
+    return type(value) is np.ndarray and value.flags.c_contiguous and value.dtype.kind in "biufc"
 
 
 def _page_faults() -> int:

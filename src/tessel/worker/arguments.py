@@ -1,9 +1,10 @@
 """One call's arguments in a worker (see `tessel.values.calls`), and what the task did to them."""
 
+import itertools
 import marshal
 import operator
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -15,7 +16,6 @@ from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
-from tessel.values.recorder import Handle
 from tessel.values.snapshot import Mapped, Snapshot, changed_read
 from tessel.wire.work import Call
 from tessel.worker.programs import Program
@@ -42,7 +42,9 @@ class Arguments(Decoder):
         )
         Decoder.__init__(self, table, blocks)
         self._writing = True
-        self.writes = [group if type(group) is int else self.each(group) for group in writes]
+        self.writes: list[Any] = [
+            group if type(group) is int else self.each(group) for group in writes
+        ]
         self._writing, self._own, self.flat = False, len(self.objects), 0
         self.bound = self.each(bound) if bound else bound
         if bound and binding:
@@ -138,24 +140,20 @@ class Arguments(Decoder):
     def name_of(self, value: Any) -> str:
         return next((f"`{name}`" for name, given, _ in self.named() if given is value), "an array")
 
-    def kept_names(self) -> list[str]:
-        """Return the names of the read values that something new refers to a part of."""
-        counts = list(map(sys.getrefcount, self._held))
-        kept = {
-            id(v) for v, old, new in zip(self._held, self._counts, counts, strict=True) if old < new
-        }
-        written = {id(member) for group in self.writes for member in group}
-        return [
-            name
-            for name, value, _ in self.named()
-            if type(value) not in ATOMS and id(value) not in written
-            if _meets(mutable_objects([value], self.outside(written)), kept)
-        ]
+    def kept_ids(self) -> set[int]:
+        """Return the ids of the read objects that something new refers to."""
+        risen = list(map(operator.lt, self._counts, map(sys.getrefcount, self._held)))
+        return set(map(id, itertools.compress(self._held, risen)))
 
-    @staticmethod
-    def outside(ids: set[int]) -> Callable[[Any], Ref | None]:
-        """Return a hook that keeps a walk out of these objects."""
-        return lambda value: Ref(0) if id(value) in ids or type(value) is Handle else None
+    def reads(self) -> dict[str, list[Any]]:
+        """Return the mutable objects in each value that the task may only read, by its name."""
+        written = {id(member) for group in self.writes for member in group}
+
+        def refer(value: Any) -> Ref | None:
+            return Ref(0) if id(value) in written else None
+
+        given = [(name, value) for name, value, _ in self.named() if type(value) not in ATOMS]
+        return {name: mutable_objects([value], refer) for name, value in given}
 
     def block_hash(self, block: np.ndarray) -> int:
         loaded = [kept for kept in self._kept.values() if type(kept) is Loaded]
@@ -214,12 +212,10 @@ class Arguments(Decoder):
             if value is changed:
                 return changed_read(name, path, is_argument=is_argument)
         known = set(map(id, loaded.objects))
-        for name, value, is_argument in self.named():
-            if _meets(mutable_objects([value], self.outside(set())), known):
+        reads = self.reads()
+        for name, _, is_argument in self.named():
+            objects = reads.get(name, [])
+            bases = [value.base for value in objects if isinstance(value, np.ndarray)]
+            if not known.isdisjoint(map(id, objects + bases)):
                 return changed_read(name, "", is_argument=is_argument)
         return changed_read("?", path, is_argument=True)
-
-
-def _meets(objects: list[Any], ids: set[int]) -> bool:
-    bases = [value.base for value in objects if isinstance(value, np.ndarray)]
-    return not ids.isdisjoint(map(id, objects + bases))

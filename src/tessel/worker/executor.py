@@ -23,7 +23,7 @@ from tessel.worker.arguments import Arguments
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.sandbox import Sandbox
-from tessel.worker.sharing import find_sharing, is_mutable
+from tessel.worker.sharing import assume_sharing, find_sharing, is_mutable
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.versions import Versions
 
@@ -67,7 +67,7 @@ class Executor:
         outputs: Outputs,
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
-        """Run calls in order. Return the seconds of each one started, and whether the last failed."""
+        """Run calls in order. Return each started one's seconds, and whether the last failed."""
         self._outputs = outputs
         self._versions.begin(calls, unstored, inputs, outputs)
         self._sandbox.begin(calls, unstored, inputs, outputs)
@@ -246,9 +246,15 @@ class Executor:
         kept = bool(mutable) and arguments.may_have_kept()
         if not kept and len(mutable) < 2:
             return []
-        walk = len(mutable) > 1 or mutable[0] < program.results
-        walk = walk or call[1] + 1 + mutable[0] not in self._versions.unstored
-        shared = find_sharing(arguments, groups, reads=kept, walk=walk)
+        only = mutable[0]
+        if (
+            len(mutable) == 1
+            and only >= program.results
+            and call[1] + 1 + only in self._versions.unstored
+        ):
+            shared = assume_sharing(arguments, groups, only)
+        else:
+            shared = find_sharing(arguments, groups, reads=kept)
         if shared:
             self._reporting().shared = shared
         return shared
@@ -274,10 +280,9 @@ class Executor:
             self._add(version, codec.encode(group))
             return
         encoding = codec.Encoding(group)
-        if not self._restore_paths(encoding) and self._has_files and not shared:
-            if self._versions.hand_on(version, group):
-                return
-        self._add(version, encoding.pieces(shared=shared))
+        as_it_is = not self._restore_paths(encoding) and not shared
+        if not (as_it_is and self._versions.hand_on(version, group)):
+            self._add(version, encoding.pieces(shared=shared))
 
     def _restore_paths(self, encoding: codec.Encoding) -> bool:
         """Put the script's paths in place of the task's private ones, if there are any."""

@@ -17,15 +17,13 @@ def describe(error: BaseException, task: str, encode: Callable[[list[object]], b
     base = next(c for c in type(error).__mro__ if c.__module__ == "builtins")
     heading = f"Raised in task {task}" + (":\n" if text else ".")
     try:
-        encoded: bytes | None = encode([error])
+        encoded = encode([error])
     except Exception:
         encoded = _encode_what_travels(error, encode)
     return Failure(encoded, type(error).__name__, base.__name__, str(summary), heading + text)
 
 
-def _encode_what_travels(
-    error: BaseException, encode: Callable[[list[object]], bytes]
-) -> bytes | None:
+def _encode_what_travels(error: BaseException, encode: Callable[[list[object]], bytes]) -> bytes:
     """Keep the exception's class, with text in place of the parts that cannot travel."""
 
     def substitute(value: object) -> object:
@@ -42,4 +40,4 @@ def _encode_what_travels(
         reducers.set_attributes(error, {name: substitute(value) for name, value in names.items()})
         return encode([error])
     except Exception:
-        return None
+        return b""

@@ -5,7 +5,6 @@ so a task can never see a value that was meant for another.
 """
 
 import functools
-import importlib
 import linecache
 from collections.abc import Callable
 from typing import Any
@@ -94,7 +93,7 @@ class Program:
         for file, lines in code.sources.items():
             linecache.cache[file] = 0, None, lines, file
         for library in code.libraries:
-            importlib.import_module(library)
+            setup.import_quietly(library)
         catalog.recipes |= {
             key: functools.partial(_build, data) for key, data in code.recipes.items()
         }

@@ -4,6 +4,8 @@ Line by line, a change to such an object would show in both. Once stored they ar
 script must be told.
 """
 
+import functools
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -14,67 +16,78 @@ from tessel.values.nodes import ATOMS
 from tessel.values.report import Shared
 from tessel.worker.arguments import Arguments
 
+_MAX_PARTS = 8
 
-def find_sharing(
-    arguments: Arguments, groups: list[list[Any]], *, reads: bool, walk: bool
-) -> list[Shared]:
-    """Return what the outputs share with each other and, if `reads`, with what the task read.
-
-    Without `walk`, the one mutable output is taken to share whatever the task kept, since looking
-    through a growing list at each link of a chain would take quadratic time.
-    """
-    if not walk:
-        output = next(index for index, group in enumerate(groups) if is_mutable(group))
-        return _describe(arguments, groups, [(output, name) for name in arguments.kept_names()])
-    holders: list[Any] = [index for index, group in enumerate(groups) if is_mutable(group)]
-    contents = [mutable_objects(groups[index]) for index in holders]
-    if reads:
-        written = {id(member) for group in arguments.writes for member in group}
-        for name, value, _ in arguments.named():
-            if type(value) not in ATOMS and id(value) not in written:
-                holders.append(name)
-                contents.append(mutable_objects([value], arguments.outside(written)))
-    pairs = [(holders[a], holders[b]) for a, b in _overlaps(contents) if type(holders[a]) is int]
-    return _describe(arguments, groups, pairs)
+#: For an output, and another output or the name of a read value: the objects of each that meet.
+Meetings = dict[tuple[int, int | str], list[tuple[Any, Any]]]
 
 
 def is_mutable(group: list[Any]) -> bool:
-    return len(group) > 1 or not (type(group[0]) in ATOMS or isinstance(group[0], np.number))
+    return len(group) > 1 or not (type(group[0]) in ATOMS or isinstance(group[0], np.generic))
 
 
-def _overlaps(contents: list[list[Any]]) -> list[tuple[int, int]]:
-    """Return the pairs of positions whose objects meet. Only the first holder of each is paired."""
-    first: dict[int, int] = {}
-    pairs = set()
-    views, owners = [], []
-    for holder, objects in enumerate(contents):
+def find_sharing(arguments: Arguments, groups: list[list[Any]], *, reads: bool) -> list[Shared]:
+    """Return what the outputs share with each other and, if `reads`, with what the task read."""
+    contents: dict[Any, list[Any]] = {
+        index: mutable_objects(group) for index, group in enumerate(groups) if is_mutable(group)
+    }
+    return _describe(arguments, groups, _meetings(contents | (arguments.reads() if reads else {})))
+
+
+def assume_sharing(arguments: Arguments, groups: list[list[Any]], output: int) -> list[Shared]:
+    """Take the one mutable output to hold whatever the task kept of what it read.
+
+    Looking through a growing list at each link of a chain would take quadratic time.
+    """
+    kept = arguments.kept_ids()
+    meetings: Meetings = {}
+    for name, objects in arguments.reads().items():
+        held = [value for value in objects if id(value) in kept]
+        held = held or [v for v in objects if isinstance(v, np.ndarray) and id(v.base) in kept]
+        if held:
+            meetings[output, name] = [(value, value) for value in held]
+    return _describe(arguments, groups, meetings)
+
+
+def _meetings(contents: dict[Any, list[Any]]) -> Meetings:
+    """Pair each holder of an object with its first holder, if that is an output."""
+    found: Meetings = defaultdict(list)
+    first: dict[int, Any] = {}
+    views: list[tuple[Any, np.ndarray]] = []
+    for holder, objects in contents.items():
         for value in objects:
-            pairs.add((first.setdefault(id(value), holder), holder))
+            if id(value) in first:
+                found[first[id(value)], holder].append((value, value))
+                continue
+            first[id(value)] = holder
             if isinstance(value, np.ndarray):
-                views.append(
-                    np.ndarray.view(value, np.ndarray) if type(value) is not np.ndarray else value
-                )
-                owners.append(holder)
-    for part in arrays.overlapping(views):
-        pairs.update((owners[part[0]], owners[position]) for position in part)
-    return sorted((a, b) for a, b in pairs if a != b)
+                views.append((holder, value))
+    plain = [v if type(v) is np.ndarray else np.ndarray.view(v, np.ndarray) for _, v in views]
+    for earliest, *others in arrays.overlapping(plain):
+        for other in others:
+            found[views[earliest][0], views[other][0]].append((views[earliest][1], views[other][1]))
+    return {(a, b): parts for (a, b), parts in found.items() if type(a) is int and a != b}
 
 
-def _describe(
-    arguments: Arguments, groups: list[list[Any]], pairs: list[tuple[int, int | str]]
-) -> list[Shared]:
-    if not pairs:
+def _describe(arguments: Arguments, groups: list[list[Any]], meetings: Meetings) -> list[Shared]:
+    if not meetings:
         return []
     values = {name: value for name, value, _ in arguments.named()}
     names = {id(value): name for name, value in reversed(values.items())}
+    compute = functools.partial(codec.fingerprint, block_hash=arguments.block_hash)
+    digests: dict[int, int] = {}
+
+    def digest(value: Any) -> int:
+        return digests.get(id(value)) or digests.setdefault(id(value), compute(value))
+
     shared = []
-    for output, other in pairs:
+    for (output, other), objects in meetings.items():
         if isinstance(other, int):
-            value = groups[other][0]
+            value, partner = groups[other][0], other
             name = next((names[id(m)] for m in groups[other] if id(m) in names), f"output {other}")
         else:
-            name, value = other, values[other]
-        digest = codec.fingerprint(value, None, arguments.block_hash)
-        partner = other if isinstance(other, int) else None
-        shared.append(Shared(output, name, groups[output][0] is value, digest, partner))
+            value, partner, name = values[other], None, other
+        parts = [(digest(ours), digest(theirs)) for ours, theirs in objects[:_MAX_PARTS]]
+        whole = groups[output][0] is value
+        shared.append(Shared(output, name, whole, digest(value), partner, parts))
     return shared
