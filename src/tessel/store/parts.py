@@ -40,9 +40,9 @@ def make_part(buffers: Sequence[Buffer], folder: str, *, to_file: bool = False) 
 
 def move_to_part(path: str, folder: str) -> Part:
     """Move a large file into `folder`, which is on the same file system."""
-    descriptor, target = tempfile.mkstemp(dir=folder)
-    os.close(descriptor)
-    os.replace(path, target)
+    # A new name: renaming over an existing file makes ext4 write the data out there and then.
+    target = f"{folder}/{os.urandom(16).hex()}"
+    os.rename(path, target)
     os.chmod(target, 0o600)
     size = os.path.getsize(target)
     return Part(size, checksum(read_private(target, 0, size)), path=target)
