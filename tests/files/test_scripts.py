@@ -81,6 +81,31 @@ SAME = {
             Path(folder, "link").write_text("changed")
         link("folder"); through("folder")
     """,
+    "links-out-of-a-folder": """
+        @task
+        def look(folder: ReadWriteDir):
+            time.sleep(0.1)
+            return [Path(folder, name).read_text() for name in ("near", "far", "deep/er/a")]
+        os.makedirs("archive/deep/er"); Path("archive/deep/er/a").write_text("a")
+        os.symlink("../old", "folder/near")
+        os.symlink(os.path.abspath("new"), "folder/far")
+        os.symlink("../archive/deep", "folder/deep")
+        write("new", "first")
+        seen = [look("folder")]
+        Path("old").write_text("changed"); write("new", "second")
+        print(sync([*seen, look("folder")]))
+    """,
+    "pattern-given-to-compiled-code": """
+        import ctypes
+        write("a.out")
+        print(ctypes.CDLL(None).glob("*.out".encode(), 0, None, ctypes.create_string_buffer(999)))
+    """,
+    "name-that-is-too-long": """
+        try:
+            sync(write("x" * 300))
+        except OSError as error:
+            print(error.errno)
+    """,
     "scratch-copied-by-pathlib": """
         paths = [Path(scratch()) for _ in range(3)] + [scratch().parent / "x" for _ in range(3)]
         for path in paths:
@@ -145,7 +170,7 @@ REFUSED = {
         import posix
         posix.stat("old")
         """,
-        "FileNotFoundError",
+        "NotADirectoryError",
     ),
 }
 

@@ -100,6 +100,13 @@ def test_other_job_is_told_where_the_old_file_is(cluster, work):
     assert "another Tessel job is writing" in outcome.stderr
 
 
+def test_other_job_puts_back_what_a_dead_one_set_aside(cluster, work):
+    with start_paused(cluster, work, 'append("state", "1"); pause()') as running:
+        kill_with_watcher(running)
+    write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
+    assert finish(cluster, work, script="other.py").files["state"][1] == b"02"
+
+
 def test_edit_between_runs_is_respected(cluster, work):
     with start_paused(cluster, work, 'append("state", "1"); barrier(); pause()') as running:
         running.interrupt()

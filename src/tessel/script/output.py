@@ -14,6 +14,7 @@ import io
 import marshal
 import os
 import select
+import signal
 import sys
 import tempfile
 import threading
@@ -21,7 +22,6 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -53,8 +53,15 @@ class _Redirect:
         return getattr(self._stream, name)
 
     def __del__(self) -> None:
-        with suppress(JobStopped):
+        if hooks.unwatched.depth or isinstance(sys.exception(), KeyboardInterrupt):
+            return
+        try:
             self._output.drain()
+        except JobStopped:
+            pass  # The next call or sync says so.
+        except KeyboardInterrupt:
+            # A finalizer cannot raise, so Ctrl-C has to come again once this one has returned.
+            threading.Timer(_POLL_SECONDS, os.kill, (os.getpid(), signal.SIGINT)).start()
 
 
 class Output:

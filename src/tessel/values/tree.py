@@ -198,10 +198,10 @@ class Tree:
         for place, mode in reversed(folders):
             os.chmod(place, mode)
 
-    def link_on_the_way(self, part: str) -> str | None:
-        """Return the name of a link that `part` lies behind, if there is one."""
+    def hides_behind_link(self, part: str) -> bool:
+        """Whether the way to `part` leads through a link."""
         links = (name for name, mode, _ in self.items if S_ISLNK(mode))
-        return next((name for name in links if part.startswith(name + "/")), None)
+        return bool(part) and any(part.startswith(name + "/") for name in links)
 
 
 def _write(path: str, content: Buffer, permissions: int, time_ns: int | None) -> None:

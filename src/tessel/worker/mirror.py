@@ -86,9 +86,12 @@ class Mirror:
             pass  # The task removed a folder.
         expected = self._folders.union(*map(_with_parents, declared))
         left = [name for name, _ in tree.walk(self.root) if name not in expected]
+        self.clear()
+        return left
+
+    def clear(self) -> None:
         tree.remove(self.root)
         self._folders = set()
-        return left
 
     def restore(self, text: str) -> str:
         """Replace each private path in `text` by the script's."""

@@ -5,11 +5,12 @@ call's inputs go where. They are written into the worker's `Mirror`, or moved th
 `Shelf`.
 """
 
+import errno
 import marshal
 import os
 import re
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import suppress
 from pathlib import Path, PurePath
 from stat import S_ISDIR, S_ISLNK
@@ -28,6 +29,7 @@ _FORMS: tuple[Any, ...] = (str, Path, os.fsencode, PurePath)
 _CONTAINERS: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozenset, dict)}
 _SCRATCH = re.compile(r"/tessel-scratch-\w+/(\d+)")
 _CACHE_FROM_BYTES, _CACHE_FROM_ITEMS = 64 * 1024, 4
+_NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM, errno.ENFILE}
 # Inputs look this old, so that any write changes their time, however coarse the clock.
 _AGE_NS = 4 * 10**9
 
@@ -60,6 +62,7 @@ class Sandbox:
         self._held = self._shelf.held
         self._open_files = OpenFiles()
         self._notes: list[tuple[str, Any]] = []
+        self._tidy = True
 
     def begin(
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
@@ -67,6 +70,8 @@ class Sandbox:
         """Start a unit."""
         self._calls, self._unstored, self._inputs, self._outputs = calls, unstored, inputs, outputs
         self._counted = False
+        while self._held:  # From a unit that was abandoned.
+            tree.remove(self._held.popitem()[1])
 
     def end(self, count: int) -> None:
         """End a unit after `count` calls. What is still held, the other calls would have read."""
@@ -90,15 +95,33 @@ class Sandbox:
         versions = iter(call[4])
         for argument in arguments:
             self._read(argument, versions)
+        if not self._tidy:
+            self._mirror.clear()
+        self._tidy = False
         try:
             self._lay_out()
-        except FileFault:
-            self._mirror.sweep(self._declared)
-            raise
+        except OSError as error:
+            raise self._blame(error) from None
         return [self._build(argument) for argument in arguments]
 
     def leave(self, failed: bool) -> None:
         """Store the call's files. Unless it `failed`, raise FileFault if it misused one."""
+        try:
+            faults = self._finish(failed)
+        except OSError as error:
+            if not isinstance(blamed := self._blame(error), FileFault):
+                raise
+            faults = [str(blamed)]
+        if not failed and any(faults):
+            raise FileFault(next(filter(None, faults)))
+
+    def _blame(self, error: OSError) -> Exception:
+        """A full or broken disk is the node's fault. A name that is too long, say, is not."""
+        if error.errno in _NODE_ERRORS:
+            return error
+        return FileFault(f"the task's paths cannot be used: {self._mirror.restore(str(error))}")
+
+    def _finish(self, failed: bool) -> list[str | None]:
         root = self._mirror.root
         written = [use for use in self._uses if use.mode & WRITE]
         if written:
@@ -114,13 +137,13 @@ class Sandbox:
                 self._shelf.cache(*use.cached, root + use.real)
             else:
                 tree.remove(root + use.real)
-        if strays := self._mirror.sweep(self._declared):
+        if strays := self._mirror.sweep({*self._declared, *self._links}):
             faults.append(
                 f"the task left {', '.join(strays[:5])} beside its declared paths, where it would "
                 "be lost; give it a WriteFile parameter, use a WriteDir, or remove it in the task"
             )
-        if not failed and any(faults):
-            raise FileFault(next(filter(None, faults)))
+        self._tidy = True
+        return faults
 
     def restore(self, text: str) -> str:
         """Replace private paths by the script's, in something that the script can get hold of."""
@@ -174,6 +197,9 @@ class Sandbox:
         )
         folders = {path.rpartition("/")[0] for path in (*declared, *self._links)} | self._passed
         missing = {use.real.rpartition("/")[0] for use in uses if use.mode & NO_FOLDER}
+        if missing:
+            missing -= {use.real.rpartition("/")[0] for use in uses if use.sources}
+        self._missing = missing
         self._mirror.renew(folders, declared | missing)
         root = self._mirror.root
         for use in sorted(uses, key=lambda use: use.real) if self._nested else uses:
@@ -191,7 +217,7 @@ class Sandbox:
                 use.signature = tree.signature(path, written)
 
     @staticmethod
-    def _inside(path: str, folders: set[str]) -> bool:
+    def _inside(path: str, folders: Container[str]) -> bool:
         while path := path.rpartition("/")[0]:
             if path in folders:
                 return True
@@ -216,9 +242,10 @@ class Sandbox:
             if part or not use.mode & WRITE or self._shelf.readers[version] > 1:
                 return False
             shelved = self._held[version]
-            if os.path.islink(shelved) or not os.path.isfile(shelved):
+            found = tree.walk(shelved)
+            if not found or any(S_ISLNK(status.st_mode) for _, status in found):
                 return False  # Links need `_relink`.
-            os.rename(self._held.pop(version), path)
+            tree.move(self._held.pop(version), path)
             return True
         if use.mode & WRITE:
             return False
@@ -232,17 +259,16 @@ class Sandbox:
         for version, part, place in use.sources:
             held = self._held.get(version)
             source = Tree(Packed(held) if held else self._inputs.read(version))
-            if part and (link := source.link_on_the_way(part)) is not None:
+            folder = os.path.dirname(path + place)
+            if source.hides_behind_link(part) or (not fresh and os.path.realpath(folder) != folder):
                 raise FileFault(
-                    f"{use.spelling} lies behind the link ...{link}, which an earlier task made; "
-                    "call tessel.sync on its folder first"
+                    f"{use.spelling}{place} lies behind a link, in a folder that an earlier task "
+                    "wrote; call tessel.sync on that folder first"
                 )
             if not fresh:
                 tree.remove(path + place)
                 if source.items:
-                    os.makedirs(os.path.dirname(path + place), exist_ok=True)
-            elif use.mode & NO_FOLDER and not source.items:
-                return
+                    os.makedirs(folder, exist_ok=True)
             source.extract(path + place, part, time_ns=old, relink=self._relink)
             if fresh and not held and not part and not use.mode & WRITE:
                 size = sum(size for _, _, size in source.items)
@@ -254,11 +280,16 @@ class Sandbox:
         """Make a link reach the private copy of a declared path, and the real one of any other."""
         root = self._mirror.root
         goal = os.path.normpath(os.path.join(os.path.dirname(link[len(root) :]), target))
-        if goal in self._declared or self._inside(goal, self._declared):
+        if goal in self._declared or self._inside(goal, self._declared) or self._leads_in(goal):
             return root + target if target[0] == "/" else target
-        if target[0] != "/" and not self._inside(goal, set(self._links)):
+        if target[0] != "/" and not self._inside(goal, self._links) and goal not in self._missing:
             self._links.setdefault(goal, goal)
         return target
+
+    def _leads_in(self, path: str) -> bool:
+        """Whether a path goes through one of the links that lead to declared paths."""
+        steps = (path, *map(str, PurePath(path).parents))
+        return any(self._links.get(step, step) != step for step in steps)
 
     def _check_link(self, link: str, target: str) -> str | None:
         path = self._mirror.root + link

@@ -17,7 +17,7 @@ from typing import Any
 
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.journal import exists
+from tessel.script.files.journal import exists, refuse_placeholder
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
@@ -39,6 +39,12 @@ _WHOLE = (("", ""),)
 _STREAMS = ("/dev/stdout", "/dev/stderr", "/dev/fd/", "/proc/")
 # An entry's mode has this if the folder held files before the job wrote to it.
 _MERGING = 32
+# A link to anything larger, or to a folder, is taken to lead into an archive, and is read in place.
+_MAX_LINKED_BYTES = 256 * 2**20
+
+
+def _is_modest_file(path: str) -> bool:
+    return exists(path) and S_ISREG((s := lstat(path)).st_mode) and s.st_size <= _MAX_LINKED_BYTES
 
 
 def _calling_line() -> str:
@@ -72,6 +78,7 @@ class Describer:
         self._entries, self._below, self._cache = table.entries, table.below, names.cache
         self._inputs: list[int] = []
         self._directory = ""
+        self._linked: list[str] = []
         self.writes: list[tuple[Name, int]] = []
 
     def describe(self, uses: list[tuple[int, object]], inputs: list[int]) -> bytes:
@@ -80,6 +87,8 @@ class Describer:
         arguments = []
         for mode, value in uses:
             arguments.append(self._argument(mode, value))
+        if self._linked:
+            arguments += self._linked_files()
         return marshal.dumps((self._publisher.umask, self._directory, arguments), 2)
 
     def commit(self, ticket: int, end: int) -> None:
@@ -97,14 +106,27 @@ class Describer:
                 entry.version, entry.ticket, entry.mode = version, ticket, mode
                 entry.fresh |= not mode & READ
             else:
-                self._snapshots.forget(path)
                 entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
+                if snapshot := self._snapshots.known.get(path):
+                    entry.links = snapshot.links
+                    self._snapshots.forget(path)
                 self._table.add(path, entry)
                 if entry.guarded and exists(path):
                     entry.guarded = False
                     self._publisher.overwriting[path] = ticket, _calling_line()
                     with unwatched:
                         entry.guarded = self._disk.guard(path)
+
+    def _linked_files(self) -> list[object]:
+        """Describe the files that links in the call's folders lead to, as more ReadFiles."""
+        names = [(goal, self.name(goal)) for goal in dict.fromkeys(self._linked)]
+        arguments = [
+            self._path(READ, STR, goal, name)
+            for goal, name in names
+            if self._table.covers(name.real) or _is_modest_file(name.real)
+        ]
+        self._linked.clear()
+        return arguments
 
     def _clear_inside(self, folder: str) -> None:
         for path in list(self._table.inside(folder)):
@@ -161,6 +183,8 @@ class Describer:
                 return self._general_path(mode, form, spelling, name)
         else:
             version = entry.version
+            if entry.links and mode & READ:
+                self._linked += entry.links
             if mode & WRITE:
                 mode |= REPLACES | (entry.mode & _MERGING and _MERGING | READ)
                 self.writes.append((name, mode))
@@ -222,6 +246,7 @@ class Describer:
         kind = lstat(path).st_mode
         if not (S_ISREG(kind) or S_ISDIR(kind) or S_ISLNK(kind)):
             return None
+        refuse_placeholder(path, [("", kind, 0)])
         if mode & WRITE:
             if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
                 mode |= REPLACES
@@ -235,12 +260,15 @@ class Describer:
         sources, entries = [], self._entries
         if top is not None:
             self._inputs.append(entries[top].version)
+            self._linked += entries[top].links
             sources.append((path[len(top) :], ""))
-        else:
+        elif path not in self._disk.made_earlier or path not in self._below:
             with unwatched:
                 version = self._snapshots.take(path, entries)
-            self._disk.saw_read(path, by_task=True)
+            if not path.startswith(self._scratch.root):
+                self._disk.saw_read(path, by_task=True)
             if version is not None:
+                self._linked += self._snapshots.known[path].links
                 self._inputs.append(version)
                 sources.append(("", ""))
         for inside in self._table.inside(path):

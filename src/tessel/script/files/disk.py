@@ -23,7 +23,6 @@ from tessel.script.files.journal import (
     exists,
     is_placeholder,
     locked,
-    refuse_placeholder,
     sync_path,
 )
 from tessel.script.files.names import parents
@@ -88,7 +87,6 @@ class Disk:
     def guard(self, path: str) -> bool:
         """See that nothing can read the old content of `path`. Return False if that cannot be."""
         status = lstat(path)
-        refuse_placeholder(path, [("", status.st_mode, 0)])
         if S_ISDIR(status.st_mode):
             if path in self._busy_folders():
                 return False
@@ -163,8 +161,8 @@ class Disk:
                 journal.originals.clear()
                 journal.made.clear()
             journal.seal()
-            journal.close(delete=not (journal.originals or journal.made or self._noted) or finished)
-            if finished and os.listdir(self._home) == ["lock"]:
+            journal.close(delete=not journal.needed())
+            if os.listdir(self._home) == ["lock"]:
                 tree.remove(self._home)
 
     def _recover(self) -> bool:

@@ -55,12 +55,12 @@ class Files:
         self._table = table = Table()
         names = Names(table.covers)
         self._snapshots = snapshots = Snapshots(link, discard)
-        self._scratch = scratch = Scratch(link, table)
         with unwatched:
             self._disk = disk = Disk(link, name)
             self._publisher = publisher = Publisher(link, table, names, snapshots, disk, fail)
             publisher.umask = os.umask(0o077)
             os.umask(publisher.umask)
+        self._scratch = scratch = Scratch(link, table, disk)
         self._describer = describer = Describer(
             table, names, snapshots, scratch, disk, publisher, resolve, discard
         )
@@ -150,7 +150,6 @@ class Files:
         self.active = False
         with unwatched:
             self._disk.close(finished)
-            self._scratch.close()
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

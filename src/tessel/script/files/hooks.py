@@ -13,7 +13,15 @@ from typing import Any
 Handler = Callable[[tuple[Any, ...]], None]
 
 #: Events that start another program, which may use any file and write to standard output.
-SPAWNS = ("subprocess.Popen", "os.system", "os.exec", "os.fork", "os.forkpty", "os.posix_spawn")
+SPAWNS = (
+    "subprocess.Popen",
+    "os.system",
+    "os.exec",
+    "os.fork",
+    "os.forkpty",
+    "os.posix_spawn",
+    "_posixsubprocess.fork_exec",
+)
 
 _handlers: dict[str, list[Handler]] = {}
 

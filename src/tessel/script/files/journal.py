@@ -33,7 +33,8 @@ from tessel.values import tree
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 _FORMAT = 1
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
-_WATCH = """read line || { [ -e "$0" ] && echo '["died"]' >> "$0" && exec "$@"; }"""
+_WATCH = """trap '' HUP INT TERM
+read line || { [ -e "$0" ] && echo '["died"]' >> "$0" && exec "$@"; }"""
 
 
 def exists(path: str) -> bool:
@@ -123,10 +124,13 @@ class Journal:
 
     def temporary(self, folder: str) -> str:
         """Return a free path in `folder`, which is removed if the run dies."""
-        path = f"{folder}/{self.tag}.new"
+        self.litter(path := f"{folder}/{self.tag}.new")
+        return path
+
+    def litter(self, path: str) -> None:
+        """Have `path` removed when the run ends, however it does."""
         if path not in self._litter:
             self.record("litter", path)
-        return path
 
     def set_aside(self, path: str) -> bool:
         """Replace what is at `path` by a placeholder. Return False if it cannot be moved."""
@@ -186,6 +190,10 @@ class Journal:
             self.record("sealed")
         self.sync()
 
+    def needed(self) -> bool:
+        """Whether a resumed run would have any use for this journal."""
+        return bool(self.originals or self.made)
+
     def restore(self) -> set[str]:
         """Put the originals back. Return the folders that this job made and nobody has changed."""
         same = {path for path in self.states if self.states[path] == _state(path)}
@@ -219,9 +227,11 @@ class Journal:
 
     def _start(self) -> None:
         self._log = os.open(self.file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        fcntl.flock(self._log, fcntl.LOCK_EX)  # Shows other jobs that this run is alive.
         self.record("format", _FORMAT)
         sync_path(os.path.dirname(self.file))
-        seal = [sys.executable, "-P", "-c", f"import {__name__} as j; j.seal_dead_run()", self.file]
+        code = f"import sys, {__name__} as journal; journal.seal_dead_run(sys.argv[1])"
+        seal = [sys.executable, "-P", "-c", code, self.file]
         self._watcher = subprocess.Popen(
             ["/bin/sh", "-c", _WATCH, self.file, *seal],
             stdin=subprocess.PIPE,
@@ -247,6 +257,7 @@ class Journal:
             if (stash := f"{folder}/{self.tag}") not in self._stashes:
                 self.record("stash", stash)
                 os.mkdir(stash, 0o700)
+                os.symlink(self.file, f"{stash}/journal")
             self._items += 1
             yield f"{stash}/{self._items}"
 
@@ -294,9 +305,18 @@ def sync_path(path: str) -> None:
         os.close(descriptor)
 
 
-def seal_dead_run() -> None:
-    """Seal the journal named on the command line."""
-    file = sys.argv[1]
+def seal_dead_run(file: str) -> None:
     if exists(file):
         with locked(os.path.dirname(file)), suppress(FileNotFoundError):
-            Journal.read(file).seal()
+            journal = Journal.read(file)
+            journal.seal()
+            journal.close(delete=not journal.needed())
+
+
+def seal_if_abandoned(placeholder_target: str) -> None:
+    """Put back what another job set aside, if that job's run has died unseen."""
+    stash = os.path.dirname(placeholder_target.removesuffix(PLACEHOLDER))
+    with suppress(OSError):
+        with open(file := readlink(f"{stash}/journal"), "ab") as log:
+            fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        seal_dead_run(file)

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from functools import lru_cache
 from os import access, readlink  # By name, because the ones in `os` get wrapped.
 
-from tessel.script.files.journal import PLACEHOLDER
+from tessel.script.files.hooks import unwatched
+from tessel.script.files.journal import PLACEHOLDER, seal_if_abandoned
 
 _MAX_CACHED = 8192
 _MAX_LINKS = 40
@@ -100,4 +101,8 @@ class Names:
             target = readlink(path)
         except OSError:
             return None
-        return None if target.endswith(PLACEHOLDER) else target
+        if not target.endswith(PLACEHOLDER):
+            return target
+        with unwatched:
+            seal_if_abandoned(target)
+        return None

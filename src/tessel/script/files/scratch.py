@@ -19,6 +19,7 @@ from functools import cache
 from pathlib import Path, PosixPath
 from typing import Any
 
+from tessel.script.files.disk import Disk
 from tessel.script.files.table import Entry, Table
 from tessel.script.link import Link
 from tessel.values import tree
@@ -110,8 +111,8 @@ def _derive(path: PosixPath, claim: Claim) -> Path:
 class Scratch:
     """A job's scratch folders."""
 
-    def __init__(self, link: Link, table: Table) -> None:
-        self._link, self._table = link, table
+    def __init__(self, link: Link, table: Table, disk: Disk) -> None:
+        self._link, self._table, self._disk = link, table, disk
         #: With a final slash, and the same on every run of the job. At first, no path's start.
         self.root = "\0"
         self.on_disk: set[int] = set()
@@ -174,13 +175,10 @@ class Scratch:
                     on_disk.append(number)
         return on_disk
 
-    def close(self) -> None:
-        if self._count:
-            tree.remove(self.root.rstrip("/"))
-
     def _make_root(self) -> None:
         temporary = os.path.realpath(tempfile.gettempdir())
         root = f"{temporary}/tessel-scratch-{self._link.ready().job_id}"
+        self._disk.journal.litter(root)
         tree.remove(root)
         os.mkdir(root, 0o700)
         self.root = root + "/"

@@ -1,8 +1,10 @@
 """The script's own files as versions, sent again only when they change."""
 
+import os
 import time
 from collections.abc import Callable, Container
 from os import lstat
+from stat import S_ISLNK
 
 from tessel.script.files.journal import refuse_placeholder
 from tessel.script.link import Link
@@ -15,11 +17,21 @@ _FINE_TICK_NS, _COARSE_TICK_NS = 50 * 10**6, 2 * 10**9
 
 
 class _Snapshot:
-    __slots__ = ("checksum", "signature", "version")
+    __slots__ = ("checksum", "links", "signature", "version")
 
     def __init__(self, version: int, checksum: int) -> None:
         self.version, self.checksum = version, checksum
         self.signature: tree.Signature = []  #: Empty unless it can be trusted.
+        self.links: tuple[str, ...] = ()  #: Where the links in it lead, if out of it.
+
+
+def _outward_links(path: str, packed: tree.Packed) -> tuple[str, ...]:
+    goals = (
+        os.path.normpath(os.path.join(os.path.dirname(path + name), os.fsdecode(packed[position])))
+        for position, (name, mode, _) in enumerate(packed.items)
+        if S_ISLNK(mode)
+    )
+    return tuple(goal for goal in goals if not f"{goal}/".startswith(path + "/"))
 
 
 class Snapshots:
@@ -59,6 +71,7 @@ class Snapshots:
         checksum = checksum_all(packed)
         if not snapshot or snapshot.checksum != checksum:
             snapshot = self.remember(path, self._link.put(packed), checksum)
+        snapshot.links = _outward_links(path, packed)
         changed = max(item[4] for item in signature)
         tick = _FINE_TICK_NS if changed % 10**9 else _COARSE_TICK_NS
         snapshot.signature = signature if changed + tick < started else []

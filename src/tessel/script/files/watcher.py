@@ -26,6 +26,18 @@ _MAX_PATH = 4096
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
 
+def _plain_part(path: Any) -> object:
+    """Return the path in a URI, or the folder of a pattern, which a library may expand unseen."""
+    if type(path) not in (str, bytes) or len(path) > _MAX_PATH:
+        return path
+    path = os.fsdecode(path)
+    if path.startswith(("file:", "sqlite:///")):
+        return path.removeprefix("file:").removeprefix("sqlite:///").partition("?")[0]
+    if "*" in path and ("/" in path or "*." in path):
+        return os.path.dirname(path.partition("*")[0]) or "."
+    return path
+
+
 class Watcher:
     """Turns the script's use of a path into a sync."""
 
@@ -65,7 +77,7 @@ class Watcher:
             "os.chmod": on(look, 0, 2),
             "os.chown": on(look, 0, 3),
             "os.utime": on(look, 0, 3),
-            "sqlite3.connect": lambda arguments: self._open(arguments[0], os.O_RDWR),
+            "sqlite3.connect": lambda arguments: self._open(_plain_part(arguments[0]), os.O_RDWR),
             "mmap.__new__": on(self._map, 0, 2),
             "tessel.umask": lambda arguments: setattr(
                 self._publisher, "umask", arguments[0] & 0o777
@@ -80,7 +92,7 @@ class Watcher:
     def sync(self, paths: Iterable[object]) -> None:
         """Put everything at and under these paths on disk."""
         paths = list(paths)
-        names = [name for path in paths if (name := self._name(path))]
+        names = [name for path in paths if (name := self._name(_plain_part(path)))]
         if self._bring(names, CONTENTS):
             self.sync(paths)  # What was published may be a link to another pending path.
 
@@ -144,7 +156,7 @@ class Watcher:
     def _open(self, path: object, flags: int) -> None:
         # A descriptor of a folder lets the script reach its files in ways that raise no event.
         if name := self._look(CONTENTS, path):
-            if not flags & os.O_TRUNC:
+            if not flags & os.O_TRUNC and not name.real.startswith(self._scratch.root):
                 self._disk.saw_read(name.real, by_task=False)
             if flags & _WRITING:
                 self._changing(name.real, leaving=False)
