@@ -1,13 +1,17 @@
 """Submitting calls. This is the hot path: what can be is worked out once per task or per site."""
 
+import array
 import threading
 import time
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from tessel.script import loader, sources
+import numpy as np
+
+from tessel.script import loader, native, sources
+from tessel.script.aliases import Loan
 from tessel.script.cell import Cell
-from tessel.script.containers import Search
+from tessel.script.containers import ATOMS, Search
 from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
 from tessel.script.future import Future, make_future, set_value, set_version
@@ -22,11 +26,13 @@ from tessel.script.plan import (
     Plan,
     Reader,
     for_each_written,
+    unwrap,
 )
 from tessel.script.sites import Site, Sites
 from tessel.script.tasks import Task
 from tessel.values import builtin, tree
 from tessel.values.calls import PackedTask, Packer
+from tessel.values.catalog import catalog
 from tessel.values.codec import encode
 from tessel.values.marks import Ref, Slot
 
@@ -51,7 +57,7 @@ _PATH_MODES = {
 class Prepared:
     """What all calls of one task share."""
 
-    __slots__ = ("packed", "results", "returned", "shapes", "sites")
+    __slots__ = ("lends", "packed", "results", "returned", "returned_array", "shapes", "sites")
 
     def __init__(self, task: Task, packer: Packer) -> None:
         cores, memory, timeout, retries, returns = task.options
@@ -67,7 +73,13 @@ class Prepared:
             retries=retries,
         )
         code = getattr(task.function, "__code__", None)
-        self.returned = sources.returned_parameter(code) if code and not self.results else None
+        #: The parameter whose argument is sure to be the result: always, and if it is an array.
+        self.returned, self.returned_array = (
+            (code and not self.results and sources.returned_parameter(code, in_place=kept)) or ""
+            for kept in (False, True)
+        )
+        #: Whether any other argument might be, or be part of, the result.
+        self.lends = not self.returned and (not code or sources.may_return_an_argument(code))
         self.shapes: dict[object, Shape] = {}
         self.sites: dict[int, Site] = {}  # By offset in the calling code.
 
@@ -86,12 +98,14 @@ class Caller:
         self.first_call = self.last_call = 0.0
         self._link, self._waiter, self._objects, self._sites = link, waiter, waiter.objects, sites
         self._files, self._output, self._lock = files, output, lock
+        self._aliases, self._look_for_draws = waiter.aliases, waiter.draws.look
         self._reader = Reader(waiter.objects)
         self._packer = Packer(link, self._reader.refer)
         self._replay = self._packer.task(builtin.replay, results=0)
         self._identity = self._packer.task(builtin.identity)
         self._unreplayed: dict[Cell, None] = {}
         self._logs = 0
+        self._noticed = False
 
     def call(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
@@ -100,28 +114,35 @@ class Caller:
             prepared = task.prepared or self._prepare(task)
             site = prepared.sites.get(caller.f_lasti)
             if site is None or site.code is not caller.f_code:
-                site = prepared.sites[caller.f_lasti] = self._sites.find(caller, task.name)
-                loader.notice_if_ungated(caller)
+                site = self._find_site(task, prepared, caller)
             key = (len(args), *kwargs) if kwargs else len(args)
             shape = prepared.shapes.get(key) or prepared.shapes.setdefault(
                 key, task.shape(args, kwargs)
             )
+            self._look_for_draws(self._link.next_ticket)
             ticket, plan = self._submit(prepared.packed, site, shape, args, kwargs)
+            cells: list[Cell] = []
+            waits, loan = False, None
+            if plan is not None and plan.outputs:
+                waits = self._rename(plan, ticket + 1 + (prepared.results or 1), site, cells)
+            if (prepared.lends or (plan and plan.items and len(args) + len(kwargs) > 1)) and (
+                kwargs or not ATOMS.issuperset(map(type, args))
+            ):
+                values, written = (*args, *kwargs.values()), plan.items if plan else []
+                loan = self._aliases.lend(site, values, kwargs, written, ticket)
             result: Any
             if prepared.results:
                 result = tuple(map(make_future, range(ticket + 1, ticket + 1 + prepared.results)))
+                self._aliases.lend_results(loan or Loan(site, [], ()), result)
             else:
-                result = make_future(ticket + 1)
-                if prepared.returned is not None and prepared.returned in shape.keys:
-                    place = shape.keys[prepared.returned]
-                    set_value(result, args[place] if type(place) is int else kwargs[str(place)])
-            cells: list[Cell] = []
-            waits = False
-            if plan is not None:
-                waits = self._rename(plan, ticket + 1 + (prepared.results or 1), site, cells)
+                result = make_future(ticket + 1, loan if prepared.lends else None)
+                if (place := shape.keys.get(prepared.returned_array)) is not None:
+                    argument = unwrap(args[place] if type(place) is int else kwargs[str(place)])
+                    if prepared.returned or native.real_type(argument) is np.ndarray:
+                        set_value(result, argument)
             self.last_call = time.perf_counter()
             if site.may_wait and not waits:
-                waits = site.from_library or self._waits_for_try(site, caller)
+                waits = site.is_direct or self._waits_for_try(site, caller)
         return self._waiter.wait_for_call(result, ticket, cells) if waits else result
 
     def put(self, value: object, caller: FrameType) -> Future:
@@ -143,12 +164,21 @@ class Caller:
                 continue
             self._output.before_call()
             args = (Ref(cell.version), *map(Ref, logs))
-            ticket = self._replay.submit(cell.site, args, None, [cell.version])
+            ticket = self._replay.submit(cell.sites[0], args, None, [cell.version])
             for version in cell.version, *logs:
                 self._link.drop(version)
-            cell.version, cell.logs = ticket + 1, []
+            if len(set(cell.sites)) > 1:
+                self._sites.of_replays[ticket] = array.array("i", cell.sites)
+            cell.version, cell.logs, cell.sites = ticket + 1, [], []
             del self._unreplayed[cell]
             self.helper_tasks += 1
+
+    def _find_site(self, task: Task, prepared: Prepared, caller: FrameType) -> Site:
+        site = prepared.sites[caller.f_lasti] = self._sites.find(caller, task.name)
+        site.function = task.function
+        if loader.is_ungated(caller) and self._notice_ungated(site):
+            site.is_direct = site.may_wait = True
+        return site
 
     def _prepare(self, task: Task) -> Prepared:
         self.first_call = self.first_call or time.perf_counter()
@@ -173,7 +203,7 @@ class Caller:
                     self._output.before_call()
                     return packed.submit(site.number, args, kwargs), None
                 finally:
-                    if reader.lent or reader.plan:
+                    if reader.plan or reader.lent or reader.hashed:
                         reader.end_call()
             except NeedsReplay:
                 self.replay()
@@ -224,6 +254,8 @@ class Caller:
         drop, escapes, logged = self._link.drop, False, False
         for output in plan.outputs:
             if type(output) is Future:
+                if output._tessel_loan is not None:
+                    self._aliases.note_write(output)
                 drop(output._tessel_version)
                 set_version(output, version)
             elif type(output) is Cell:
@@ -246,9 +278,8 @@ class Caller:
         return escapes or site.has_escapes
 
     def _log(self, cell: Cell, version: int, site: Site) -> None:
-        if not cell.logs:
-            cell.site = site.number
-            self._unreplayed[cell] = None
+        self._unreplayed[cell] = None
+        cell.sites.append(site.number)
         cell.logs.append(version)
         self._logs += 1
 
@@ -257,7 +288,9 @@ class Caller:
             self._logs = 0
             self.replay()
         for cell in cells:
-            if len(cell.logs) >= _LOGS_PER_REPLAY:
+            # An `add` method of the user's must see the globals as they are now.
+            may_run_users_code = catalog.portable and not cell.is_plain
+            if len(cell.logs) >= _LOGS_PER_REPLAY or may_run_users_code:
                 self.replay([cell])
 
     def _start_accumulator(self, instance: object, site: Site) -> None:
@@ -266,6 +299,17 @@ class Caller:
         assert plan is not None
         self.helper_tasks += 1
         self._rename(plan, ticket + 1, site, [])
+
+    def _notice_ungated(self, site: Site) -> bool:
+        """Say once that the gate is missing at a site. Return whether its calls must wait."""
+        if loader.has_script:
+            advice = "its calls wait. Import tessel at the top of the script, or use `tessel run`."
+        else:
+            advice = "call tessel.sync on a result before `is`, `type` or a library sees it."
+        if not self._noticed:
+            self._noticed = True
+            site.advise(f"this code was running before Tessel could check it, so {advice}")
+        return loader.has_script
 
     def _waits_for_try(self, site: Site, caller: FrameType) -> bool:
         if not self._sites.is_in_try(caller):

@@ -9,7 +9,7 @@ if TYPE_CHECKING:
 class Cell:
     """Objects that tasks write together, and the version that holds their newest contents."""
 
-    __slots__ = ("covered", "logs", "members", "regions", "site", "version")
+    __slots__ = ("covered", "logs", "members", "regions", "sites", "version")
 
     def __init__(self) -> None:
         self.version = 0
@@ -18,12 +18,24 @@ class Cell:
         self.regions: list[Region] = []  #: The memory of those that are arrays.
         self.covered = False  #: A later write overlaps it, so the version alone is out of date.
         self.logs: list[int] = []  #: Updates by `Accumulate` tasks that are still to be replayed.
-        self.site = 0  #: Where the first of those was called.
+        self.sites: list[int] = []  #: Where each of those was called.
 
     @property
     def is_plain(self) -> bool:
         """Whether this is one ordinary array, which other writes may overlap."""
         return len(self.members) == 1 and bool(self.regions) and self.regions[0].is_plain
+
+
+class Kept:
+    """Like a weak reference, for objects that allow none: a sweep empties it."""
+
+    __slots__ = ("instance",)
+
+    def __init__(self, instance: object) -> None:
+        self.instance = instance
+
+    def __call__(self) -> object:
+        return self.instance
 
 
 class Held:

@@ -6,13 +6,16 @@ with more references than it has seen before.
 """
 
 import gc
+import mmap
 import sys
 import types
+from typing import Any
 
 import numpy as np
 
 from tessel.script import native
-from tessel.script.objects import is_array
+from tessel.script.containers import is_users_class
+from tessel.script.memory import is_array
 from tessel.script.sites import Site
 
 _POINTER_NAMES = ("iterator", "_keys", "_values", "_items", "mappingproxy", "managedbuffer")
@@ -20,7 +23,7 @@ _COMPILED_MODULES = ("builtins", "collections", "_collections", "array", "iterto
 
 
 def has_escapes(site: Site, members: list[object]) -> bool:
-    if any(map(_is_backed_by_file, members)):
+    if any(map(_is_backed_by_file, members)) or any(map(_has_lent_its_dict, members)):
         return True
     references = max(map(sys.getrefcount, members), default=0)
     # Doubling bounds the searches when one shared object gains a reference at each call.
@@ -28,6 +31,36 @@ def has_escapes(site: Site, members: list[object]) -> bool:
         site.most_references = references
         site.has_escapes = site.has_escapes or any(map(_is_pointer, gc.get_referrers(*members)))
     return site.has_escapes
+
+
+def can_guard(arrays: list[object], owner: object) -> bool:
+    """Say whether traps on these arrays would see every write, and upset no library.
+
+    Compiled code may check the type of an array that it finds inside one of its own objects.
+    """
+    if not is_array(owner) and type(owner) is not bytes and not _is_private_map(owner):
+        return False
+    holders = gc.get_referrers(*arrays)
+    plain = [
+        h for h in holders if type(h) in (dict, list, tuple) and "__builtins__" not in _keys(h)
+    ]
+    outer = gc.get_referrers(*plain)
+    return not any(map(_is_pointer, holders)) and not any(
+        _is_librarys(type(h)) for h in holders + outer
+    )
+
+
+def _keys(holder: object) -> Any:
+    return holder if type(holder) is dict else ()
+
+
+def _is_private_map(owner: object) -> bool:
+    return type(owner) is mmap.mmap and "ACCESS_COPY" in repr(owner)
+
+
+def _is_librarys(cls: type) -> bool:
+    package = cls.__module__.partition(".")[0]
+    return not (package == "tessel" or package in sys.stdlib_module_names or is_users_class(cls))
 
 
 def _is_pointer(holder: object) -> bool:
@@ -38,6 +71,12 @@ def _is_pointer(holder: object) -> bool:
     return (
         cls.__module__ in _COMPILED_MODULES and name.endswith(_POINTER_NAMES) and name != "iterator"
     )
+
+
+def _has_lent_its_dict(member: object) -> bool:
+    if type(member) in native.real_types or not type(member).__dictoffset__:
+        return False
+    return sys.getrefcount(object.__getattribute__(member, "__dict__")) > 2
 
 
 def _is_backed_by_file(member: object) -> bool:

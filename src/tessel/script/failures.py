@@ -67,13 +67,21 @@ class Failures:
         if (report := self.earliest_unseen()) is not None:
             error = self._rebuild(report)
             if not isinstance(error, TaskMisuse | TaskCrashed):
-                error.add_note(_ADVICE)
+                _add_note(error, _ADVICE)
             found.append((report.ticket, error))
         return min(found, key=lambda pair: pair[0], default=None)
 
     def _rebuild(self, report: Report) -> BaseException:
-        site = self._sites.by_number[report.site]
         error = read_report(report.data).error if report.data else None
+        log = vars(error).pop("tessel_log", 0) if error is not None else 0
+        site = self._sites.by_number[
+            self._sites.of_replays.get(report.ticket, [report.site] * (log + 1))[log]
+        ]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
-        error.add_note(f"The task {site.name} was called here:\n{site}")
+        _add_note(error, f"The task {site.name} was called here:\n{site}")
         return error
+
+
+def _add_note(error: BaseException, note: str) -> None:
+    # Not `add_note`, which a frozen dataclass would refuse.
+    vars(error)["__notes__"] = [*vars(error).get("__notes__", ()), note]

@@ -26,7 +26,8 @@ class Future:
     0         set       has been synced
     """
 
-    __slots__ = ("__weakref__", "_tessel_value", "_tessel_version")
+    __slots__ = ("__weakref__", "_tessel_loan", "_tessel_value", "_tessel_version")
+    _tessel_loan: Any  #: See `tessel.script.aliases`.
     _tessel_value: Any
     _tessel_version: int
 
@@ -44,12 +45,14 @@ class Future:
 
 set_version: Callable[[Future, int], None] = vars(Future)["_tessel_version"].__set__
 set_value: Callable[[Future, Any], None] = vars(Future)["_tessel_value"].__set__
+set_loan: Callable[[Future, Any], None] = vars(Future)["_tessel_loan"].__set__
 
 
-def make_future(version: int) -> Future:
+def make_future(version: int, loan: object = None) -> Future:
     future = Future()
     set_version(future, version)
     set_value(future, PENDING)
+    set_loan(future, loan)
     return future
 
 

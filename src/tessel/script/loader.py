@@ -24,7 +24,8 @@ from tessel.values import hooks
 
 _FUTURE_FLAGS = __future__.annotations.compiler_flag
 _ungated: set[CodeType] = set()  # Code that was already loaded when the gate came.
-_noticed = False
+#: Whether Tessel runs a script here, and is not a guest in another program.
+has_script = False
 
 
 def compile_gated(tree: ast.Module, file: str, flags: int = 0) -> CodeType:
@@ -123,18 +124,9 @@ def _compiled_by_numba(tree: ast.Module) -> set[str]:
     return names
 
 
-def notice_if_ungated(caller: FrameType) -> None:
-    global _noticed
-    code = caller.f_code
-    is_ungated = NAME not in caller.f_globals or code in _ungated
-    if is_ungated and not _noticed and sources.is_users(code.co_filename):
-        _noticed = True
-        print(
-            f"tessel: {code.co_filename}, line {caller.f_lineno}: this code was loaded before"
-            " Tessel could check it. Call tessel.sync on a result before `is`, `type` or a library"
-            " sees it, or start the script with `tessel run`.",
-            file=sys.stderr,
-        )
+def is_ungated(frame: FrameType) -> bool:
+    lacks_gate = NAME not in frame.f_globals or frame.f_code in _ungated
+    return lacks_gate and sources.is_users(frame.f_code.co_filename)
 
 
 def original_code(code: CodeType) -> CodeType:

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
+from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.census import owner_of
 from tessel.script.layout import Layout, assemble
@@ -24,6 +25,15 @@ _low = operator.attrgetter("low")
 _stamps = itertools.count()
 # These look past a subclass's properties.
 _GETTERS = [vars(np.ndarray)[name].__get__ for name in ("shape", "strides", "dtype", "flags")]
+
+
+def is_array(instance: object) -> bool:
+    return _is_array_class[type(instance)]
+
+
+@ByClass
+def _is_array_class(cls: type) -> bool:
+    return issubclass(native.real_types.get(cls, cls), np.ndarray)
 
 
 class _Pointer:

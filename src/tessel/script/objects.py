@@ -9,34 +9,27 @@ The table keeps its objects alive, so ids are never reused and no object dies wh
 lets go of those that nothing else refers to. No task and no argument depends on when it runs.
 """
 
+import collections
 import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
-import numpy as np
-
 from tessel.script import native
-from tessel.script.by_class import ByClass
-from tessel.script.cell import Cell, Held
+from tessel.script.cell import Cell, Held, Kept
 from tessel.script.census import Census, owner_of
+from tessel.script.escapes import can_guard
 from tessel.script.future import PENDING, Future, set_value, set_version
 from tessel.script.layout import overwrite
 from tessel.script.link import Value
-from tessel.script.memory import Block, Region
+from tessel.script.memory import Block, Region, is_array
 from tessel.script.trap import Traps, disarm
 from tessel.values.codec import decode
 
 _FIRST_SWEEP = 8
 _SWEEP_UNIT_BYTES = 2**20
-
-
-def is_array(instance: object) -> bool:
-    return _is_array_class[type(instance)]
-
-
-@ByClass
-def _is_array_class(cls: type) -> bool:
-    return issubclass(native.real_types.get(cls, cls), np.ndarray)
+#: Hashing this much takes about as long as making sure that an array can be trapped.
+_WORTH_TRAPPING_BYTES = 2**27
+_YOUNG, _MAX_COUNTED = 4, 4096
 
 
 class Objects:
@@ -50,6 +43,9 @@ class Objects:
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
         self._census: Census | None = None
+        self._kept: dict[int, Kept] = {}
+        self._young: collections.deque[Kept] = collections.deque()
+        self._hashed: collections.Counter[int] = collections.Counter()  # Bytes, by checksum.
         self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
 
     def add(self, cell: Cell, members: list[object]) -> None:
@@ -72,6 +68,38 @@ class Objects:
             self._room -= (region.high - region.low) // _SWEEP_UNIT_BYTES
         if self._room < 0:
             self.sweep()
+
+    def keep(self, instance: object) -> Kept:
+        if (kept := self._kept.get(id(instance))) is None:
+            kept = self._kept[id(instance)] = Kept(instance)
+            self._young.append(kept)
+            if len(self._young) > _YOUNG:  # Most are temporaries, and some of those are large.
+                self._empty_if_unnamed(self._young.popleft())
+            self._room -= 1
+            if self._room < 0:
+                self.sweep()
+        return kept
+
+    def note_hashed(self, array: Any, mark: Any) -> None:
+        """Trap a large read array that keeps being passed, so that later calls need not hash it."""
+        if len(self._hashed) > _MAX_COUNTED:
+            self._hashed.clear()
+        region = Region(array)
+        self._hashed[mark.checksum] += region.high - region.low
+        if self._hashed[mark.checksum] < _WORTH_TRAPPING_BYTES:
+            return
+        block = self.watch(array)
+        if can_guard([held.instance for held in block.trapped.values()], block.owner):
+            block.unchanged[region.layout] = mark
+            self._room -= (region.high - region.low) // _SWEEP_UNIT_BYTES
+            del self._hashed[mark.checksum]
+        else:
+            self._hashed[mark.checksum] = -16 * _WORTH_TRAPPING_BYTES
+            self._close_if_idle(block)
+
+    def is_current(self, array: object) -> bool:
+        held = self.held.get(id(array))
+        return held is not None and held.block is not None and not held.block.regions
 
     def watch(self, array: object) -> Block:
         """Trap every array that shares an owner with this one."""
@@ -168,6 +196,8 @@ class Objects:
 
     def sweep(self) -> None:
         """Let go of what the script can no longer name."""
+        for kept in list(self._kept.values()):
+            self._empty_if_unnamed(kept)
         # Views come before their owners, which they keep alive.
         for held in sorted(self.held.values(), key=_is_owner):
             expected = 2 + _is_owner(held)  # Ours, and the argument of `getrefcount`.
@@ -187,13 +217,20 @@ class Objects:
                 del self.blocks[id(block.owner)]
             else:
                 weight += len(block.regions)
-        self._room = _FIRST_SWEEP + len(self.held) + weight
+        self._room = _FIRST_SWEEP + len(self.held) + len(self._kept) + weight
 
     def close(self) -> None:
         """Give every object its type back, so that the interpreter can free it."""
         for held in self.held.values():
             disarm(held.instance)
         self.held.clear()
+
+    def _empty_if_unnamed(self, kept: Kept) -> None:
+        key = id(kept.instance)
+        ours = 2 + (key in self.held) + (key in self.blocks)
+        if kept.instance is not None and sys.getrefcount(kept.instance) <= ours:
+            del self._kept[key]
+            kept.instance = None
 
     def _hold(self, instance: object) -> Held:
         held = self.held.get(id(instance))

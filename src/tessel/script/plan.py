@@ -18,10 +18,11 @@ from tessel.script import native
 from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.future import PENDING, Future
-from tessel.script.memory import Region, assembled
+from tessel.script.memory import Region, assembled, is_array
 from tessel.script.modes import Mode
-from tessel.script.objects import Objects, is_array
+from tessel.script.objects import Objects
 from tessel.script.trap import disarm
+from tessel.values import hooks
 from tessel.values.builtin import identity
 from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
 from tessel.values.members import members
@@ -29,6 +30,8 @@ from tessel.values.members import members
 _FIXED = {bool, int, float, complex, str, bytes, range, tuple, frozenset, types.NoneType}
 _FIXED |= {types.ModuleType, types.FunctionType, types.BuiltinFunctionType}
 _FIXED_FAMILIES = {("builtins", "type"), ("enum", "Enum"), ("numpy", "generic"), ("numpy", "dtype")}
+_FIXED_FAMILIES |= {("pathlib", "PurePath"), ("pathlib._local", "PurePath"), ("datetime", "date")}
+_FIXED_FAMILIES |= {("datetime", "timedelta"), ("decimal", "Decimal"), ("fractions", "Fraction")}
 
 
 class Replan(BaseException):
@@ -79,7 +82,9 @@ class Reader:
     def __init__(self, objects: Objects) -> None:
         self.plan: Plan | None = None  #: The call's writes, if a read could alias them unseen.
         self.lent: list[tuple[object, type]] = []  #: Arrays to trap again after the call.
-        self._held = objects.held
+        self.hashed: list[tuple[object, object]] = []  #: Large arrays, and their marks.
+        self._objects, self._held = objects, objects.held
+        hooks.large_array = lambda array, mark: self.hashed.append((array, mark))
 
     def refer(self, item: Any) -> Any:
         if self.plan is not None:
@@ -102,7 +107,10 @@ class Reader:
     def end_call(self) -> None:
         for array, trap in self.lent:
             native.set_type(array, trap)
-        self.plan, self.lent = None, []
+        self.plan = None
+        self.lent.clear()
+        while self.hashed:
+            self._objects.note_hashed(*self.hashed.pop())
 
     def _refer_to_memory(self, held: Held) -> Any:
         assert held.block is not None
@@ -138,6 +146,7 @@ class Plan:
         "_regions",
         "_replaced",
         "_together",
+        "items",
         "outputs",
         "writes",
     )
@@ -149,6 +158,7 @@ class Plan:
         self.writes: list[Any] = []
         #: For each write: a future or cell that continues, a cell's logs, or a new cell's members.
         self.outputs: list[Future | Cell | tuple[Cell, list[object] | None]] = []
+        self.items: list[object] = []  #: For each write, the argument.
         self._objects = objects
         self._claimed: set[int] = set()  # Ids of the cells and objects that the task gets.
         self._replaced: set[int] = set()  # Ids of those that it gets a stand-in for.
@@ -158,6 +168,7 @@ class Plan:
         """Return whether the call's reads must go through `check_read`."""
         if self._together is not None:
             self._write_together([*self._together, *(self._readers or ())])
+            self.items += self._together[:1]
         return bool(self._regions or self._replaced)
 
     def write(self, item: Any, mode: Mode) -> object:
@@ -165,6 +176,12 @@ class Plan:
         if self._together is not None:
             self._together.append(item)
             return item
+        mark = self._write(item, mode)
+        if len(self.items) < len(self.writes):
+            self.items.append(item)
+        return mark
+
+    def _write(self, item: Any, mode: Mode) -> object:
         if type(item) is Future and item._tessel_version:
             if mode is Mode.ACCUMULATE:
                 return self._accumulate(item, self._objects.adopt(item))

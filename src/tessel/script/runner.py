@@ -41,6 +41,7 @@ def run(options: RunOptions) -> NoReturn:
         if is_inline:
             exec(compile(tree, file, "exec", dont_inherit=True), vars(main))
         else:
+            loader.has_script = True
             loader.gate_imports()
             loader.add_gate(vars(main))
             exec(loader.compile_gated(tree, file), vars(main))

@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.launch.embedded import Embedded
 from tessel.script import engine, gate, native
+from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
 from tessel.script.future import Hooks
@@ -54,7 +55,7 @@ class Session(engine.Engine):
         self._failures = Failures(self._sites, lambda ticket: self._files.caught(ticket))
         raise_error = self._failures.raise_error
         self._files: Files = Files(link, f"{job} {cluster}", gate.value, raise_error)
-        self._output = Output(link)
+        self._output, self._draws = Output(link), Draws()
         self._waiter: Waiter | None = None
         self._built.set()
         os.register_at_fork(after_in_child=self._leave_to_parent)
@@ -73,6 +74,8 @@ class Session(engine.Engine):
         with self._lock:
             self._open().update_everything()
             report = self._failures.earliest_unseen()
+            if report is None:
+                self._open().check_shared_state()
             self._files.publish_all(None if report is None else report.ticket)
             self._output.catch_up()
         if report is not None:
@@ -123,6 +126,8 @@ class Session(engine.Engine):
         while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
             link.wait(link.settled)
         ticket, error = failures.earliest_fatal(error) or (None, error)
+        if ticket is None and self._waiter is not None and not isinstance(error, Exception):
+            self._waiter.check_shared_state()
         self._files.publish_all(ticket)
         self._files.flush()
         return error, ticket is None and (error is None or isinstance(error, SystemExit))
@@ -143,7 +148,13 @@ class Session(engine.Engine):
                 from tessel.script.waits import Waiter
 
                 self._waiter = Waiter(
-                    self._link, self._sites, self._failures, self._files, self._output, self._lock
+                    self._link,
+                    self._sites,
+                    self._failures,
+                    self._draws,
+                    self._files,
+                    self._output,
+                    self._lock,
                 )
                 Hooks.drop, Hooks.resolve = self._link.drop, self._waiter.resolve
                 gate.open_for(self._waiter, self._files)
@@ -162,7 +173,11 @@ class Session(engine.Engine):
                 self._failures.add(report)
                 failed.append(report.ticket)
             if report.data:
-                content = read_report(report.data)
+                content, site = read_report(report.data), self._sites.by_number[report.site]
+                if content.shared and self._waiter is not None:
+                    self._waiter.aliases.reported[report.ticket] = site, content.shared
+                if content.seeded or content.drew:
+                    self._draws.take_report(report.ticket, site, content.seeded, content.drew)
                 if content.printed:
                     printed.append((report.ticket, content.printed))
                 if content.files:

@@ -8,6 +8,7 @@ import ast
 import enum
 import itertools
 import sys
+from collections.abc import Sequence
 from types import CodeType, FrameType
 
 from tessel.script import sources
@@ -30,10 +31,11 @@ class Site:
     def __init__(self, number: int, name: str, frame: FrameType, around: Around) -> None:
         self.number, self.name = number, name
         self.code, self.file, self.line = frame.f_code, frame.f_code.co_filename, frame.f_lineno
-        #: A library would not know what to do with a future.
-        self.from_library = not sources.is_users(self.file)
+        #: Whether calls give plain values. A library would not know what to do with a future.
+        self.is_direct = not sources.is_users(self.file)
         is_script = self.code.co_name == "<module>" and around is Around.NOTHING
-        self.may_wait = self.from_library or not (around is Around.LOOP or is_script)
+        self.may_wait = self.is_direct or not (around is Around.LOOP or is_script)
+        self.function: object = None  #: What it called last.
         self.waits = 0
         self.most_references = 0  #: To any written container so far; see `tessel.script.escapes`.
         self.has_escapes = False
@@ -52,6 +54,8 @@ class Site:
 class Sites:
     def __init__(self, link: Link) -> None:
         self.by_number: list[Site] = []
+        #: By ticket, for each replay of updates from several sites: the site of each.
+        self.of_replays: dict[int, Sequence[int]] = {}
         self._link = link
         # Code objects are slow to hash, so they go by id, and are kept alive by the values.
         self._sites: dict[tuple[int, int, str], Site] = {}

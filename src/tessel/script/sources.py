@@ -11,6 +11,7 @@ from tessel.values.modules import is_user_file
 
 #: By file name. Notebook cells, and files that the gate never loaded, come from `linecache`.
 texts: dict[str, str] = {}
+_COMPUTED = (type(None), ast.Constant, ast.JoinedStr, ast.Compare, ast.BinOp, ast.UnaryOp)
 _SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
 
 
@@ -43,15 +44,30 @@ def nested_code(code: CodeType) -> Iterator[CodeType]:
             yield from nested_code(constant)
 
 
-def returned_parameter(code: CodeType) -> str | None:
-    """Return the name of the parameter that a function is sure to return, if it returns at all."""
+def may_return_an_argument(code: CodeType) -> bool:
+    """Say whether a function has a `return` of anything but a constant or a computed value."""
+    function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
+    return function is None or any(
+        isinstance(node, ast.Return) and not isinstance(node.value, _COMPUTED)
+        for node in _own_nodes(function)
+    )
+
+
+def returned_parameter(code: CodeType, *, in_place: bool) -> str | None:
+    """Return the name of the parameter that a function is sure to return, if it returns at all.
+
+    `in_place` is whether operators such as `+=` keep the argument, as they do an array.
+    """
     function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
     if function is None or not isinstance(last := function.body[-1], ast.Return):
         return None
     name = getattr(last.value, "id", None)
     if name not in code.co_varnames[: code.co_argcount + code.co_kwonlyargcount]:
         return None
+    updated = [node.target for node in ast.walk(function) if isinstance(node, ast.AugAssign)]
     for node in ast.walk(function):
+        if in_place and node in updated:
+            continue
         match node:
             case ast.Name(id=other, ctx=ast.Store() | ast.Del()) if other == name:
                 return None

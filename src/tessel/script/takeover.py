@@ -32,6 +32,7 @@ def take_over_if_script() -> None:
     from tessel.script import hosted, loader
 
     tree = loader.parse(file, data)
+    loader.has_script = True
     loader.gate_imports()
     loader.gate_loaded_functions()
     cancel_exit_handler = hosted.finish_at_exit(engine.get())

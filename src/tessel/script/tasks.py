@@ -48,14 +48,17 @@ class Task:
         try:
             return parameters.shape(len(args), tuple(kwargs))
         except TypeError as error:
-            if not hasattr(self.function, "__wrapped__"):
-                raise TypeError(f"{self.name}() {error}") from None
-            if parameters.declarations:
-                raise TypeError(
-                    f"the decorator under @task changes the arguments of {self.name}(), so their"
-                    f" modes are unknown ({error}); put @task nearest to the function"
-                ) from None
-            return Shape([], [], (), {}, {})
+            problem = error
+        if not hasattr(self.function, "__wrapped__"):
+            if type(self.function) is types.FunctionType and not vars(self.function):
+                self.function(*args, **kwargs)  # It cannot start, and Python says why.
+            raise TypeError(f"{self.name}() {problem}")
+        if parameters.declarations:
+            raise TypeError(
+                f"the decorator under @task changes the arguments of {self.name}(), so their modes"
+                f" are unknown ({problem}); put @task nearest to the function"
+            )
+        return Shape([], [], (), {}, {})
 
 
 @overload

@@ -27,6 +27,9 @@ class Keeper(Protocol):
     def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
         """Return `look(instance)`, which reads none of the object's contents."""
 
+    def is_current(self, array: object) -> bool:
+        """Say whether an array is trapped only to notice a change."""
+
 
 def disarm(instance: object) -> None:
     native.set_type(instance, native.real_type(instance))
@@ -89,7 +92,10 @@ class Traps:
         peek = self._keeper.peek
 
         def get_item(array: Any, index: Any) -> Any:
-            if _gives_view(index, peek(array, "ndim", lambda real: real.ndim)):
+            dimensions = peek(array, "ndim", lambda real: real.ndim)
+            if _gives_view(index, dimensions) or (
+                _is_item(index) and array.dtype.kind != "V" and self._keeper.is_current(array)
+            ):
                 return peek(array, "shape", lambda real: real[index])
             return self._unwrap(array)[index]
 
@@ -108,6 +114,10 @@ def _defined(cls: type, name: str) -> Any:
         if name in vars(base):
             return vars(base)[name]
     return _ABSENT
+
+
+def _is_item(index: Any) -> bool:
+    return all(type(part) is int for part in (index if type(index) is tuple else (index,)))
 
 
 def _gives_view(index: Any, dimensions: int) -> bool:

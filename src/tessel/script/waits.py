@@ -3,17 +3,19 @@
 import threading
 from typing import Any
 
+from tessel.script.aliases import Aliases
 from tessel.script.calls import Caller
 from tessel.script.cell import Cell
 from tessel.script.containers import Search, fill
+from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.future import PENDING, Future, is_settled, set_value, set_version
+from tessel.script.future import PENDING, Future, is_settled, set_loan, set_value, set_version
 from tessel.script.link import Link, Value
 from tessel.script.objects import Objects
 from tessel.script.output import Output
 from tessel.script.sites import Sites
-from tessel.values.codec import decode
+from tessel.values.codec import decode, is_shared
 from tessel.wire.script import Report
 
 _FETCH_AT_ONCE = 65536
@@ -25,6 +27,7 @@ class Waiter:
         link: Link,
         sites: Sites,
         failures: Failures,
+        draws: Draws,
         files: Files,
         output: Output,
         lock: threading.RLock,
@@ -32,6 +35,7 @@ class Waiter:
         self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
+        self.aliases, self.draws = Aliases(link, self), draws
         self.caller = Caller(link, self, sites, files, output, lock)
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
@@ -71,6 +75,7 @@ class Waiter:
                     for instance in trapped:
                         self.objects.touch(instance)
         self._output.catch_up()
+        self.draws.check()
         if failed:
             self._failures.raise_error(min(failed, key=lambda report: report.ticket))
 
@@ -78,6 +83,12 @@ class Waiter:
         self.caller.replay()
         self._link.wait()
         self._update_cells(self.objects.all_cells(), partial=True)
+
+    def check_shared_state(self) -> None:
+        """Raise if the script and its tasks have parted ways. Every task must have settled."""
+        self.draws.look(self._link.next_ticket)
+        self.draws.check()
+        self.aliases.check()
 
     def _update_cells(self, cells: list[Cell], *, partial: bool) -> list[Report]:
         """Write the cells' versions into their objects, and return the failures met."""
@@ -125,13 +136,18 @@ class Waiter:
     ) -> None:
         drop = self._link.drop
         for future, version, value in zip(futures, versions, values, strict=True):
-            if type(value) is Report:
+            if isinstance(value, Report):
                 failed.append(value)
             elif future._tessel_version == version:  # It may be listed twice.
-                if future._tessel_value is PENDING:
-                    set_value(future, decode(value)[0])  # type: ignore[arg-type]
+                is_new = future._tessel_value is PENDING
+                if is_new:
+                    set_value(future, decode(value)[0])
                 set_version(future, 0)
                 drop(version)
+                if loan := future._tessel_loan:
+                    set_loan(future, None)
+                if is_new and is_shared(value):
+                    self.aliases.on_sync(future, version, loan)
 
 
 def _is_plain(future: Future) -> bool:
