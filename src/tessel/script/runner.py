@@ -53,7 +53,11 @@ def start(options: RunOptions) -> None:
     from tessel.wire.cluster import ClusterError
 
     try:
-        if options.sequential or options.check:
+        if options.check:
+            from tessel.script.check import Checker
+
+            engine.current = Checker(options)
+        elif options.sequential:
             from tessel.script.sequential import Sequential
 
             engine.current = Sequential(options)

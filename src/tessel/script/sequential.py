@@ -15,14 +15,13 @@ from threadpoolctl import ThreadpoolController
 from tessel.script.engine import Engine
 from tessel.script.options import RunOptions
 from tessel.script.tasks import Task
-
-_THREAD_VARIABLES = [f"{name}_NUM_THREADS" for name in ("OMP", "OPENBLAS", "MKL", "NUMBA")]
+from tessel.values.origin import THREAD_VARIABLES
 
 
 class Sequential(Engine):
     def __init__(self, options: RunOptions) -> None:
         self.in_task = False
-        self._report = options.report and options.report.absolute()
+        self._report_path = options.report and options.report.absolute()
         self._started, self._calls = time.perf_counter(), 0
         self._modules, self._pools = 0, ThreadpoolController()
 
@@ -45,7 +44,7 @@ class Sequential(Engine):
         return task.function(*args, **kwargs)
 
     def finish(self, error: BaseException | None) -> BaseException | None:
-        if self._report:
+        if self._report_path:
             seconds = time.perf_counter() - self._started
             figures = {
                 "submitted": self._calls,
@@ -56,14 +55,14 @@ class Sequential(Engine):
                 "master_peak_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
                 "stored_peak_bytes": 0,
             }
-            self._report.write_text(json.dumps(figures, indent=2) + "\n")
+            self._report_path.write_text(json.dumps(figures, indent=2) + "\n")
         return error
 
     @contextlib.contextmanager
     def _threads(self, cores: int) -> Iterator[None]:
         if self._modules != len(sys.modules):  # Looking for math libraries takes a millisecond.
             self._modules, self._pools = len(sys.modules), ThreadpoolController()
-        before = {name: os.environ.get(name) for name in _THREAD_VARIABLES}
+        before = {name: os.environ.get(name) for name in THREAD_VARIABLES}
         os.environ.update(dict.fromkeys(before, str(cores)))
         try:
             with self._pools.limit(limits=cores):
