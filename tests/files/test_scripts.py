@@ -170,7 +170,7 @@ REFUSED = {
         import posix
         posix.stat("old")
         """,
-        "NotADirectoryError",
+        "FileNotFoundError",
     ),
 }
 

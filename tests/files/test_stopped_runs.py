@@ -85,11 +85,22 @@ def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
     assert finish(cluster, work, options=options).files["state"][1] == b"01"
 
 
-def test_update_is_applied_once_after_a_power_cut(cluster, work):
-    lines = 'append("state", "1"); barrier(); append("state", "2"); pause()'
-    with start_paused(cluster, work, lines) as running:
+def test_old_file_survives_the_loss_of_unsynced_log_lines(cluster, work, tmp_path):
+    home = {"TESSEL_HOME": str(tmp_path / "home")}
+    with start_paused(cluster, work, 'append("state", "1"); pause()', env=home) as running:
         kill_with_watcher(running)
-    assert finish(cluster, work).files["state"][1] == b"012"
+    (log,) = tmp_path.glob("home/originals/*/*.log")
+    log.write_text("")
+    assert finish(cluster, work, env=home).files["state"][1] == b"01"
+
+
+def test_update_is_applied_once_after_a_power_cut(cluster, work, tmp_path):
+    home = {"TESSEL_HOME": str(tmp_path / "home")}
+    lines = 'append("state", "1"); barrier(); append("state", "2"); pause()'
+    with start_paused(cluster, work, lines, env=home) as running:
+        kill_with_watcher(running)
+    assert finish(cluster, work, env=home).files["state"][1] == b"012"
+    assert not list(tmp_path.glob("home/originals/*"))
 
 
 def test_other_job_is_told_where_the_old_file_is(cluster, work):

@@ -48,8 +48,8 @@ def _is_modest_file(path: str) -> bool:
 
 
 def _calling_line() -> str:
-    package, frame = __file__.rsplit("/", 3)[0] + "/", sys._getframe()
-    while frame.f_back and frame.f_code.co_filename.startswith(package):
+    frame = sys._getframe()
+    while frame.f_back and frame.f_globals.get("__name__", "").startswith("tessel."):
         frame = frame.f_back
     return f"{frame.f_code.co_filename}:{frame.f_lineno}"
 

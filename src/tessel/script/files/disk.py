@@ -157,11 +157,8 @@ class Disk:
             return
         journal = self.journal
         with locked(self._home):
-            if finished:
-                journal.originals.clear()
-                journal.made.clear()
             journal.seal()
-            journal.close(delete=not journal.needed())
+            journal.close(delete=finished or not journal.needed())
             if os.listdir(self._home) == ["lock"]:
                 tree.remove(self._home)
 

@@ -3,6 +3,7 @@
 import heapq
 import marshal
 import os
+import sys
 import threading
 from collections import OrderedDict
 from collections.abc import Callable
@@ -48,6 +49,7 @@ class Files:
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
         self._failed: list[int] = []
         self._publish_at = _MAX_PENDING
+        self._stopped_at = 0
         self._fault: str | None = None
         self._checked = False
         self._listings: OrderedDict[str, bytes] = OrderedDict()  # Hashes of the names in folders.
@@ -138,6 +140,7 @@ class Files:
             if before is None and self._fault:
                 self._catch_up()
             self._publisher.publish(paths, before)
+            self._stopped_at = before or 0
 
     def flush(self) -> None:
         """Make the published files durable."""
@@ -150,6 +153,18 @@ class Files:
         self.active = False
         with unwatched:
             self._disk.close(finished)
+        root, entries = self._scratch.root, self._table.entries
+        behind = [
+            p for p in entries if entries[p].first < self._stopped_at and not p.startswith(root)
+        ]
+        if behind:
+            # The version from before the failure was freed when a later call replaced it.
+            more = f" and {len(behind) - 3} more" * (len(behind) > 3)
+            print(
+                f"tessel: {', '.join(behind[:3])}{more} not updated: tasks on both sides of the "
+                "failure write there. Fix it and run the same command to resume.",
+                file=sys.stderr,
+            )
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

@@ -10,7 +10,11 @@ as the first run did, and no update is applied twice.
 Each step is logged before it is taken. When a run ends, its journal is *sealed*: what was set aside
 goes back, and the state of each overwritten path is noted, so that a later edit by the user is
 recognised and respected. If the script is killed, a watching shell runs this module to seal it. If
-that dies too, the job's next run does it.
+that dies too, the job's next run does it, or any job that meets a placeholder.
+
+The log is not synced for each file set aside, so a power cut may lose lines. Nothing is lost with
+them: a placeholder names its stash, an item there is named after its path, and unknown items are
+never deleted.
 """
 
 import fcntl
@@ -32,6 +36,7 @@ from tessel.values import tree
 
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 _FORMAT = 1
+_LATER = ".later"  # Ends the name of an item whose path has an original in the stash too.
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
 _WATCH = """trap '' HUP INT TERM
 read line || { [ -e "$0" ] && echo '["died"]' >> "$0" && exec "$@"; }"""
@@ -48,6 +53,15 @@ def is_placeholder(path: str) -> bool:
         return False
 
 
+def _item_name(path: str) -> str:
+    return f"{xxhash.xxh3_64_hexdigest(os.fsencode(path))}-{os.path.basename(path)[-40:]}"
+
+
+def _item_behind(placeholder: str) -> str:
+    item = f"{readlink(placeholder).removesuffix(PLACEHOLDER)}/{_item_name(placeholder)}"
+    return item + _LATER if exists(item + _LATER) else item
+
+
 def refuse_placeholder(path: str, index: list[tuple[str, int, int]]) -> None:
     """Raise if a tree that is about to be used holds another job's placeholder."""
     for name, mode, _ in index:
@@ -55,7 +69,7 @@ def refuse_placeholder(path: str, index: list[tuple[str, int, int]]) -> None:
             raise RuntimeError(
                 f"another Tessel job is writing {path}{name}, or was cut off while it did; wait "
                 "for that job, run it again, or move the old content back from "
-                + readlink(path + name).removesuffix(PLACEHOLDER)
+                + _item_behind(path + name)
             )
 
 
@@ -67,7 +81,8 @@ def _state(path: str) -> str:
 @contextmanager
 def locked(home: str) -> Iterator[None]:
     """Exclude the job's other runs."""
-    os.makedirs(home, 0o700, exist_ok=True)
+    if not exists(home):
+        os.makedirs(home, 0o700, exist_ok=True)
     descriptor = os.open(f"{home}/lock", os.O_RDWR | os.O_CREAT)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
@@ -90,7 +105,7 @@ class Journal:
         self._litter: set[str] = set()
         self._sealed = self._died = False
         self._ended_ns: float = math.inf  # 0 if nobody saw when the run ended.
-        self._items = 0
+        self._hosts: dict[str, list[str]] = {}  # By folder: where its files' stash may go.
         self._log: int | None = None
         self._watcher: subprocess.Popen[bytes] | None = None
         self.tag = ".tessel-" + xxhash.xxh3_64_hexdigest(os.fsencode(file))
@@ -142,7 +157,7 @@ class Journal:
                 self.record("settled", path)
                 continue
             try:
-                os.symlink(item + PLACEHOLDER, path)
+                _leave_placeholder(os.path.dirname(item), path)
             except OSError:
                 self.put_back(path)
                 return False
@@ -157,6 +172,8 @@ class Journal:
             if not exists(path):
                 os.makedirs(os.path.dirname(path), exist_ok=True)
                 tree.move(item, path)
+            elif self.originals.get(path) != item:
+                tree.remove(item)  # Another program has replaced it on purpose.
         self.record("settled", path)
 
     def keep(self, path: str, *, leaving: bool = False) -> None:
@@ -164,6 +181,7 @@ class Journal:
         item = self.aside.get(path, "")
         if not item and exists(path):
             item = next(self._places(path))
+            tree.remove(item)
             copy: Any = _link_or_copy if leaving else shutil.copy2
             if os.path.isdir(path):
                 shutil.copytree(path, item, symlinks=True, copy_function=copy)
@@ -217,8 +235,12 @@ class Journal:
         if self._log is None:
             return
         if delete:
+            for item in filter(None, self.originals.values()):
+                tree.remove(item)
             for stash in self._stashes:
-                tree.remove(stash)
+                with suppress(OSError):
+                    if set(os.listdir(stash)) <= {"journal", "placeholder"}:
+                        tree.remove(stash)
             tree.remove(self.file)
         os.close(self._log)
         self._log = None
@@ -246,20 +268,21 @@ class Journal:
         A stash on another file system than the journal goes as far up as it can, out of the way of
         the folders that the script lists, packs and removes.
         """
-        home = os.path.dirname(self.file)
-        device, folders = lstat(path).st_dev, [home]
-        for folder in _folders_above(path):
-            if lstat(folder).st_dev == device and access(folder, os.W_OK):
-                folders.append(folder)
-        if lstat(home).st_dev != device:
-            folders.append(folders.pop(0))
-        for folder in folders:
-            if (stash := f"{folder}/{self.tag}") not in self._stashes:
+        parent = os.path.dirname(path)
+        if (hosts := self._hosts.get(parent)) is None:
+            home, device = os.path.dirname(self.file), lstat(path).st_dev
+            above = [f for f in _folders_above(path) if lstat(f).st_dev == device]
+            above = [folder for folder in above if access(folder, os.W_OK)]
+            hosts = [home, *above] if lstat(home).st_dev == device else [*above, home]
+            self._hosts = {parent: hosts}
+        for host in hosts:
+            if (stash := f"{host}/{self.tag}") not in self._stashes:
                 self.record("stash", stash)
                 os.mkdir(stash, 0o700)
-                os.symlink(self.file, f"{stash}/journal")
-            self._items += 1
-            yield f"{stash}/{self._items}"
+                with suppress(OSError):  # With no links, there will be no placeholders either.
+                    os.symlink(self.file, f"{stash}/journal")
+                    os.symlink(stash + PLACEHOLDER, f"{stash}/placeholder")
+            yield f"{stash}/{_item_name(path)}{_LATER * (path in self.originals)}"
 
     def _apply(self, kind: str, path: Any = "", detail: str = "") -> None:
         match kind:
@@ -290,6 +313,13 @@ def _folders_above(path: str) -> list[str]:
     return ["/".join(parts[:count]) for count in range(2, len(parts))]
 
 
+def _leave_placeholder(stash: str, path: str) -> None:
+    try:  # A second name for one link is several times cheaper than a new link.
+        os.link(f"{stash}/placeholder", path, follow_symlinks=False)
+    except OSError:
+        os.symlink(stash + PLACEHOLDER, path)
+
+
 def _link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) -> None:
     try:
         os.link(source, target, follow_symlinks=False)
@@ -313,10 +343,14 @@ def seal_dead_run(file: str) -> None:
             journal.close(delete=not journal.needed())
 
 
-def seal_if_abandoned(placeholder_target: str) -> None:
-    """Put back what another job set aside, if that job's run has died unseen."""
-    stash = os.path.dirname(placeholder_target.removesuffix(PLACEHOLDER))
+def put_back_if_abandoned(placeholder: str) -> None:
+    """Undo what another run set aside, if that run has died unseen."""
     with suppress(OSError):
-        with open(file := readlink(f"{stash}/journal"), "ab") as log:
+        item = _item_behind(placeholder)
+        file = readlink(f"{os.path.dirname(item)}/journal")
+        with suppress(FileNotFoundError), open(file, "rb+") as log:
             fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
         seal_dead_run(file)
+        if is_placeholder(placeholder) and exists(item):
+            os.unlink(placeholder)
+            tree.move(item, placeholder)

@@ -7,7 +7,7 @@ from functools import lru_cache
 from os import access, readlink  # By name, because the ones in `os` get wrapped.
 
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.journal import PLACEHOLDER, seal_if_abandoned
+from tessel.script.files.journal import PLACEHOLDER, put_back_if_abandoned
 
 _MAX_CACHED = 8192
 _MAX_LINKS = 40
@@ -104,5 +104,5 @@ class Names:
         if not target.endswith(PLACEHOLDER):
             return target
         with unwatched:
-            seal_if_abandoned(target)
+            put_back_if_abandoned(path)
         return None
