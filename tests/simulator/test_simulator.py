@@ -3,10 +3,15 @@
 import pytest
 
 from tessel.master import commits
+from tessel.master.copies import Copies, Pack
+from tessel.master.extents import Extents
 from tessel.master.graph import Graph
+from tessel.master.hosts import Host
 from tessel.master.resume import Resume
 from tessel.node.writer import PackWriter
 from tessel.records.jobs import Jobs
+from tessel.wire.heads import Member
+from tessel.wire.nodes import Extent, Held, Hold
 from tests.simulator.disks import SimulatedDisk
 from tests.simulator.world import simulate
 
@@ -15,6 +20,24 @@ from tests.simulator.world import simulate
 def test_the_promises_hold_through_random_faults(first):
     outcomes = [simulate(seed).outcome for seed in range(first, first + 10)]
     assert "finished" in outcomes
+
+
+def test_a_returning_node_keeps_the_only_copy_of_what_three_others_lack():
+    extents = Extents()
+    copies, sent = Copies(extents, ("master", 0)), []
+    pack = Pack(1, 0.0)
+    copies.add_pack(pack)
+    extent = Extent(1, 0, 8, 99)
+    copies.add_extent(extent)
+    hosts = [Host(Member(name, name, (name, 1), 1, 1), sent.append) for name in "abcd"]
+    for host in hosts[:3]:
+        copies.join(host, [1])
+        copies.review(0.0, may_copy=False)
+        copies.on_held(host, Held(1, [0]), 0.0)
+    sent.clear()
+    copies.join(hosts[3], [1])
+    copies.review(0.0, may_copy=False)
+    assert sent == [Hold(1, [extent], [], [])]
 
 
 def test_the_promises_hold_on_a_large_cluster():

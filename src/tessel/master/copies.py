@@ -223,8 +223,10 @@ class Copies:
             self._drop(pack)
             return
         complete = self._complete(pack)
+        # A returning node may have what all the others lack, so only whole copies make it surplus.
+        whole = sum(not pack.copies[host] for host in complete)
         for host in [host for host in pack.unchecked if host not in pack.asked]:
-            if len(complete) >= 3 and not host.load and not self.caretaker:
+            if whole >= 3 and not host.load and not self.caretaker:
                 self._to_free[host].packs.append(pack.number)
                 self._forget(pack, host)
             else:
@@ -304,7 +306,9 @@ class Copies:
     def _drain(self, host: Host) -> None:
         """Let a draining node erase everything, once nothing depends on it."""
         packs = self.packs_of(host)
-        needed = [p for p in packs if not p.sealed or p.asked or len(self._complete(p)) < 2]
+        needed = [
+            p for p in packs if not p.sealed or p.asked or p.unchecked or len(self._complete(p)) < 2
+        ]
         self._to_review.update(dict.fromkeys(needed))
         if not needed and not host.load:
             for pack in packs:

@@ -56,8 +56,8 @@ class Dispatcher:
         if not placement.cores:
             return
         self.ready.refresh(now, placement.cores)
-        while graph.ready_count and placement.roomy:
-            task, priority = self.ready.first()
+        while placement.takes(graph.ready_count):
+            task = self.ready.first()
             allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
             # Short of space, only what frees some may start beside the most urgent task.
             if not allowed or (self.tight and self.units and not self.ready.frees(task)):
@@ -65,7 +65,7 @@ class Dispatcher:
             saturated = graph.ready_count + placement.load > placement.cores
             plan = self._planner.plan(task, placement.cores, saturated=saturated, single=self.tight)
             if all(map(self._copies.reachable, plan.fetched)):
-                self._send(plan, priority, allowed, now)
+                self._send(plan, allowed, now)
             else:
                 self._park(plan, now)
         if not graph.ready_count and self.units and now >= self._next_rebalance:
@@ -151,7 +151,7 @@ class Dispatcher:
         self._failures[task] += 1
         return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
 
-    def _send(self, plan: Plan, priority: int, allowed: dict[Host, None], now: float) -> None:
+    def _send(self, plan: Plan, allowed: dict[Host, None], now: float) -> None:
         graph, copies = self._graph, self._copies
         first = plan.tasks[0]
         kind = graph.tasks.kind[first]
@@ -161,8 +161,7 @@ class Dispatcher:
             self._recalled.remove(first)
             size = 0
         near = copies.nearby(largest) if largest else ()
-        seconds = self.estimates.seconds[kind] * len(plan.tasks)
-        host = self.placement.choose(allowed, near, size, seconds)
+        host = self.placement.choose(allowed, near, size, plan.seconds)
         prepared = self._writers.prepare(host, now)
         assert prepared, "a host is usable only while it could have a partner"
         for number in {call[0] for call in plan.body.calls} - host.kinds:
@@ -173,7 +172,7 @@ class Dispatcher:
         self.placement.charge(host, unit.cores)
         self._commits.sent(unit, plan.read)
         wants = [copies.want(extent, host) for extent in plan.fetched]
-        host.send(Run(unit.number, priority, kind, wants, _encode(plan.body)))
+        host.send(Run(unit.number, kind, wants, _encode(plan.body)))
 
     def _park(self, plan: Plan, now: float) -> None:
         graph = self._graph

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from tessel.master.copies import Copies
 from tessel.master.graph import Graph
 from tessel.master.hosts import Halt
-from tessel.master.tables import DONE, FAILED, WAITING
+from tessel.master.tables import DONE, FAILED
 
 ABSENCE_SECONDS = 60.0  #: How long a node that may have the only copy is waited for.
 _NOTICE_SECONDS = 5.0
@@ -124,13 +124,11 @@ class Lineage:
         task = graph.versions.producer[version]
         if version >= graph.next_ticket:
             raise Halt("no node in reach has a file that the job's last run saved for this one")
-        if version == graph.tasks.ticket[task]:
-            graph.versions.size[version] = 0  # What it prints this time will stand.
         if graph.tasks.state[task] == FAILED:
             graph.extents.release(graph.versions.extent[version])
-            graph.versions.extent[version] = 0
+            graph.versions.extent[version] = graph.versions.size[version] = 0
             graph.crashes.setdefault(task, "failed, and the nodes that held its error were lost")
-        elif graph.tasks.state[task] in (DONE, WAITING) and version not in self._replaced:
+        elif graph.tasks.state[task] == DONE and version not in self._replaced:
             self._replaced[version] = graph.withdraw(version)
             self.need(version)
         # Otherwise its task is on its way to the ledger, and we shall be asked again.
@@ -140,6 +138,8 @@ class Lineage:
         graph, versions, state = self._graph, self._graph.versions, self._graph.tasks.state
         self.revived[task] = _Group([task], {task})
         graph.unfinished[graph.tasks.kind[task]] += 1
+        if not versions.extent[graph.tasks.ticket[task]]:
+            versions.size[graph.tasks.ticket[task]] = 0  # What it prints this time will stand.
         more, missing = [], 0
         for version in graph.inputs(task):
             if version < 0:

@@ -12,6 +12,7 @@ from tessel.wire.nodes import Recall
 from tessel.wire.work import Kind
 
 _TRANSFER_BYTES_A_SECOND = 500e6
+_QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
 _RECALL_SECONDS = 0.02
 
 
@@ -31,6 +32,7 @@ class Placement:
         self.roomy: dict[Host, None] = {}  #: Those that can take another unit.
         self._idle: dict[Host, None] = {}  # Those that could start it now.
         self._shares: dict[Host, int] = {}
+        self._unit_seconds = _QUEUE_SECONDS  # A running mean.
 
     def update(self, host: Host, usable: bool) -> None:
         """Call whenever a host's share or health may have changed."""
@@ -46,10 +48,19 @@ class Placement:
         host.load += cores
         self.load += cores
         usable = host in self.usable
-        for hosts, limit in (self._idle, host.share), (self.roomy, 2 * host.share):
+        depth = 1 + min(1.0, _QUEUE_SECONDS / self._unit_seconds)
+        for hosts, limit in (self._idle, host.share), (self.roomy, host.share * depth):
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
+
+    def takes(self, ready: int) -> bool:
+        """Whether to send one of `ready` tasks now.
+
+        The last few long ones wait for an idle core: in a queue, they might miss it.
+        """
+        reserve = 0 if self._idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
+        return ready > reserve and bool(self.roomy)
 
     def fitting(self, kind: Kind) -> dict[Host, None]:
         """Return the hosts with room that are large enough for a task, if any host is."""
@@ -66,6 +77,7 @@ class Placement:
         self, allowed: dict[Host, None], near: Iterable[Host], size: int, seconds: float
     ) -> Host:
         """Choose for a unit of `seconds`, whose largest input has `size` bytes and is `near`."""
+        self._unit_seconds += (seconds - self._unit_seconds) / 16
         local = [host for host in near if host in allowed]
         for host in local:
             if host in self._idle:

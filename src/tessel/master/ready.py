@@ -13,7 +13,7 @@ from tessel.master.graph import Graph
 from tessel.master.tables import READY
 
 _WORTH_FREEING_BYTES = 64 * 1024
-_CRITICAL_FRACTION = 0.5
+_CRITICAL_FRACTION = 0.25
 _TASK_BITS = 32
 _TASK_MASK = 2**_TASK_BITS - 1
 _READY_BYTE = bytes([READY])
@@ -35,16 +35,16 @@ class ReadyQueue:
         graph.on_ready = self._push
         graph.on_chained = lambda task: self._chains.__setitem__(task, task)
 
-    def first(self) -> tuple[int, int]:
-        """Return the best ready task and its priority, or task 0. Taking it changes its state."""
+    def first(self) -> int:
+        """Return the best ready task, or 0. Taking it changes its state."""
         heap, tasks = self._heap, self._graph.tasks
         while heap and tasks.state[heap[0] & _TASK_MASK] != READY:
             heapq.heappop(heap)
         task = tasks.maps["state"].find(_READY_BYTE, self._cursor, self._graph.count)
         self._cursor = self._graph.count if task < 0 else task
         if heap and heap[0] >> _TASK_BITS <= self._cursor:
-            return heap[0] & _TASK_MASK, heap[0] >> _TASK_BITS
-        return (0, 0) if task < 0 else (task, task)
+            return heap[0] & _TASK_MASK
+        return max(task, 0)
 
     def hurry(self, task: int) -> None:
         """The script is waiting for this task."""

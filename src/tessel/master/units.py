@@ -18,7 +18,7 @@ _MAX_ARGUMENT_BYTES = _MAX_INLINE_BYTES = 8 * 2**20
 _BATCH_SECONDS = 0.01
 _NOT_WORTH_SPREADING_SECONDS = 0.001
 # A chain's unit is long enough to make loading and storing cheap, and short beside the whole job.
-_CHAIN_SECONDS, _MAX_CHAIN_SECONDS = 0.05, 2.0
+_CHAIN_SECONDS, _MAX_CHAIN_SECONDS = 0.25, 2.0
 _CHAIN_OVER_OVERHEAD = 50
 _HORIZON_OVER_CHAIN = 20
 _MIN_PATIENCE_SECONDS = 0.1
@@ -27,6 +27,7 @@ _MIN_PATIENCE_SECONDS = 0.1
 @dataclass
 class Plan:
     tasks: list[int]
+    seconds: float  #: Expected.
     body: Body
     fetched: dict[int, int]  #: The extents that the node needs, each with its index.
     read: set[int]  #: Those, and the extents of inline inputs.
@@ -65,7 +66,7 @@ class Planner:
                 heads > fair and spent > _NOT_WORTH_SPREADING_SECONDS
             ):
                 break
-            task = self._ready.first()[0]
+            task = self._ready.first()
             if (
                 not task
                 or classes[kinds[task]] != wanted
@@ -74,7 +75,7 @@ class Planner:
                 or tasks.arguments[task + 1] - tasks.arguments[task] > _MAX_ARGUMENT_BYTES // 1024
             ):
                 break
-        return self._describe(sorted(members), max(_MIN_PATIENCE_SECONDS, 3 * spent))
+        return self._describe(sorted(members), spent)
 
     def _follow(
         self, task: int, members: dict[int, None], spent: float, wanted: object, saturated: bool
@@ -82,9 +83,11 @@ class Planner:
         """Add the links that follow `task`. Return the unit's expected time with them."""
         graph, tasks, estimates = self._graph, self._graph.tasks, self._estimates
         producer, extent = graph.versions.producer, graph.versions.extent
-        worthwhile = _CHAIN_OVER_OVERHEAD * estimates.overhead[tasks.kind[task]]
+        worthwhile = max(
+            _CHAIN_OVER_OVERHEAD * estimates.overhead[tasks.kind[task]], _CHAIN_SECONDS
+        )
         affordable = self._ready.horizon / _HORIZON_OVER_CHAIN if saturated else _MAX_CHAIN_SECONDS
-        budget = max(_CHAIN_SECONDS, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
+        budget = max(_BATCH_SECONDS, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
         argument_bytes = 0
         while (link := tasks.successor[task]) and len(members) < _MAX_TASKS:
             kind = tasks.kind[link]
@@ -118,7 +121,7 @@ class Planner:
                 return False
         return True
 
-    def _describe(self, members: list[int], patience: float) -> Plan:
+    def _describe(self, members: list[int], seconds: float) -> Plan:
         graph, tasks = self._graph, self._graph.tasks
         kind, tickets, positions, edges = tasks.kind, tasks.ticket, tasks.arguments, tasks.edges
         arguments, edge_version = graph.arguments.maps["data"], graph.edges.version
@@ -140,7 +143,8 @@ class Planner:
             calls.append((kind[task], ticket, end - ticket - 1, data, inputs))
         checked = self.stored_anyway
         unstored = [v for v, count in outside.items() if not count and v not in checked]
-        plan = Plan(members, Body(calls, unstored, {}, {}, patience), {}, set())
+        patience = max(_MIN_PATIENCE_SECONDS, 2 * seconds)
+        plan = Plan(members, seconds, Body(calls, unstored, {}, {}, patience), {}, set())
         inline_bytes = 0
         for version in needed:
             inline_bytes += self._locate(

@@ -4,8 +4,7 @@ Whenever cores are free, the user who has the fewest goes next. If that user's f
 fit, nothing else starts until it does, so a wide task never starves.
 """
 
-import heapq
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -30,12 +29,12 @@ class Tenant:
     user: str
     start: Callable[[Booking], None]
     running_cores: int = 0
-    queue: list[tuple[int, int, Booking]] = field(default_factory=list)
+    queue: deque[Booking] = field(default_factory=deque)
 
     def first(self) -> Booking | None:
-        while self.queue and self.queue[0][2].withdrawn:
-            heapq.heappop(self.queue)
-        return self.queue[0][2] if self.queue else None
+        while self.queue and self.queue[0].withdrawn:
+            self.queue.popleft()
+        return self.queue[0] if self.queue else None
 
 
 class Cores:
@@ -47,7 +46,7 @@ class Cores:
         self._by_user: Counter[str] = Counter()
 
     def enqueue(self, tenant: Tenant, booking: Booking) -> None:
-        heapq.heappush(tenant.queue, (booking.run.priority, booking.run.unit, booking))
+        tenant.queue.append(booking)
         self.fill()
 
     def release(self, tenant: Tenant, booking: Booking) -> None:
@@ -63,13 +62,13 @@ class Cores:
             if not waiting:
                 return
             tenant = min(waiting, key=lambda t: (self._by_user[t.user], t.running_cores))
-            booking = tenant.queue[0][2]
+            booking = tenant.queue[0]
             if (
                 self.busy_cores + booking.cores > self.cores
                 or self._busy_memory + booking.memory > self.memory
             ):
                 return
-            heapq.heappop(tenant.queue)
+            tenant.queue.popleft()
             # Ties go to whoever has waited longest.
             self.tenants.remove(tenant)
             self.tenants.append(tenant)

@@ -170,7 +170,7 @@ class Session:
 
     def _give_back(self, cores: int, widest: int) -> None:
         waiting = [b for b in self._bookings.values() if not b.started and b.cores <= widest]
-        for booking in sorted(waiting, key=lambda booking: -booking.run.priority):
+        for booking in reversed(waiting):
             if cores <= 0:
                 break
             cores -= booking.cores

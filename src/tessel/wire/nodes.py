@@ -60,7 +60,6 @@ class Seal(Message):
 
 class Run(Message):
     unit: int
-    priority: int  #: Lowest first.
     kind: int  #: Whose claims and limits apply.
     inputs: list[Want]
     body: bytes
