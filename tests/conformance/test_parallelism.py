@@ -36,6 +36,7 @@ SCRIPTS = {
             meet(n)
             values[:] = n
             Path(path).write_text(str(n))
+            shutil.rmtree(folder, ignore_errors=True)
             os.mkdir(folder)
         values = np.zeros(3)
         for n in 0, 1:

@@ -192,7 +192,7 @@ def test_cosmetic_edits_keep_results(job):
     helper = "    def damp(x):\n        return x * DAMPING + 0.0\n"
     job.edit(SCRIPT, helper, "")
     job.edit(SCRIPT, "    total, states =", helper + "\n\n    UNUSED = 1\n    total, states =")
-    job.edit(SCRIPT, 'ran("step")', "# A comment.\n\n        ran(\n 'step' )")
+    job.edit(SCRIPT, 'ran("step")', "# A comment.\n\n        ran(\n          'step' )")
     job.edit(SCRIPT, "sync(states))", "sync(states), 'a new last word')")
     job.edit("physics.py", "    SOLAR =", "    def unused():\n        pass\n\n    SOLAR =")
     job.write({"forcing.txt": "1.5"})  # The same bytes, with a new time.
