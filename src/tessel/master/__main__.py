@@ -117,7 +117,7 @@ class MasterProcess:
             credentials, attach, self, lambda text: self.to_script(script.Notice(text))
         )
         self._heads.watch_members(self._on_members)
-        self._heads.report_job(job, master.status, self._stop)
+        self._heads.report_job(job, master.status, self._on_fenced)
         self.to_script(script.Ready(job.id, job.epoch, master.notes, str(self._folder)))
         while self._early:
             self._on_script(self._early.pop(0))
@@ -157,7 +157,6 @@ class MasterProcess:
         )
         if end.finished and not self._stopped:
             self._stopped = True
-            self._heads.report_job(self._job, master.status, lambda error: None)
             await self._heads.finish(self._job)
             await self._dialer.discard()
         self.to_script(script.Answer(end.request))
@@ -182,6 +181,10 @@ class MasterProcess:
     def _advance(self) -> None:
         self._advancing = False
         self._event(Master.advance)
+
+    def _on_fenced(self, error: Fenced) -> None:
+        if not self._stopped:  # Or else the heads have only noticed our own end.
+            self._stop(error)
 
     def _stop(self, error: Exception) -> None:
         self._stopped = True

@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from collections.abc import Callable
 
 import msgspec
 
@@ -11,7 +12,7 @@ from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
 from tessel.master.lineage import Lineage
-from tessel.master.placement import Placement, weight
+from tessel.master.placement import Placement, describe_shortfall, weight
 from tessel.master.ready import ReadyQueue
 from tessel.master.tables import SENT, WAITING
 from tessel.master.units import Plan, Planner
@@ -36,6 +37,7 @@ class Dispatcher:
         self.ready = ReadyQueue(graph, self.estimates)
         self.placement = Placement()
         self.units: dict[int, Unit] = {}  #: Those that nodes have.
+        self.notify: Callable[[str], None] = lambda text: None
         self.tight = False  #: Every node is low on space.
         self._planner = Planner(graph, self.ready, self.estimates)
         self._planner.stored_anyway = lineage.expected
@@ -44,6 +46,7 @@ class Dispatcher:
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
         self._recalled: set[int] = set()
+        self._measured: set[int] = set()
         self._next_rebalance = 0.0
         commits.on_cancel = self._cancel
 
@@ -164,6 +167,10 @@ class Dispatcher:
         host = self.placement.choose(allowed, near, size, plan.seconds)
         prepared = self._writers.prepare(host, now)
         assert prepared, "a host is usable only while it could have a partner"
+        if kind not in self._measured:
+            self._measured.add(kind)
+            if shortfall := describe_shortfall(graph.kinds[kind], host):
+                self.notify(f"{graph.describe(first)} {shortfall}, so it gets a whole node")
         for number in {call[0] for call in plan.body.calls} - host.kinds:
             host.kinds.add(number)
             host.send(Define(number, graph.kinds[number]))

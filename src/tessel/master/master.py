@@ -76,6 +76,7 @@ class Master:
         self.dispatcher = Dispatcher(
             self.graph, self.copies, self._writers, self.commits, self._lineage
         )
+        self.dispatcher.notify = self._notify
         self.roster = Roster(job, self.copies, self.dispatcher, self._notify, now)
         self._deliveries = Deliveries(
             self.graph, self.copies, self._lineage, spool.shelf, spool.transfers

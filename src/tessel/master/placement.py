@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from tessel.master.hosts import Host
 from tessel.wire.nodes import Recall
+from tessel.wire.sizes import format_size
 from tessel.wire.work import Kind
 
 _TRANSFER_BYTES_A_SECOND = 500e6
@@ -22,6 +23,16 @@ def weight(kind: Kind, host: Host) -> int:
     if not kind.memory:
         return min(kind.cores, cores)
     return min(max(kind.cores, cores // max(1, host.member.memory // kind.memory)), cores)
+
+
+def describe_shortfall(kind: Kind, host: Host) -> str:
+    member = host.member
+    if kind.cores > member.cores:
+        return f"asks for cores={kind.cores} and the nodes have {member.cores}"
+    if kind.memory > member.memory:
+        asked, there = format_size(kind.memory), format_size(member.memory)
+        return f"asks for memory={asked} and the nodes have {there}"
+    return ""
 
 
 class Placement:

@@ -40,11 +40,11 @@ class ReadyQueue:
         heap, tasks = self._heap, self._graph.tasks
         while heap and tasks.state[heap[0] & _TASK_MASK] != READY:
             heapq.heappop(heap)
-        task = tasks.maps["state"].find(_READY_BYTE, self._cursor, self._graph.count)
+        task: int = tasks.maps["state"].find(_READY_BYTE, self._cursor, self._graph.count)
         self._cursor = self._graph.count if task < 0 else task
         if heap and heap[0] >> _TASK_BITS <= self._cursor:
             return heap[0] & _TASK_MASK
-        return max(task, 0)
+        return task if task > 0 else 0
 
     def hurry(self, task: int) -> None:
         """The script is waiting for this task."""
