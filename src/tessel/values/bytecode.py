@@ -43,7 +43,7 @@ def summarize(code: CodeType) -> Summary:
         for at, step in enumerate(steps)
         if step.opname == "IMPORT_NAME"
     ]
-    loaded = tuple(step.argval for step in steps if step.opname == "LOAD_CONST")
+    loaded = tuple(step.argval for step in steps if step.opcode in dis.hasconst)
     functions = [constant for constant in inner if constant.co_name not in _COMPREHENSIONS]
     return Summary(
         _digest(code, steps),

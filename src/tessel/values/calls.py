@@ -152,10 +152,17 @@ class Program:
         found, options = self.reach, self.options
         shape = options.results, options.split
         compiled = [k for k in found.recipes if is_compiled_function(type(catalog.objects[k]))]
-        contents: tuple[Any, Any, Any, Any]
-        contents = found.recipes, found.static, list(found.dynamic), compiled
         code = Code(
-            self._key, *shape, *contents, sorted(found.libraries), found.sources, state.data
+            self._key,
+            *shape,
+            found.recipes,
+            found.static,
+            list(found.dynamic),
+            compiled,
+            sorted(found.libraries),
+            found.sources,
+            found.files,
+            state.data,
         )
         # The environment as a whole differs from run to run, but what the code asks for matters.
         variables = [(name, os.environ[name]) for name in sorted(found.words & os.environ.keys())]

@@ -60,6 +60,9 @@ class Catalog:
         body.has_named_function = True
         return self.add(function, f"{self.add_body(body)}()")
 
+    def add_class(self, cls: type) -> str:
+        return self.add(cls, f"{cls.__module__}:{cls.__qualname__}")
+
     def add_body(self, body: Body) -> str:
         digest = summarize(body.code).digest % 16**8
         name = f"{body.namespace.names.get('__name__')}:{body.code.co_qualname}@{digest:x}"

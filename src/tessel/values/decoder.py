@@ -152,7 +152,7 @@ class Decoder:
         number = self._reserve()
         first = len(self.borrowed)
         value = self.objects[number] = self.value(node[1])(*self.each(node[2]))
-        if isinstance(value, np.ndarray) and any(
+        if issubclass(type(value), np.ndarray) and any(
             isinstance(source, np.ndarray) and np.may_share_memory(value, source)
             for source in self.borrowed[first:]
         ):

@@ -5,18 +5,22 @@ globals, a class's attributes, a function's defaults, a cell's contents. Skeleto
 running any of the user's code, so no line of a script or of its modules runs a second time.
 """
 
+import abc
 import builtins
+import collections.abc
 import enum
 import functools
 import marshal
+import numbers
 import sys
 import types
 from collections.abc import Callable, Mapping
-from types import CellType, FunctionType, MemberDescriptorType, ModuleType
+from types import CellType, FunctionType, ModuleType
 from typing import Any
 
 from tessel.values import hooks, reducers
 from tessel.values.catalog import Body, Namespace, catalog
+from tessel.values.marks import Apply
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import MARSHAL_VERSION
 
@@ -29,10 +33,18 @@ class _Absent(enum.Enum):
 ABSENT = _Absent.ABSENT
 Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
 
-_FUNCTION_FIELDS = ("__defaults__", "__kwdefaults__", "__doc__")
+_FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__", "__doc__")
 _MODULE_FIELDS = ("__name__", "__file__", "__package__")
+#: `Generic` and `ctypes` look at these while a class is being made.
+_IN_SKELETON = ("__slots__", "__orig_bases__", "_fields_", "_pack_", "_type_", "_length_")
+_STANDARD_KINDS = [
+    kind
+    for module in (collections.abc, numbers)
+    for kind in vars(module).values()
+    if isinstance(kind, abc.ABCMeta)
+]
 #: Made with the skeleton, or by Python as a cache.
-_NOT_PLACES = {"__dict__", "__weakref__", "__module__", "__slots__", "__slotnames__", "_abc_impl"}
+_NOT_PLACES = {"__dict__", "__weakref__", "__module__", "__slotnames__", "_abc_impl", *_IN_SKELETON}
 _NOT_PLACES |= {"__firstlineno__", "__static_attributes__", "__annotate_func__", "__annotate__"}
 _NOT_PLACES |= {"__annotations_cache__", "__tessel__", "__builtins__", "__warningregistry__"}
 
@@ -45,12 +57,12 @@ def skeleton(definition: Any) -> Recipe:
         case Namespace(module=None):
             return _make_namespace, ()
         case Namespace(module=module):
-            return catalog_namespace, (module,)
+            return _module_namespace, (module,)
         case ModuleType():
             names = vars(definition)
             fields = {name: names[name] for name in _MODULE_FIELDS if name in names}
             if "__path__" in names:
-                fields["__path__"] = list(names["__path__"])
+                fields["__path__"] = []  # Its modules travel too, so that none is stale.
             return _make_module, (fields, sys.modules.get(definition.__name__) is definition)
         case FunctionType():
             body = catalog.body(definition.__code__, definition.__globals__)
@@ -62,7 +74,7 @@ def skeleton(definition: Any) -> Recipe:
             return _member_skeleton(definition)
         case CellType():
             return CellType, ()
-    return reducers.reduce(definition)  # type: ignore[return-value]
+    return reducers.reduce(definition)  # type: ignore[no-any-return]
 
 
 def is_wrapper(cls: type) -> bool:
@@ -76,8 +88,10 @@ def place_names(definition: Any) -> list[str]:
     names = [
         name
         for name, value in table(definition).items()
-        if name not in _NOT_PLACES and type(value) is not MemberDescriptorType
+        if name not in _NOT_PLACES and type(value).__name__ not in ("member_descriptor", "CField")
     ]
+    if isinstance(definition, enum.Flag):
+        return [name for name in names if name != "_inverted_"]
     return [*_FUNCTION_FIELDS, *names] if isinstance(definition, FunctionType) else names
 
 
@@ -136,7 +150,7 @@ def task_function(value: Any) -> Any:
     return value
 
 
-def catalog_namespace(module: ModuleType) -> Namespace:
+def _module_namespace(module: ModuleType) -> Namespace:
     return catalog.module_namespace(module)
 
 
@@ -178,36 +192,50 @@ def _make_function(
 
 
 def _class_skeleton(cls: type) -> Recipe:
-    names = {"__module__": cls.__module__, "__qualname__": cls.__qualname__}
-    # `Generic` and `Protocol` look at the original bases while a class is being made.
-    names |= {
-        name: vars(cls)[name] for name in ("__slots__", "__orig_bases__") if name in vars(cls)
-    }
-    return _make_class, (type(cls), cls.__name__, cls.__bases__, names)
+    names = {name: vars(cls)[name] for name in _IN_SKELETON if name in vars(cls)}
+    names |= {"__module__": cls.__module__, "__qualname__": cls.__qualname__}
+    virtual = _virtual_subclasses(cls) if isinstance(cls, abc.ABCMeta) else []
+    kinds = [kind for kind in _STANDARD_KINDS if cls in _virtual_subclasses(kind)]
+    # Some metaclasses cannot be imported, but a base class can supply them.
+    heir = next((base for base in cls.__bases__ if type(base) is type(cls)), None)
+    meta = Apply(type, heir) if heir and type(cls) is not type else type(cls)
+    return _make_class, (meta, cls.__name__, cls.__bases__, names, virtual, kinds)
 
 
-def _make_class(meta: Any, name: str, bases: tuple[type, ...], names: dict[str, Any]) -> type:
-    # What the user's hooks did to the class is in its places already, so they must not run again.
+def _virtual_subclasses(cls: type) -> list[type]:
+    registered = [reference() for reference in vars(abc)["_get_dump"](cls)[0]]
+    return sorted(filter(None, registered), key=lambda other: other.__qualname__)
+
+
+def _make_class(
+    meta: Any,
+    name: str,
+    bases: tuple[type, ...],
+    names: dict[str, Any],
+    virtual: list[type],
+    kinds: list[abc.ABCMeta],
+) -> type:
+    # What metaclasses and the user's hooks did to the class is in its places, so they do not run.
     silenced = {
         ancestor: vars(ancestor)["__init_subclass__"]
         for base in bases
         for ancestor in base.__mro__
         if "__init_subclass__" in vars(ancestor) and is_user_class(ancestor)
     }
-    maker: Any = next(c for c in type.mro(meta) if not is_user_class(c))
+    maker: Any = next(c for c in type.mro(meta) if reducers.is_compiled_class(c))
     try:
         for ancestor in silenced:
             write(ancestor, "__init_subclass__", ABSENT)
-        body = maker.__prepare__(name, bases)
-        for key, value in names.items():
-            body[key] = value
-        cls: type = maker.__new__(meta, name, bases, body)
-        if isinstance(cls, meta):
-            maker.__init__(cls, name, bases, body)
-        return cls
+        cls: Any = maker.__new__(meta, name, bases, names)
+        maker.__init__(cls, name, bases, names)
     finally:
         for ancestor, hook in silenced.items():
             write(ancestor, "__init_subclass__", hook)
+    if isinstance(cls, abc.ABCMeta):
+        vars(abc)["_abc_init"](cls)
+    for kind, member in [(cls, other) for other in virtual] + [(kind, cls) for kind in kinds]:
+        abc.ABCMeta.register(kind, member)
+    return cls  # type: ignore[no-any-return]
 
 
 def _member_skeleton(member: Any) -> Recipe:

@@ -280,6 +280,7 @@ class Encoder:
         if type(value) is Body or _is_library_namespace(value):
             return nodes.CONSTANT, self.node(maker), self.each(arguments)
         places = {name: definitions.read(value, name) for name in definitions.place_names(value)}
+        places.pop("__code__", None)
         return self._object(value, key, (maker, arguments, places, None, None, definitions.fill))
 
 
@@ -319,7 +320,7 @@ def _add_to_catalog(value: Any) -> str | None:
         case ModuleType():
             return catalog.add(value, value.__name__)
         case type():
-            return catalog.add(value, f"{value.__module__}:{value.__qualname__}")
+            return catalog.add_class(value)
         case enum.Enum():
             return catalog.add(value, f"{_add_to_catalog(type(value))}.{value._name_}")
     if definitions.is_wrapper(type(value)):

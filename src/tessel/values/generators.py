@@ -22,7 +22,8 @@ _STATE_BYTES = 625 * 4  # A Mersenne Twister's words, and its position in them.
 class GlobalGenerator:
     def __init__(self, module: ModuleType, owner: object, address: int, restore: str) -> None:
         self.name = module.__name__
-        self.drew_first = False  #: Whether there was a draw between `mark` and a seeding.
+        self.reseeded = False  #: Whether there has been a seeding since `mark`.
+        self.drew_first = False  #: Whether there was a draw before the first of those.
         self._owner = owner  # Held, so that its state stays where it is.
         self._state = memoryview((ctypes.c_char * _STATE_BYTES).from_address(address)).cast("B")
         self._marked = bytearray(self._state)
@@ -41,7 +42,7 @@ class GlobalGenerator:
 
     def mark(self) -> None:
         self._marked[:] = self._state
-        self.drew_first = False
+        self.reseeded = self.drew_first = False
 
     def scramble(self) -> None:
         """Start an unrepeatable stream."""
@@ -58,7 +59,8 @@ class GlobalGenerator:
 
         @functools.wraps(original)
         def seed(*args: Any, **kwargs: Any) -> None:
-            self.drew_first |= not self.seeded and self.moved()
+            self.drew_first |= not self.reseeded and self.moved()
+            self.reseeded = True
             original(*args, **kwargs)
             self._set_seeded(any(value is not None for value in (*args, *kwargs.values())))
 

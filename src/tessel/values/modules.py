@@ -74,6 +74,16 @@ def find_import(value: Any, name: str | None = None) -> tuple[str, str] | None:
     return None
 
 
+def find_compiled(value: Any) -> tuple[str, str] | None:
+    """Return an extension module that holds `value`, and its name there."""
+    for key, module in sorted(sys.modules.items()):
+        if type(module) is ModuleType and str(vars(module).get("__file__")).endswith(".so"):
+            for name, held in vars(module).items():
+                if held is value:
+                    return key, name
+    return None
+
+
 def _nearest_module(name: Any) -> ModuleType | None:
     """Return a module or else its package: a class may name one that is not loaded yet."""
     module = sys.modules.get(name) or sys.modules.get(str(name).partition(".")[0])

@@ -39,7 +39,7 @@ class Manner(NamedTuple):
 
     start: str
     arguments: list[str]
-    search_path: list[str]
+    search_path: list[str]  #: For installed packages.
     filters: list[Any]
     loggers: dict[str, Any]
     recursion_limit: int
@@ -136,7 +136,9 @@ def _capture() -> State:
     )
     umask = os.umask(0o077)
     os.umask(umask)
-    path = [os.path.abspath(entry) for entry in sys.path if is_user_file(os.path.join(entry, "x"))]
+    path = [
+        os.path.abspath(entry) for entry in sys.path if not is_user_file(os.path.join(entry, "x"))
+    ]
     manner = Manner(
         origin.directory, sys.argv, path, filters, _loggers(), sys.getrecursionlimit(), umask
     )

@@ -13,11 +13,9 @@ returned. So a task that takes versions reaches the catalog's portable definitio
 out of its digest where the digest of the task that made the value covers them.
 """
 
-import builtins
 import collections
 import enum
 import functools
-import importlib.util
 import linecache
 import logging
 import sys
@@ -28,14 +26,14 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, definitions, places, singletons
-from tessel.values.bytecode import summarize
+from tessel.values import codec, definitions, imports, places, singletons
+from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.encoder import CONSTANT_TYPES, Refer
 from tessel.values.errors import CannotTravel
 from tessel.values.marks import Apply
-from tessel.values.modules import is_user_file, is_user_module
+from tessel.values.modules import is_user_class, is_user_module
 from tessel.values.nodes import ATOMS
 
 PlaceKey = tuple[str, str]  #: The owner's key, and a name.
@@ -64,6 +62,8 @@ _PRIVATE_CELLS = {"repr_running", "cache_token"}
 _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
 _ANY_MODULE = {"import_module", "__import__"}
+#: Code that may build objects of any class from a file.
+_ANY_CLASS = {"pickle", "cloudpickle", "dill", "joblib", "shelve", "read_pickle", "allow_pickle"}
 
 _first_values: dict[PlaceKey, Any] = {}
 _changing: set[PlaceKey] = set()
@@ -78,6 +78,7 @@ class Reach:
         self.sources: dict[str, list[str]] = {}
         self.words: set[str] = set()
         self.libraries: set[str] = set()
+        self.files: imports.ModuleFiles = {}
         self._refer = refer
         self._queue: collections.deque[str] = collections.deque()
         self._modules: dict[str, bool] = {}  # Those in use as objects. True: any attribute may be.
@@ -97,6 +98,7 @@ class Reach:
         finally:
             catalog.naming_all = naming_all
         self._add_submodules()
+        self._add_compiled_modules()
         documented = "__doc__" in self.words
         meaning = [item for item in self._meaning if documented or item[1] != "__doc__"]
         self.digest = codec.checksum(codec.dumps(meaning))
@@ -141,6 +143,8 @@ class Reach:
                 self._meaning.append((key, "", self.recipes[key]))
             if isinstance(definition, type):
                 catalog.make_portable(key)
+            if isinstance(definition, type | FunctionType):
+                self._visit_home(definition)
             for name in definitions.place_names(definition):
                 self._visit_place(definition, name)
 
@@ -163,22 +167,53 @@ class Reach:
                 self._visit_place(namespace, name)
         for code in summary.inner_functions:
             catalog.make_portable(catalog.add_body(catalog.body(code, namespace.names)))
-        for name, level, wanted in summary.imports:
-            self._meet_all(_import_own(name, level, wanted, namespace.names))
-        if _ANY_MODULE & summary.words:
-            self._meet_all(m for name, m in sorted(sys.modules.items()) if name != "__main__")
+        self._visit_imports(summary, namespace.names.get("__package__"))
 
-    def _meet_all(self, modules: Iterable[Any]) -> None:
-        for module in modules:
-            if type(module) is ModuleType and is_user_module(module):
-                self._meet(catalog.add(module, module.__name__))
+    def _visit_imports(self, summary: Summary, package: str | None) -> None:
+        for name, level, wanted in summary.imports:
+            for module in imports.import_own(name, level, wanted, package):
+                if is_user_module(module):
+                    self._meet(catalog.add(module, module.__name__))
+                else:
+                    self.libraries.add(module.__name__)
+        if _ANY_MODULE & summary.words:
+            self._add_files(imports.unloaded_files())
+            for module in imports.loaded_modules():
+                if module.__name__ != "__main__":
+                    self._meet(catalog.add(module, module.__name__), whole=True)
+        if _ANY_CLASS & summary.words:
+            for module in imports.loaded_modules():
+                for value in list(vars(module).values()):
+                    if issubclass(type(value), type) and is_user_class(value):
+                        self._meet(catalog.add_class(value))
+
+    def _add_files(self, files: imports.ModuleFiles) -> None:
+        self.files |= files
+        self._meaning += [(name, "", codec.checksum(data)) for name, (_, data) in files.items()]
+
+    def _visit_home(self, definition: Any) -> None:
+        """Keep a class or function under its own name, where `pickle` would look for it."""
+        module = sys.modules.get(definition.__module__)
+        name = definition.__qualname__.partition(".")[0]
+        if type(module) is ModuleType and is_user_module(module):
+            held = vars(module).get(name)
+            if held is definition or (issubclass(type(held), type) and name != definition.__name__):
+                self._visit_place(self._namespace_of(module), name)
+
+    def _namespace_of(self, module: ModuleType) -> Namespace:
+        namespace = catalog.module_namespace(module)
+        key = catalog.add(namespace, f"{module.__name__}:")
+        if key not in self.recipes:
+            self._queue.append(key)
+        return namespace
 
     def _visit_attributes(self) -> None:
+        if "__subclasses__" in self.words:
+            classes = [c for c in map(catalog.objects.get, self.recipes) if isinstance(c, type)]
+            children = [catalog.add_class(sub) for c in classes for sub in type.__subclasses__(c)]
+            self._queue += [key for key in children if key not in self.recipes]
         for key, whole in list(self._modules.items()):
-            namespace = catalog.module_namespace(catalog.objects[key])
-            owner = catalog.add(namespace, f"{namespace.names.get('__name__')}:")
-            if owner not in self.recipes:
-                self._queue.append(owner)
+            namespace = self._namespace_of(catalog.objects[key])
             for name in _public_names(namespace.names):
                 if (
                     whole
@@ -191,7 +226,9 @@ class Reach:
     def _visit_place(self, owner: Any, name: str) -> None:
         place = catalog.keys[id(owner)], name
         value = definitions.read(owner, name)
-        if place not in self.static and place not in self.dynamic:
+        if name == "__code__" and type(owner) is FunctionType:  # IPython's autoreload changes it.
+            self._add_static(place, catalog.body(value, owner.__globals__))
+        elif place not in self.static and place not in self.dynamic:
             if _first_values.get(place, value) is not value:
                 _changing.add(place)
             if _stranded.get(place, (ABSENT,))[0] is value is not ABSENT:
@@ -209,8 +246,11 @@ class Reach:
 
     def _add_static(self, place: PlaceKey, value: Any) -> None:
         found: list[str] = []
+        sent = value
+        if place[1] == "_value2member_map_":  # It also caches combinations of flags.
+            sent = {key: m for key, m in value.items() if m._name_ in type(m).__members__}
         try:
-            self.static[place], found = (None, []) if value is ABSENT else _encode(value)
+            self.static[place], found = (None, []) if value is ABSENT else _encode(sent)
         except CannotTravel as error:
             message = strand(place, value, error)
             self.static[place] = _encode(Apply(places.Stranded, message))[0]
@@ -261,6 +301,13 @@ class Reach:
             pending += children - self.libraries
             self.libraries |= children
 
+    def _add_compiled_modules(self) -> None:
+        mentions = b"".join(filter(None, [*self.static.values(), *self.recipes.values()]))
+        files = imports.compiled_files()
+        self._add_files(
+            {n: f for n, f in files.items() if n in self.libraries or n.encode() in mentions}
+        )
+
     def _make_guard(self) -> Any:
         owners = [catalog.objects[key] for key in self.recipes]
         tables = [definitions.table(o) for o in owners if isinstance(o, type | FunctionType)]
@@ -285,25 +332,3 @@ def _encode(value: Any) -> tuple[bytes, list[str]]:
 def _public_names(names: dict[str, Any]) -> list[str]:
     wanted = ("__getattr__", "__all__", "__version__", "__doc__")
     return sorted(name for name in names if not name.startswith("__") or name in wanted)
-
-
-def _import_own(
-    name: str, level: int, wanted: tuple[str, ...], names: dict[str, Any]
-) -> list[ModuleType | None]:
-    """Import here a module of the user's that a task imports, so that it travels like the rest."""
-    try:
-        name = importlib.util.resolve_name("." * level + name, names.get("__package__"))
-        top = name.partition(".")[0]
-        if top in sys.modules:
-            own = is_user_module(sys.modules[top])
-        else:
-            spec = importlib.util.find_spec(top)
-            files = spec and (spec.submodule_search_locations or [spec.origin or ""])
-            own = any(file.startswith("/") and is_user_file(file) for file in files or ())
-        if not own:
-            return []
-        builtins.__import__(name, fromlist=wanted)
-    except Exception:
-        return []  # The task will meet the same error, if it gets as far as the import.
-    parts = name.split(".")
-    return [sys.modules.get(".".join(parts[: count + 1])) for count in range(len(parts))]

@@ -9,6 +9,7 @@ on every run (Numba's functions).
 import array
 import collections
 import functools
+import importlib
 import io
 import operator
 import pathlib
@@ -23,7 +24,7 @@ import cloudpickle
 import numpy as np
 
 from tessel.values.errors import CannotTravel
-from tessel.values.modules import by_class
+from tessel.values.modules import by_class, find_compiled
 
 Reduction = tuple[Any, ...]
 
@@ -44,6 +45,8 @@ def reduce(value: Any) -> Any:
     except (CannotTravel, RecursionError):
         raise
     except Exception as error:
+        if find_compiled(value):  # Such as a routine of a module that f2py built.
+            return _import_compiled, find_compiled(value)
         raise CannotTravel(f"it is a {type(value).__qualname__} ({error})") from None
 
 
@@ -52,6 +55,10 @@ def is_plain(cls: type) -> bool:
     """Return whether an instance of `cls` is nothing but its `__dict__`."""
     simple = _reducer(cls) is _reduce_instance and _compiled_base(cls) is object
     return simple and cls.__dictoffset__ != 0 and not _slots(cls)
+
+
+def is_compiled_class(cls: type) -> bool:
+    return _compiled_base(cls) is cls
 
 
 def is_compiled_function(cls: type) -> bool:
@@ -312,6 +319,10 @@ def _reduce_weak_keys(table: Any) -> Reduction:
     # From classes to functions, it is the cache of a `singledispatch` function.
     is_cache = all(isinstance(key, type) and callable(item) for key, item in table.items())
     return weakref.WeakKeyDictionary, (), None, None, () if is_cache else table.items()
+
+
+def _import_compiled(module: str, name: str) -> Any:
+    return getattr(importlib.import_module(module), name)
 
 
 def _refuse_file(file: Any) -> Reduction:

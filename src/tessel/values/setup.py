@@ -22,7 +22,7 @@ _FORMAT = 1
 #: Variables that describe a machine or an allocation, and so stay as the node has them.
 _NODES_OWN = re.compile(
     r"(SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
-    r"|PYTHON(PATH|HOME)"
+    r"|PYTHONHOME"
 )
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
 

@@ -7,6 +7,7 @@ the way is that task's failure, except for the node's own faults, which pass thr
 
 import marshal
 import os
+import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -15,6 +16,7 @@ from typing import Any
 from tessel.values import blanks, codec, errors, generators, hooks, process, recorder, setup
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.generators import GENERATORS
+from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.report import Shared, TaskReport
 from tessel.wire.work import Call, Kind, Setup
@@ -45,6 +47,8 @@ class Executor:
     def __init__(self, folder: Path) -> None:
         hooks.in_worker = True
         self._folder, self._pid = str(folder), os.getpid()
+        self._finder = Finder(self._folder)
+        sys.meta_path.insert(0, self._finder)
         self._kinds: dict[int, Kind] = {}
         self._programs: dict[int, Program] = {}
         self._bound: Program | None = None
@@ -186,7 +190,7 @@ class Executor:
             self._bound.unbind()
             self._bound = None
         if number not in self._programs:
-            self._programs[number] = Program(self._kinds[number])
+            self._programs[number] = Program(self._kinds[number], self._finder)
         program = self._programs[number]
         program.bind()
         self._bound = program

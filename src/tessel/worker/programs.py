@@ -10,8 +10,9 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.values import codec, definitions, places, setup
-from tessel.values.catalog import Namespace, catalog
+from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
+from tessel.values.imports import Finder
 from tessel.values.kinds import load_code
 from tessel.values.snapshot import changed_read
 from tessel.wire.work import Kind
@@ -20,7 +21,7 @@ _filled_under: dict[Any, tuple[int, bytes]] = {}
 
 
 class Program:
-    def __init__(self, kind: Kind) -> None:
+    def __init__(self, kind: Kind, finder: Finder) -> None:
         self.name, self.cores = kind.name, kind.cores
         self._code = code = load_code(kind.code)
         self.results, self.split, self.state = code.results, code.split, code.state
@@ -28,6 +29,8 @@ class Program:
         self.dynamic: list[places.Place] = []
         self.caches: list[Any] = []  #: The user's `lru_cache` functions.
         self._digest = kind.digest
+        self._statics_hold: Callable[[], bool] = lambda: False
+        finder.files |= code.files
         self.intact: Callable[[], bool] = lambda: True
         self._static: list[tuple[Any, str, Any]] = []
         self._globals: list[tuple[dict[str, Any], str, Any]] = []
@@ -41,8 +44,9 @@ class Program:
             self._load()
         for names, name, value in self._globals:
             names[name] = value
-        for owner, name, value in self._static:
-            definitions.write(owner, name, value)
+        if not self._statics_hold():
+            for owner, name, value in self._static:
+                definitions.write(owner, name, value)
 
     def unbind(self) -> None:
         for names, name, _ in self._globals:
@@ -58,6 +62,7 @@ class Program:
             self.function = catalog.get(self._code.function)
         made = [catalog.objects.get(key) for key in self._code.recipes]
         self._tables = [(item, set(definitions.table(item))) for item in made]
+        self._statics_hold = places.make_guard([place[:2] for place in self._static], ())
         self._guard()
         self.ready = True
 
@@ -114,6 +119,8 @@ class Program:
 
     def _add(self, owner: Any, name: str, data: bytes | None) -> None:
         value = ABSENT if data is None else _static_value(id(owner), name, data)
+        if type(value) is Body:
+            value = value.code
         definitions.write(owner, name, value)
         if type(owner) is not Namespace:
             self._static.append((owner, name, value))
