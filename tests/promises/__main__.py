@@ -1,0 +1,112 @@
+"""The promise check: run scripts under faults, record what happens, and judge the record."""
+
+import argparse
+import os
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from tests.cluster.get_etcd import get_etcd
+from tests.promises.faults import FAULTS
+from tests.promises.history import History, read_events
+from tests.promises.jobs import Load
+from tests.promises.judge import judge
+from tests.promises.network import Loopback, PrivateNetwork, can_isolate
+from tests.promises.storm import draw_faults, possible_faults, rage
+from tests.promises.testbed import Testbed, Trouble, await_recovery
+from tests.support.commands import TIMEOUT_SECONDS
+
+
+def parse():
+    parser = argparse.ArgumentParser(
+        "python -m tests.promises",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    add("--faults", type=int, default=50, help="how many")
+    add("--only", nargs="+", choices=FAULTS, metavar="FAULT", help=f"of: {', '.join(FAULTS)}")
+    add("--seed", type=int, default=1, help="for the faults and the scripts")
+    add("--lanes", type=int, default=3, help="faults at a time")
+    add("--gap", type=float, default=0.7, help="mean seconds between the faults of one lane")
+    add("--longest", type=float, default=12, help="seconds that a fault may last")
+    add("--users", type=int, default=3, help="jobs at a time")
+    add("--calls", type=int, default=1500, help="task calls in a job")
+    add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
+    add("--nodes", type=int, default=6, help="at least 3")
+    add("--slots", type=int, default=2, help="of each node")
+    add("--folder", type=Path, help="for the history; a temporary one if not given")
+    add("--work", type=Path, help="for the scripts' files; inside --folder if not given")
+    add("--cluster", type=Path, help="use this cluster, and harm only scripts and their masters")
+    add("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these histories")
+    add("--logs-lost", action="store_true", help="with --judge: machines were lost with their logs")
+    return parser.parse_args()
+
+
+def run_load(given, history, cluster, testbed=None):
+    work = given.work or given.folder / "work"
+    prefix = testbed.script_prefix if testbed else ()
+    load = Load(cluster.absolute(), work, history, given.seed, given.calls, prefix)
+    load.start(given.users)
+    names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
+    faults = draw_faults(names, given.faults, given.seed)
+    rage(load, testbed, faults, lanes=given.lanes, gap=given.gap, longest=given.longest)
+    if not load.finish(TIMEOUT_SECONDS):
+        raise Trouble(f"{[job.name for job in load.jobs]} did not end once the faults had")
+
+
+def run_on_testbed(given, history):
+    if given.heads > 1:
+        os.environ["TESSEL_ETCD"] = get_etcd() or sys.exit("etcd is missing; use --heads 1")
+    network = PrivateNetwork(given.folder / "network") if can_isolate() else Loopback()
+    with Testbed(given.folder, history, network, given.heads, given.nodes, given.slots) as testbed:
+        testbed.await_ready(testbed.members)
+        run_load(given, history, testbed.cluster, testbed)
+        testbed.await_ready(testbed.members)
+        disks = [node.disk / "packs-1" for node in testbed.nodes]
+        await_recovery(lambda: not any(map(os.listdir, disks)), "ended jobs' data to be erased")
+        for member in testbed.members:
+            member.kill(alone=True)
+        await_recovery(lambda: not testbed.processes(), "every process to follow its parent")
+
+
+def report(folders, logs_lost):
+    violations, counts = judge(read_events(*folders), logs_lost=logs_lost)
+    for name, count in sorted(counts.items()):
+        print(f"{count:>10,} {name}")
+    for violation in violations:
+        print(f"BROKEN {violation.promise} {violation.job}: {violation.detail}")
+    print(f"{len(violations)} violations")
+    return bool(violations) or not counts["jobs"]
+
+
+def main():
+    given = parse()
+    if given.judge:
+        return report(given.judge, given.logs_lost)
+    # A shell starts background jobs with Ctrl-C ignored, and the scripts would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    temporary = given.folder is None
+    given.folder = Path(given.folder or tempfile.mkdtemp(prefix="promises-")).absolute()
+    history = History(given.folder / "history")
+    try:
+        if given.cluster:
+            run_load(given, history, given.cluster)
+        else:
+            run_on_testbed(given, history)
+    except Trouble as trouble:
+        history.note("trouble", text=str(trouble))
+    # With --cluster, the tasks' own logs are on the cluster's machines.
+    broken = report([history.folder], logs_lost=bool(given.cluster))
+    if temporary and not broken:
+        shutil.rmtree(given.folder, ignore_errors=True)
+    else:
+        print(f"The history and the members' logs are in {history.folder}")
+    return broken
+
+
+if __name__ == "__main__":
+    sys.exit(main())

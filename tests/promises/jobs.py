@@ -1,0 +1,223 @@
+"""Plays the users: runs scripts, and runs the same command again whenever one stops.
+
+A job's thread acts only while it holds the job's lock, so a fault can take the lock to keep a
+script down. A job that the history shows as unfinished is picked up, so this may lose power too.
+"""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from tessel.wire.cluster import sync_folder, write_durably
+from tests.promises.history import read_events
+from tests.promises.judge import ORACLE_RUN
+from tests.promises.ledgers import Heads, LedgerWatch
+from tests.promises.scripts.marks import pack, unpack
+from tests.support.scripts import ONE_THREAD, ORACLE
+
+SCRIPTS = Path(__file__).with_name("scripts")
+TESSEL = [sys.executable, "-m", "tessel"]
+WINDOWS = [8_000, 30_000, 200_000, 768_000_000]
+_MOST_UNPROVOKED_STOPS = 3
+_POLL_SECONDS = 0.05
+_LEDGER_SECONDS = 1.0
+
+
+class Run:
+    """One start of a job's script."""
+
+    def __init__(self, job, number, words, env):
+        self.job, self.number = job, number
+        self.harm = ""  #: What a fault did to it that excuses a stop.
+        self._stem = job.history.folder / f"{job.name}-{number}"
+        env = env | {
+            "TESSEL_HOME": f"{job.folder}.home",
+            "PROMISES_HISTORY": str(job.history.folder),
+            "PROMISES_JOB": job.name,
+            "PROMISES_RUN": str(number),
+            "PROMISES_NONCES": job.plan["nonces"],
+        }
+        job.history.note("started", job=job.name, run=number, folder=str(job.folder))
+        with open(f"{self._stem}.out", "wb") as out, open(f"{self._stem}.err", "wb") as err:
+            self.process = subprocess.Popen(
+                [*words, "mixed.py", str(job.plan["seed"]), str(job.plan["calls"])],
+                cwd=job.folder,
+                env=os.environ | ONE_THREAD | env,
+                stdin=subprocess.PIPE,
+                stdout=out,
+                stderr=err,
+                start_new_session=True,
+            )
+
+    def has(self, kind):
+        return self.job.history.has(self.job.name, self.number, kind)
+
+    def end(self):
+        """Let the script past its last line, wait for it, and record it. Return its status."""
+        self.process.stdin.close()
+        status, report = self.process.wait(), self.job.report
+        self.job.history.note(
+            "ended",
+            job=self.job.name,
+            run=self.number,
+            status=status,
+            harm=self.harm,
+            stdout=Path(f"{self._stem}.out").read_text(),
+            stderr=Path(f"{self._stem}.err").read_text(),
+            report=json.loads(report.read_text()) if not status and report.exists() else None,
+        )
+        return status
+
+
+class Job:
+    def __init__(self, load, plan, earlier=()):
+        """`earlier` has the job's events, if it is being picked up."""
+        self.name, self.plan, self.history = plan["job"], plan, load.history
+        self.lock = threading.Lock()
+        self.run, self.over = None, False
+        self.overtaken = []  #: Threads that see older runs to their end.
+        self._load, self._home = load, load.folder / self.name
+        self.report = self._home / "report.json"
+        views = [event for event in earlier if event["kind"] == "ledger"]
+        self.ledger = LedgerWatch(load.heads, self.history, self.name, views)
+        starts = [event for event in earlier if event["kind"] == "started"]
+        self._numbers = itertools.count(max(len(starts), 1))
+        self._folders = itertools.count(len(starts) * 100)
+        if len(starts) > 1:
+            self.folder = Path(starts[-1]["folder"])
+            return
+        if not starts:
+            self._run_oracle()
+        self.move()
+
+    def move(self):
+        """Go on in a new folder, with the inputs and an empty TESSEL_HOME, as on a new machine."""
+        self.folder = self._home / f"folder{next(self._folders)}"
+        self.folder.mkdir(parents=True)
+        files = {path.name: path.read_bytes() for path in SCRIPTS.glob("*.py")}
+        files |= {"input.bin": pack("input", 50_000), "journal.txt": b"first line\n"}
+        for name, content in files.items():
+            write_durably(self.folder / name, content)
+        for folder in self.folder.parents[:3]:
+            sync_folder(folder)
+
+    def start(self):
+        options = {"cluster": self._load.cluster, "job": self.name, "report": self.report}
+        options["window"] = self.plan["window"]
+        words = [*TESSEL, "run", *(f"--{name}={value}" for name, value in options.items())]
+        self.run = Run(self, next(self._numbers), [*self._load.prefix, *words], {})
+
+    def drive(self):
+        """Run the job to its end."""
+        stops, read_at = 0, time.monotonic()
+        while not self.over:
+            time.sleep(_POLL_SECONDS)
+            if self.run and self.run.has("sync") and time.monotonic() - read_at > _LEDGER_SECONDS:
+                self.ledger.read()
+                read_at = time.monotonic()
+            with self.lock:
+                if self.run is None:
+                    self.start()
+                elif self.run.process.poll() is not None:
+                    self.run.end()
+                    stops += not self.run.harm
+                    self.run, self.over = None, stops >= _MOST_UNPROVOKED_STOPS
+                elif self.run.has("gate") and not self.run.harm and self.ledger.read() is not None:
+                    self._finish()
+
+    def _finish(self):
+        self.history.note("closing", job=self.name)
+        self.over = True
+        status = self.run.end()
+        for thread in self.overtaken:
+            thread.join()
+        if not status:
+            self.history.note("files", job=self.name, files=self._describe_files())
+            if not self._load.keep:
+                shutil.rmtree(self._home)
+
+    def _run_oracle(self):
+        self.move()
+        run = Run(self, ORACLE_RUN, ORACLE.words, ORACLE.env)
+        assert run.end() == 0, f"The oracle failed; see {self.history.folder}"
+        self.history.note("job", **self.plan, files=self._describe_files())
+
+    def _describe_files(self):
+        return {
+            str(path.relative_to(self.folder)): (
+                unpack(path.read_bytes()) if path.suffix == ".bin" else path.read_text("latin-1")
+            )
+            for path in self.folder.rglob("*")
+            if path.is_file() and path.suffix not in (".py", ".pyc")
+        }
+
+
+class Load:
+    """Keeps several jobs going. `prefix` is put before each command that reaches the cluster."""
+
+    def __init__(self, cluster, folder, history, seed, calls, prefix=(), keep=False):
+        self.cluster, self.folder, self.history = cluster, Path(folder).absolute(), history
+        self.prefix, self.keep, self.heads = prefix, keep, Heads(cluster)
+        self._seed, self._calls = seed, calls
+        self._jobs, self._threads = [], []
+        self._ending = threading.Event()
+        self.admission = threading.Lock()  #: Held to keep new jobs from starting.
+        self._unfinished, count = self._recall()
+        self._numbers = itertools.count(count)
+
+    @property
+    def jobs(self):
+        return [job for job in self._jobs if not job.over]
+
+    def start(self, users):
+        self._threads = [threading.Thread(target=self._use, daemon=True) for _ in range(users)]
+        for thread in self._threads:
+            thread.start()
+
+    def finish(self, seconds):
+        """Start no more jobs, and wait for the others. Return whether they ended."""
+        self._ending.set()
+        deadline = time.monotonic() + seconds
+        for thread in self._threads:
+            thread.join(max(0, deadline - time.monotonic()))
+        self.heads.close()
+        return not any(thread.is_alive() for thread in self._threads)
+
+    def plan(self, **changes):
+        name = f"job{self._seed}.{next(self._numbers)}"
+        draw = random.Random(name)
+        return {
+            "job": name,
+            "seed": draw.randrange(10**9),
+            "calls": self._calls,
+            "window": draw.choice(WINDOWS),
+            "nonces": draw.choice(["random"] * 4 + ["fixed"]),
+            "every_copy_lost": False,
+        } | changes
+
+    def _use(self):
+        while self._unfinished or not self._ending.is_set():
+            job = Job(self, *self._unfinished.pop()) if self._unfinished else Job(self, self.plan())
+            with self.admission:
+                self._jobs.append(job)
+            job.drive()
+
+    def _recall(self):
+        by_job, unfinished = {}, []
+        for event in read_events(self.history.folder):
+            if event.get("job", "").startswith(f"job{self._seed}."):
+                by_job.setdefault(event["job"], []).append(event)
+        for name, events in by_job.items():
+            kinds = {event["kind"]: event for event in events}
+            if "closing" in kinds and "files" not in kinds:
+                self.history.note("unwatched", job=name)  # It may or may not have ended.
+            elif "job" in kinds and "files" not in kinds:
+                unfinished.append((kinds["job"], events))
+        return unfinished, len(by_job)

@@ -1,0 +1,224 @@
+"""Checks a history against each promise. README.md explains the rules; this has no I/O."""
+
+import bisect
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+from tests.promises.scripts.marks import MARK, without_nonces
+
+ORACLE_RUN = 0
+_LEAST_TASK_BYTES = 108  # What a call with no arguments, inputs or outputs takes of the window.
+
+
+class Violation(NamedTuple):
+    promise: str
+    job: str
+    detail: str
+
+
+class JobHistory:
+    def __init__(self, events):
+        self.of = defaultdict(list)
+        for event in events:
+            self.of[event["kind"]].append(event)
+        [self.plan] = self.of["job"]
+        self.ended = {end["run"]: end for end in self.of["ended"]}
+        self.oracle = self.ended.pop(ORACLE_RUN)
+        self.syncs = defaultdict(list)
+        for sync in self.of["sync"]:
+            self.syncs[sync["run"]].append(sync["text"])
+        self.true_syncs = self.syncs.pop(ORACLE_RUN, [])
+        self.attempts = [one for one in self.of["attempt"] if one["run"] != ORACLE_RUN]
+        self.batches = [batch for view in self.of["ledger"] for batch in view["batches"]]
+        self.visible, self.untraced = self._trace()
+
+    def comparable(self, text):
+        return without_nonces(text) if self.plan["nonces"] == "random" else text
+
+    def _trace(self):
+        """Return the attempts behind all that any run has shown: marks by call, and strays."""
+        shown = [text for texts in self.syncs.values() for text in texts]
+        shown += [end["stdout"] for end in self.ended.values()]
+        shown += [text for event in self.of["files"] for text in event["files"].values()]
+        logged = {one["mark"]: one for one in self.attempts}
+        visible, untraced = defaultdict(set), []
+        while shown:
+            for match in MARK.finditer(shown.pop()):
+                mark, marks = match[0], visible[int(match[1])]
+                if mark not in marks:
+                    marks.add(mark)
+                    if mark in logged:
+                        shown.append(str(logged[mark]["inputs"]))
+                    else:
+                        untraced.append(mark)
+        return visible, untraced
+
+
+def sequential_values(job):
+    for run, texts in job.syncs.items():
+        for number, text in enumerate(texts):
+            true = job.true_syncs[number] if number < len(job.true_syncs) else ""
+            if job.comparable(text) != job.comparable(true):
+                yield f"sync {number} of run {run} gave {text[:200]!r}, not {true[:200]!r}"
+                break
+
+
+def sequential_output(job):
+    true = job.comparable(job.oracle["stdout"]).splitlines()
+    for run, end in job.ended.items():
+        whole = end["status"] == 0
+        text = end["stdout"] if whole else end["stdout"].rpartition("\n")[0]
+        lines = job.comparable(text).splitlines()
+        if lines != (true if whole else true[: len(lines)]):
+            pairs = enumerate(zip([*lines, "the end"], [*true, "the end"], strict=False))
+            at, (got, wanted) = next((at, pair) for at, pair in pairs if pair[0] != pair[1])
+            yield f"line {at + 1} of run {run} is {got[:200]!r}, not {wanted[:200]!r}"
+
+
+def sequential_files(job):
+    true = job.plan["files"]
+    for event in job.of["files"]:
+        for path in sorted({*true, *event["files"]}):
+            got, wanted = event["files"].get(path, "absent"), true.get(path, "absent")
+            if job.comparable(got) != job.comparable(wanted):
+                yield f"{path} ends as {got[-200:]!r}, not {wanted[-200:]!r}"
+
+
+def fresh_inputs(job):
+    true = {one["mark"].partition("~")[0] for one in job.of["attempt"] if one["run"] == ORACLE_RUN}
+    for one in job.attempts:
+        if one["mark"].partition("~")[0] not in true:
+            yield f"attempt {one['mark']} of run {one['run']} read {one['inputs']}"
+
+
+def one_attempt(job):
+    for call, marks in sorted(job.visible.items()):
+        if len(marks) > 1:
+            yield f"call {call} is visible as {sorted(marks)}"
+
+
+def no_rerun(job):
+    if job.plan["every_copy_lost"]:
+        return
+    done = Counter(task for batch in job.batches for task in batch["done"])
+    done.update(task for batch in job.batches for task in batch["redone"])
+    if twice := sorted(task for task, count in done.items() if count > 1):
+        yield f"the ledger has {len(twice)} tasks done twice: {twice[:10]}"
+    if job.plan["nonces"] == "random":
+        seen = {mark for marks in job.visible.values() for mark in marks}
+        done_in = {_call(one): one["run"] for one in job.attempts if one["mark"] in seen}
+        for one in job.attempts:
+            if one["run"] > done_in.get(_call(one), one["run"]):
+                yield f"call {_call(one)}, done in run {done_in[_call(one)]}, ran in {one['run']}"
+
+
+def resume_skips(job):
+    reports = [end["report"] for end in job.ended.values() if end["status"] == 0]
+    views = job.of["ledger"]
+    if reports and reports[0] and views and not job.plan["every_copy_lost"]:
+        earlier = sum(len(b["done"]) for b in job.batches if b["epoch"] < views[-1]["epoch"])
+        if reports[0]["skipped"] != earlier:
+            yield f"{reports[0]['skipped']} tasks were skipped, and {earlier} had been done"
+
+
+def ledger_only_grows(job):
+    for before, after in zip(job.of["ledger"], job.of["ledger"][1:], strict=False):
+        if after["id"] != before["id"] or after["unchanged"] < before["length"]:
+            yield f"of {before['length']} entries, only {after['unchanged']} were there later"
+    epochs = [batch["epoch"] for batch in job.batches]
+    if epochs != sorted(epochs):
+        yield "an earlier run appended after a later one"
+
+
+def two_copies(job):
+    for audit in job.of["audit"]:
+        if audit["never_on_two"]:
+            yield f"done, but never on two disks: {audit['never_on_two'][:3]}"
+        if audit["on_none"] and not job.plan["every_copy_lost"]:
+            yield f"done, and on no disk: {audit['on_none'][:3]}"
+
+
+def fencing(job):
+    for run, end in job.ended.items():
+        if end["harm"] == "overtaken" and end["status"] == 0:
+            yield f"run {run} ended well though a later run had taken over"
+
+
+def bounded_window(job):
+    times = defaultdict(list)
+    for call in job.of["call"]:
+        times[call["run"]].append(call["time"])
+    times.pop(ORACLE_RUN, None)
+    done = 0
+    for view in job.of["ledger"]:
+        done += sum(len(batch["done"]) for batch in view["batches"])
+        # The last call to be logged is the one that is blocked, and one may overshoot.
+        submitted = max(
+            (bisect.bisect(run, view["asked"]) - 2 for run in times.values()), default=0
+        )
+        if (submitted - done) * _LEAST_TASK_BYTES > job.plan["window"]:
+            yield f"{submitted} calls had been let in when {done} were done"
+
+
+def progress(job):
+    for run, end in job.ended.items():
+        if end["status"] and not end["harm"]:
+            yield f"run {run} stopped by itself, status {end['status']}: {end['stderr'][-1500:]}"
+    if not job.of["files"] and not job.of["unwatched"]:
+        yield "the job never finished"
+
+
+PROMISES = [
+    sequential_values,
+    sequential_output,
+    sequential_files,
+    fresh_inputs,
+    one_attempt,
+    no_rerun,
+    resume_skips,
+    ledger_only_grows,
+    two_copies,
+    fencing,
+    bounded_window,
+    progress,
+]
+
+
+def judge(events, *, logs_lost=False):
+    """Return the violations and the counts. `logs_lost` says that machines took logs with them."""
+    by_job = defaultdict(list)
+    for event in events:
+        by_job[event.get("job")].append(event)
+    others = by_job.pop(None, [])
+    violations = [Violation("recovery", "", e["text"]) for e in others if e["kind"] == "trouble"]
+    counts = Counter(f"fault: {event['name']}" for event in others if event["kind"] == "fault")
+    counts["faults"] = counts.total()
+    for name, own in sorted(by_job.items()):
+        if not any(event["kind"] == "job" for event in own):
+            continue  # The driver was stopped during the oracle's run.
+        job = JobHistory(own)
+        for promise in PROMISES:
+            violations += [Violation(promise.__name__, name, text) for text in promise(job)][:3]
+        if job.untraced and not logs_lost:
+            violations.append(Violation("one_attempt", name, f"no attempt made {job.untraced[0]}"))
+        counts.update(_count(job))
+    return violations, counts
+
+
+def _call(attempt):
+    return int(attempt["mark"].partition(":")[0])
+
+
+def _count(job):
+    return {
+        "jobs": 1,
+        "runs": len(job.ended),
+        "syncs": sum(map(len, job.syncs.values())),
+        "attempts": len(job.attempts),
+        "calls attempted": len({_call(one) for one in job.attempts}),
+        "calls traced": len(job.visible),
+        "attempts whose log was lost": len(job.untraced),
+        "tasks done": sum(len(batch["done"]) for batch in job.batches),
+        "tasks skipped": sum((end["report"] or {}).get("skipped", 0) for end in job.ended.values()),
+        "extents audited": sum(audit["extents"] for audit in job.of["audit"]),
+    }

@@ -1,0 +1,54 @@
+"""Values that say which attempt of which call made them, and from what.
+
+A mark reads `CALL:TRUTH~NONCE`. The truth depends only on the call and on its inputs' truths, so it
+must equal the oracle's. The nonce is new on every attempt, and each attempt logs the marks that it
+read, so the whole ancestry of anything that a script sees can be traced.
+
+Settings come from the environment, because an argument that changed would stop a resume.
+"""
+
+import hashlib
+import json
+import os
+import re
+import time
+
+MARK = re.compile(r"(\d+):[0-9a-f]{12}~([0-9a-f]{12})")
+
+
+def note(kind, **fields):
+    """Add an event to this machine's part of the history."""
+    folder, job, run = (os.environ[f"PROMISES_{key}"] for key in ("HISTORY", "JOB", "RUN"))
+    event = {"kind": kind, "time": time.time(), "job": job, "run": int(run), **fields}
+    os.makedirs(folder, exist_ok=True)
+    with open(f"{folder}/{job}-{run}-{kind}.jsonl", "ab", buffering=0) as file:
+        file.write(f"\n{json.dumps(event)}".encode())
+
+
+def without_nonces(text):
+    return re.sub(r"~[0-9a-f]{12}", "", text)
+
+
+def attempt(call, inputs, seconds=0):
+    """Log an attempt that has read `inputs`, spend its time, and return its mark."""
+    truth = hashlib.sha256(without_nonces(f"{call} {inputs}").encode()).hexdigest()[:12]
+    nonce = os.urandom(6).hex() if os.environ["PROMISES_NONCES"] == "random" else truth
+    mark = f"{call}:{truth}~{nonce}"
+    note("attempt", mark=mark, inputs=inputs)
+    if seconds and os.environ["PROMISES_RUN"] != "0":  # The oracle need not wait.
+        time.sleep(seconds)
+    return mark
+
+
+def pack(mark, size):
+    """Return `size` bytes, every one of which depends on the mark."""
+    block = hashlib.shake_128(mark.encode()).digest(min(size, 4093))
+    return (f"{mark} {size}\n".encode() + block * (size // len(block) + 1))[:size]
+
+
+def unpack(data):
+    """Return the mark and size in packed bytes, or a word that no oracle gives."""
+    data = bytes(data)
+    heading = data[:80].partition(b"\n")[0].decode("latin-1")
+    mark, _, size = heading.partition(" ")
+    return heading if size == str(len(data)) and pack(mark, len(data)) == data else "torn"

@@ -1,0 +1,175 @@
+"""A cluster of real processes on this machine, whose members and disks can be harmed."""
+
+import contextlib
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections import deque
+from pathlib import Path
+
+import psutil
+
+from tessel.launch.network import lasting_ports
+from tests.promises.jobs import TESSEL
+from tests.support.commands import TIMEOUT_SECONDS
+
+SMALL_DISK_BYTES = 2**30
+_TAG = "PROMISES_TESTBED"
+
+
+class Trouble(AssertionError):
+    """The system did not recover."""
+
+
+def await_recovery(condition, what, seconds=TIMEOUT_SECONDS):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise Trouble(f"waited {seconds} s for {what}")
+        time.sleep(0.1)
+
+
+def send(processes, number):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def descendants(process, recursive=True):
+    try:
+        return process.children(recursive)
+    except psutil.NoSuchProcess:
+        return []
+
+
+def tagged_processes(tag):
+    """Return the live processes that descend from one started with this `_TAG`."""
+    found = []
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.Error):
+            if process.pid != os.getpid() and process.environ().get(_TAG) == tag:
+                found.append(process)
+    return found
+
+
+def copy_disk(source, target):
+    """Files may come and go meanwhile, which only makes the copy a worse disk."""
+    subprocess.run(["cp", "-a", "--sparse=always", source, target], stderr=subprocess.DEVNULL)
+
+
+class Member:
+    def __init__(self, testbed, role, name):
+        self.role, self.name, self._testbed = role, name, testbed
+        self.address, self._prefix = testbed.network.add_machine()
+        self.drive = testbed.folder / "drives" / name
+        self.drive.mkdir(parents=True)
+        self.disk, self.old_disk = self.drive / "data", testbed.folder / "drives" / f"{name}.old"
+        self.small = False
+        self._popen = None
+
+    def start(self):
+        testbed = self._testbed
+        words = [self.role, "--cluster", testbed.cluster, "--name", self.name]
+        words += ["--data-dir", self.disk]
+        if self.role == "node":
+            words += ["--slots", str(testbed.slots), "--memory", "4GB"]
+            words += ["--host", self.address, "--machine", self.drive.name]
+        with open(testbed.history.folder / f"{self.name}.log", "ab") as log:
+            self._popen = subprocess.Popen(
+                [*self._prefix, *TESSEL, *words],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                start_new_session=True,
+            )
+        self.process = psutil.Process(self._popen.pid)
+
+    def family(self):
+        return [self.process, *descendants(self.process)]
+
+    def kill(self, *, alone=False):
+        """`kill -9`. With `alone`, its children have to notice by themselves."""
+        if self._popen is None:
+            return
+        if self._popen.poll() is not None:
+            text = f"{self.name} ended by itself, with status {self._popen.returncode}"
+            self._testbed.history.note("trouble", text=text)
+        send([self.process] if alone else self.family(), signal.SIGKILL)
+        self.wait()
+
+    def wait(self):
+        self._popen.wait(TIMEOUT_SECONDS)
+        self._popen = None
+
+
+class Testbed:
+    __test__ = False
+
+    def __init__(self, folder, history, network, heads, nodes, slots):
+        self.folder, self.history, self.network, self.slots = Path(folder), history, network, slots
+        self.cluster = self.folder / "cluster"
+        self.heads = [Member(self, "head", f"head{number}") for number in range(heads)]
+        self.nodes = [Member(self, "node", f"node{number}") for number in range(nodes)]
+        self.script_address, self.script_prefix = network.add_machine()
+        self.lost_disks = deque()  #: The last few, as they were when they were lost.
+        self._numbers = itertools.count(nodes)
+        if network.isolated:
+            for node in self.nodes[::2]:
+                network.mount_small_disk(node.drive, SMALL_DISK_BYTES)
+                node.small = True
+
+    @property
+    def members(self):
+        return self.heads + self.nodes
+
+    def __enter__(self):
+        os.environ[_TAG] = str(self.folder)
+        ports = iter(lasting_ports(3 * len(self.heads), "127.0.0.1"))
+        places = [f"{h.address}:{next(ports)}:{next(ports)}:{next(ports)}" for h in self.heads]
+        tls = "--tls" if len(self.heads) > 1 else "--no-tls"
+        self.command("init", tls, *(f"--head={place}" for place in places)).check_returncode()
+        for member in self.members:
+            member.start()
+        return self
+
+    def __exit__(self, *_):
+        send(self.processes(), signal.SIGKILL)
+        del os.environ[_TAG]
+
+    def processes(self):
+        return tagged_processes(str(self.folder))
+
+    def command(self, name, *words):
+        words = [*TESSEL, name, "--cluster", self.cluster, *words]
+        return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+    def status(self):
+        return json.loads(self.command("status", "--json").stdout)
+
+    def await_ready(self, members):
+        wanted = {(member.name, member.process.pid) for member in members}
+
+        def ready():
+            status = self.status()
+            states = status["heads"] + status["nodes"]
+            return wanted <= {(state["name"], state["pid"]) for state in states if state["ready"]}
+
+        await_recovery(ready, f"{sorted(wanted)} to be ready")
+
+    def remember_disk(self, node):
+        """Keep what a disk holds, as proof of what was stored, before it is harmed."""
+        self.lost_disks.append(self.folder / "drives" / f"lost{next(self._numbers)}")
+        copy_disk(node.disk, self.lost_disks[-1])
+        if len(self.lost_disks) > 3:
+            shutil.rmtree(self.lost_disks.popleft())
+
+    def replace(self, node):
+        """Put a new node, with a new name and an empty disk, where one was lost for good."""
+        shutil.rmtree(node.disk, ignore_errors=True)
+        shutil.rmtree(node.old_disk, ignore_errors=True)
+        node.name = f"node{next(self._numbers)}"
+        node.start()
