@@ -195,6 +195,20 @@ def test_clear_error(name, cluster, tmp_path):
     assert message in outcome.stderr, str(outcome)
 
 
+def test_failure_leaves_the_files_that_a_later_folder_replaced(cluster, tmp_path):
+    lines = """
+        @task
+        def fail(folder: ReadWriteDir):
+            raise ValueError
+        write("folder/a", "1"); write("folder/a", "2"); write("old", "before")
+        fail("folder")
+        write("folder/a", "3"); write("folder/b"); write("old", "after")
+    """
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, script(lines))
+    assert expected.files["folder/a"][1] == b"2"
+    assert_same(expected, actual)
+
+
 def test_stash_on_another_file_system(cluster, tmp_path):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
         before = set(os.listdir("/dev/shm"))

@@ -26,7 +26,7 @@ from tessel.worker.shelf import Shelf
 from tessel.worker.storage import Inputs, Outputs
 
 _FORMS: tuple[Any, ...] = (str, Path, os.fsencode, PurePath)
-_CONTAINERS: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozenset, dict)}
+_CONTAINERS: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozenset, iter)}
 _SCRATCH = re.compile(r"/tessel-scratch-\w+/(\d+)")
 _CACHE_FROM_BYTES, _CACHE_FROM_ITEMS = 64 * 1024, 4
 _NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM, errno.ENFILE}
@@ -186,7 +186,7 @@ class Sandbox:
                 return {key: self._build(item) for key, item in argument[1:]}
             if argument[0] == "device":
                 return _FORMS[argument[1]](argument[2])
-            return _CONTAINERS[argument[0]](map(self._build, argument[1:]))
+            return _CONTAINERS[argument[0]]([self._build(item) for item in argument[1:]])
         return None
 
     def _lay_out(self) -> None:

@@ -9,13 +9,14 @@ depend on what an earlier run of the job left on disk, or a resumed call would l
 import marshal
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, KeysView, ValuesView
 from os import lstat
 from pathlib import Path, PosixPath, PurePath
 from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
 
 from tessel.script.files.disk import Disk
+from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.journal import exists, refuse_placeholder
 from tessel.script.files.names import Name, Names
@@ -65,16 +66,12 @@ class Describer:
         scratch: Scratch,
         disk: Disk,
         publisher: Publisher,
+        history: History,
         resolve: Callable[[object], object],
-        discard: Callable[[int], None],
     ) -> None:
         self._table, self._names, self._snapshots, self._scratch = table, names, snapshots, scratch
-        self._disk, self._publisher, self._resolve, self._discard = (
-            disk,
-            publisher,
-            resolve,
-            discard,
-        )
+        self._disk, self._publisher, self._history = disk, publisher, history
+        self._resolve, self._discard = resolve, snapshots.discard
         self._entries, self._below, self._cache = table.entries, table.below, names.cache
         self._inputs: list[int] = []
         self._directory = ""
@@ -100,9 +97,10 @@ class Describer:
         for version, (name, mode) in writes:
             path = name.real
             if path in self._below:
-                self._clear_inside(path)
+                self._clear_inside(path, ticket)
             if (entry := entries.get(path)) is not None:
                 self._discard(entry.version)
+                self._history.add(ticket, path, entry.version)
                 entry.version, entry.ticket, entry.mode = version, ticket, mode
                 entry.fresh |= not mode & READ
             else:
@@ -128,9 +126,10 @@ class Describer:
         self._linked.clear()
         return arguments
 
-    def _clear_inside(self, folder: str) -> None:
+    def _clear_inside(self, folder: str, ticket: int) -> None:
         for path in list(self._table.inside(folder)):
-            self._discard(self._table.remove(path).version)
+            self._discard(version := self._table.remove(path).version)
+            self._history.add(ticket, path, version)
             with unwatched:
                 self._disk.unguard(path)
 
@@ -167,6 +166,9 @@ class Describer:
                 return self._path(mode, form, str(os.fsdecode(value)), None)
         if isinstance(value, os.PathLike):
             return self._path(mode, PATH, os.fsdecode(value), None)
+        if isinstance(value, Iterator | KeysView | ValuesView):
+            container = "iter" if isinstance(value, Iterator) else "list"
+            return [container, *[self._argument(mode, item) for item in list(value)]]
         raise TypeError(f"a file or directory parameter takes a str or Path, not {kind.__name__}")
 
     def _path(self, mode: int, form: int, spelling: str, name: Name | None) -> object:

@@ -12,6 +12,7 @@ from pathlib import Path
 from tessel.script.files import hooks
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
+from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import Names
 from tessel.script.files.publish import Publisher
@@ -47,7 +48,6 @@ class Files:
         self._lock = threading.RLock()
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
-        self._failed: list[int] = []
         self._publish_at = _MAX_PENDING
         self._stopped_at = 0
         self._fault: str | None = None
@@ -63,8 +63,9 @@ class Files:
             publisher.umask = os.umask(0o077)
             os.umask(publisher.umask)
         self._scratch = scratch = Scratch(link, table, disk)
+        self._history = history = History(link, table, disk, publisher.caught)
         self._describer = describer = Describer(
-            table, names, snapshots, scratch, disk, publisher, resolve, discard
+            table, names, snapshots, scratch, disk, publisher, history, resolve
         )
         self._watcher = Watcher(
             self._lock, table, names, snapshots, scratch, disk, publisher, describer
@@ -111,7 +112,7 @@ class Files:
 
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
-        self._failed += failed
+        self._history.failed += failed
         for ticket, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
@@ -143,8 +144,18 @@ class Files:
             self._stopped_at = before or 0
 
     def flush(self) -> None:
-        """Make the published files durable."""
-        with unwatched:
+        """End the publishing: catch up with a failure, if any, and make the files durable."""
+        with self._lock, unwatched:
+            paths, rewound = self._history.rewind(self._stopped_at, self._scratch.root)
+            if rewound:
+                self._publisher.publish(paths)
+            elif paths:
+                more = f" and {len(paths) - 3} more" * (len(paths) > 3)
+                print(
+                    f"tessel: {', '.join(paths[:3])}{more} not updated: the versions from before "
+                    "the failure had been replaced, and could not be made again quickly",
+                    file=sys.stderr,
+                )
             self._disk.flush()
 
     def close(self, finished: bool) -> None:
@@ -153,18 +164,6 @@ class Files:
         self.active = False
         with unwatched:
             self._disk.close(finished)
-        root, entries = self._scratch.root, self._table.entries
-        behind = [
-            p for p in entries if entries[p].first < self._stopped_at and not p.startswith(root)
-        ]
-        if behind:
-            # The version from before the failure was freed when a later call replaced it.
-            more = f" and {len(behind) - 3} more" * (len(behind) > 3)
-            print(
-                f"tessel: {', '.join(behind[:3])}{more} not updated: tasks on both sides of the "
-                "failure write there. Fix it and run the same command to resume.",
-                file=sys.stderr,
-            )
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""
@@ -173,7 +172,7 @@ class Files:
         oldest = heapq.nsmallest(_MAX_PENDING // 4, paths, key=lambda path: entries[path].ticket)
         if oldest:
             self._link.wait(last := entries[oldest[-1]].ticket)
-            if self._publisher.caught.issuperset(each for each in self._failed if each <= last):
+            if self._history.safe_until() > last:
                 with unwatched:
                     self._publisher.publish(oldest, last + 1)
         self._publish_at = max(_MAX_PENDING, len(entries) + _MAX_PENDING // 4)

@@ -1,7 +1,7 @@
 """Seeing what the standard library does with paths.
 
 One audit hook reports nearly everything, just before it happens. The few functions that raise no
-audit event, `os.stat` above all, are wrapped.
+audit event (`os.stat` above all) or too vague a one (`os.open`) are wrapped.
 """
 
 import os
@@ -75,7 +75,7 @@ def _install() -> None:
         sys.modules.get("__main__"),
         getattr(sys.modules.get("glob"), "_StringGlobber", None),
     ]
-    for name in "stat", "lstat", "access", "readlink", "umask":
+    for name in "stat", "lstat", "access", "readlink", "open", "umask":
         function, wrapped = getattr(os, name), _Wrapped(name)
         for holder in holders:
             if getattr(holder, name, None) is function:

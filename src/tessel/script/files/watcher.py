@@ -84,7 +84,8 @@ class Watcher:
             ),
             **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
             **{
-                f"tessel.{name}": on(look, 0, 1) for name in ("stat", "lstat", "access", "readlink")
+                f"tessel.{name}": on(look, 0, 1)
+                for name in ("stat", "lstat", "access", "readlink", "open")
             },
             **dict.fromkeys(SPAWNS, self._spawn),
         }
@@ -154,14 +155,15 @@ class Watcher:
         return name
 
     def _open(self, path: object, flags: int) -> None:
-        # A descriptor of a folder lets the script reach its files in ways that raise no event.
-        if name := self._look(CONTENTS, path):
+        if name := self._look(ITSELF, path):
             if not flags & os.O_TRUNC and not name.real.startswith(self._scratch.root):
                 self._disk.saw_read(name.real, by_task=False)
             if flags & _WRITING:
                 self._changing(name.real, leaving=False)
 
     def _list(self, path: object) -> None:
+        if isinstance(path, int):
+            self._look(CHILDREN, ".", path)
         # An import lists the script's folder, and must not wait for the results that go there.
         importing = sys._getframe(3).f_code.co_filename == "<frozen importlib._bootstrap_external>"
         if not importing or any(each.endswith(".py") for each in self._children(path)):
