@@ -47,9 +47,9 @@ def test_the_promises_hold_on_a_large_cluster():
 def commit_at_one_copy(patch):
     original = PackWriter.commit
 
-    def commit(self):
+    def commit(self, urgent):
         self._network = type("Liar", (), {"ask": lambda _, to, keep, answer: answer(b"")})()
-        original(self)
+        original(self, urgent=urgent)
 
     patch.setattr(PackWriter, "commit", commit)
 

@@ -54,7 +54,7 @@ class Dispatcher:
         self.estimates.add_kind()
         self._planner.add_kind()
 
-    def dispatch(self, now: float) -> None:
+    def dispatch(self, now: float, *, urgent: bool) -> None:
         graph, placement = self._graph, self.placement
         if not placement.cores:
             return
@@ -68,7 +68,7 @@ class Dispatcher:
             saturated = graph.ready_count + placement.load > placement.cores
             plan = self._planner.plan(task, placement.cores, saturated=saturated, single=self.tight)
             if all(map(self._copies.reachable, plan.fetched)):
-                self._send(plan, allowed, now)
+                self._send(plan, allowed, now, urgent or self.ready.awaited in plan.tasks)
             else:
                 self._park(plan, now)
         if not graph.ready_count and self.units and now >= self._next_rebalance:
@@ -154,7 +154,7 @@ class Dispatcher:
         self._failures[task] += 1
         return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
 
-    def _send(self, plan: Plan, allowed: dict[Host, None], now: float) -> None:
+    def _send(self, plan: Plan, allowed: dict[Host, None], now: float, urgent: bool) -> None:
         graph, copies = self._graph, self._copies
         first = plan.tasks[0]
         kind = graph.tasks.kind[first]
@@ -179,7 +179,7 @@ class Dispatcher:
         self.placement.charge(host, unit.cores)
         self._commits.sent(unit, plan.read)
         wants = [copies.want(extent, host) for extent in plan.fetched]
-        host.send(Run(unit.number, kind, wants, _encode(plan.body)))
+        host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent))
 
     def _park(self, plan: Plan, now: float) -> None:
         graph = self._graph

@@ -20,6 +20,7 @@ from tessel.master.ledger import Ledger, read_batches
 from tessel.master.lineage import Lineage
 from tessel.master.resume import Resume, load_packs
 from tessel.master.roster import Roster
+from tessel.master.tables import RAN
 from tessel.master.writers import Writers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
@@ -174,17 +175,22 @@ class Master:
         self.copies.review(now, may_copy=roster.surveyed(now))
         self._lineage.review(now, all_connected=roster.all_connected)
         answered = self._deliveries.answer(now, self._world.to_script)
-        self.dispatcher.dispatch(now)
-        pressed = self._taken - self._released() > self._window // 2
-        idle = not self.dispatcher.units and not self.graph.ready_count
-        ledger = self.ledger
+        # Syncs and messages are shared between many tasks, unless somebody may be kept waiting.
+        dispatcher, ledger = self.dispatcher, self.ledger
+        urgent = (
+            sum(self.graph.unfinished) <= 2 * dispatcher.placement.cores
+            or self._taken - self._released() > self._window // 2
+            or dispatcher.tight
+        )
+        dispatcher.dispatch(now, urgent=urgent)
+        urgent |= not dispatcher.units and not self.graph.ready_count
         if ledger.pending and not ledger.busy:
-            awaited = pressed or idle or self._deliveries.requests or self.dispatcher.tight
-            urgent = self._awaited_notes or (ledger.batch.units and awaited)
-            if urgent or now - self._appended_at >= _LAZY_SECONDS:
+            awaited = urgent or self.graph.tasks.state[dispatcher.ready.awaited] == RAN
+            due = now - self._appended_at >= _LAZY_SECONDS
+            if due or self._awaited_notes or (ledger.batch.units and awaited):
                 self._appended_at = now
                 ledger.flush()
-        if answered or pressed or idle or now - self._reported_at >= _LAZY_SECONDS:
+        if answered or urgent or now - self._reported_at >= _LAZY_SECONDS:
             self._report_progress()
         for request in answered:
             self._world.to_script(script.Answer(request))

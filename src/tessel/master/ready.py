@@ -31,13 +31,15 @@ class ReadyQueue:
         self._chains: dict[int, int] = {}  # Ready tasks with successors, and their priorities.
         self._critical_seconds = float("inf")
         self._next_rescan = 0.0
+        self.awaited = 0
         self.horizon = 0.0  #: The time that the unfinished tasks need if every core is busy.
         graph.on_ready = self._push
         graph.on_chained = lambda task: self._chains.__setitem__(task, task)
 
     def first(self) -> int:
         """Return the best ready task, or 0. Taking it changes its state."""
-        heap, tasks = self._heap, self._graph.tasks
+        heap: list[int] = self._heap
+        tasks = self._graph.tasks
         while heap and tasks.state[heap[0] & _TASK_MASK] != READY:
             heapq.heappop(heap)
         task: int = tasks.maps["state"].find(_READY_BYTE, self._cursor, self._graph.count)
@@ -48,6 +50,7 @@ class ReadyQueue:
 
     def hurry(self, task: int) -> None:
         """The script is waiting for this task."""
+        self.awaited = task
         if self._graph.tasks.state[task] == READY:
             heapq.heappush(self._heap, _AWAITED << _TASK_BITS | task)
 

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -63,6 +64,9 @@ class DataDirectory:
 
     def make_workers(self, session: Session) -> WorkerPool:
         return WorkerPool(session, self._work)
+
+    def after(self, seconds: float, action: Callable[[], None]) -> object:
+        return asyncio.get_running_loop().call_later(seconds, action)
 
     def low_on_space(self, stored_bytes: int) -> bool:
         disk = shutil.disk_usage(self._packs)

@@ -11,7 +11,7 @@ from typing import Protocol
 
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.node.job import JobData
-from tessel.node.writer import PackWriter
+from tessel.node.writer import Later, PackWriter
 from tessel.store.parts import remove_files
 from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
@@ -48,9 +48,11 @@ class Session:
         address: Address,
         network: Network,
         make_workers: Callable[["Session"], Workers],
+        later: Later,
     ) -> None:
         self.attach, self.line, self.data = attach, line, data
         self._cores, self._address, self._network = cores, address, network
+        self._later = later
         self._tenant = Tenant(attach.user, self._start)
         self._workers = make_workers(self)
         self._kinds: dict[int, Kind] = {}
@@ -85,6 +87,7 @@ class Session:
                     self.data.shelf,
                     self._network,
                     self.line.send,
+                    self._later,
                 )
             case wire.Vacate():
                 self.data.vacate()
@@ -99,7 +102,7 @@ class Session:
             self._cores.fill()
         match news:
             case Finished():
-                self._store(unit, news)
+                self._store(unit, news, booking.run.urgent)
             case Corrupt(index):
                 extent = booking.run.inputs[index].extent
                 self.data.shelf.doubt(extent)
@@ -147,7 +150,7 @@ class Session:
         work = Work(run.body, [locate(want.extent) for want in run.inputs])
         self._workers.start(run.unit, self._kinds[run.kind], work)
 
-    def _store(self, unit: int, finished: Finished) -> None:
+    def _store(self, unit: int, finished: Finished, urgent: bool) -> None:
         assert self._writer, "the master opens a pack before it sends work"
         parts = finished.parts
         try:
@@ -161,7 +164,7 @@ class Session:
             return
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
         self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
-        self._writer.commit()
+        self._writer.commit(urgent=urgent)
 
     def _seal(self) -> None:
         if self._writer:

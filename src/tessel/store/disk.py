@@ -66,6 +66,9 @@ class Disk:
         path, offset = self.locate(extent)
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
+            if extent.size < PAGE_BYTES and os.fstat(descriptor).st_size < offset + extent.size:
+                # A sync that changes neither a file's size nor its blocks skips the journal.
+                os.ftruncate(descriptor, (offset // PAGE_BYTES + 1) * PAGE_BYTES)
             written = os.pwrite(descriptor, data, offset + position)
             while written < len(data):  # The next write says why this one fell short.
                 written += os.pwrite(descriptor, data[written:], offset + position + written)

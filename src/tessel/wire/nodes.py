@@ -63,6 +63,7 @@ class Run(Message):
     kind: int  #: Whose claims and limits apply.
     inputs: list[Want]
     body: bytes
+    urgent: bool  #: Somebody may be waiting for it to be done.
 
 
 class Cancel(Message):
