@@ -9,7 +9,7 @@ import pytest
 
 from tessel.wire import heads as wire
 from tests.cluster.heads import Heads, refusal
-from tests.support.commands import tessel
+from tests.support.commands import tessel, wait_until
 
 
 class Ledger:
@@ -86,6 +86,18 @@ def test_a_whole_restart_survives_an_empty_disk_and_then_a_corrupt_one(three):
     three.start()
     ledger.check()
     assert "etcd cannot load" in three.commands[1].stderr
+
+
+@pytest.mark.parametrize("part", [b"/owner/", b"tessel/"])
+def test_changed_bytes_that_etcd_accepts_are_found_and_replaced(three, part):
+    ledger = Ledger(three)
+    ledger.append()
+    database = three.disk(2) / "etcd/member/snap/db"
+    wait_until(lambda: ledger.entries[-1] in database.read_bytes(), "etcd to write its database")
+    three.kill()
+    overwrite(database, part, part.upper())
+    three.start()  # With equal logs, heads 1 and 2 start first.
+    ledger.check()
 
 
 def test_a_survivor_carries_on_when_the_other_two_return(three):

@@ -15,6 +15,7 @@ from tessel.head.etcd_member import EtcdMember
 from tessel.head.return_rules import Start, Wait, decide, should_stand_down
 from tessel.head.upkeep import Upkeep
 from tessel.launch.etcd import client_url, peer_url
+from tessel.records.checked import CheckedStore
 from tessel.records.etcd import EtcdStore
 from tessel.records.gateway import Gateway
 from tessel.records.jobs import Jobs
@@ -47,23 +48,24 @@ class Keeper:
         self.store = EtcdStore(self._own, settings.id)
         self._upkeep = Upkeep(self._own, self.store, settings.etcd_quota)
         self.standing = Standing("busy")
+        self.trusted = False  #: The member votes, and its data has passed an audit.
         self.problem = "etcd is starting"  #: Empty while all is well.
 
     def recover(self, order: Recover) -> None:
         log.warning("told to recover without the heads that are out of reach")
         self._order = order, time.monotonic() + _ORDER_SECONDS
 
-    async def run_forever(self, jobs: Jobs) -> None:
+    async def run_forever(self, records: CheckedStore) -> None:
         try:
             while True:
                 try:
                     await self._start_when_safe()
-                    await self._watch(jobs)
+                    await self._watch(records)
                 except StoreUnavailable as error:
                     self._note(f"could not join etcd: {error}")
                 self.standing = Standing("busy")
                 self._member.stop()
-                jobs.forget_damage()
+                self.trusted, records.damage = False, ""
                 await asyncio.sleep(5 * _POLL_SECONDS)
         finally:
             self._member.stop()
@@ -114,6 +116,10 @@ class Keeper:
         urls = [member["peerURLs"] for member in added["members"]]
         self._member.start([head for head in self._heads if [peer_url(head)] in urls])
         await self._become_voter(other, added["member"]["ID"])
+        # etcd saves its commit index only along with later entries. Without some, a restart could
+        # find the promotion uncommitted on every disk, and no two voters to elect a leader.
+        for _ in range(2):
+            await self._own.call("kv/deleterange", {"key": b"nothing"})
         self._member.mark_as_voter()
         self.standing = Standing("serving")
 
@@ -125,42 +131,51 @@ class Keeper:
                 # It answers only once it has loaded the others' data. Promotion checks the log.
                 await self._own.call("maintenance/status", {}, seconds=_ANSWER_SECONDS)
                 await other.call("cluster/member/promote", {"ID": member_id})
-            members = (await other.call("cluster/member/list", {}))["members"]
-            if any(one["ID"] == member_id and not one.get("isLearner") for one in members):
+            if await self._own.has_quorum(_ANSWER_SECONDS):  # A learner refuses such a read.
                 return
             if await other.has_quorum(_ANSWER_SECONDS):
                 supported = time.monotonic()
         raise StoreUnavailable("the new member stopped, or the others lost their majority")
 
-    async def _watch(self, jobs: Jobs) -> None:
+    async def _watch(self, records: CheckedStore) -> None:
         """Return when the member has died, or should stop."""
         supported = time.monotonic()
         while self._member.running:
             if await self._own.has_quorum(_ANSWER_SECONDS):
-                if jobs.damage and await self._all_serving():
-                    return self._note(jobs.damage)
-                await self._serve()
+                await self._serve(records)
+                if records.damage and await self._all_serving():
+                    return
+                await asyncio.sleep(_SERVING_POLL_SECONDS)
                 supported = time.monotonic()
             elif time.monotonic() - supported > _PATIENCE_SECONDS:
                 heads = await self._standings()
                 absent = [name for name, standing in heads.items() if standing is None]
                 self._note(f"etcd has no majority; out of reach: {', '.join(absent) or 'none'}")
                 if should_stand_down(self._plan.name, heads, self._current_order()):
-                    return None
+                    return
             await asyncio.sleep(_POLL_SECONDS)
         self._failed_starts += self.standing.phase == "electing"
         self._note("etcd has exited; see this head's log")
 
-    async def _serve(self) -> None:
+    async def _serve(self, records: CheckedStore) -> None:
         if not self._founded_mark.exists():
             write_durably(self._founded_mark, b"")
         self.standing, self._order, self._failed_starts = Standing("serving"), None, 0
-        self._note(self.store.nearly_full)
         try:
-            await self._upkeep.run_once()
+            if records.damage:
+                self.trusted = False
+                await self._upkeep.give_up_leading()  # Members that join copy the leader's data.
+            elif self.trusted:
+                await self._upkeep.run_once()
+            else:
+                if await self.store.count_foreign_keys():
+                    raise records.damaged("it has keys that Tessel did not write")
+                await Jobs(records).audit()
+                self.trusted = True
         except StoreUnavailable as error:
             log.info("etcd's upkeep is put off: %s", error)
-        await asyncio.sleep(_SERVING_POLL_SECONDS)
+        waiting = "" if self.trusted else "etcd's data is being checked"
+        self._note(records.damage or waiting or self.store.nearly_full)
 
     async def _standings(self) -> dict[str, Standing | None]:
         answers = await self._peers.ask_all(AskStanding(), _ANSWER_SECONDS)

@@ -12,6 +12,7 @@ import uvloop
 from tessel.head.server import Head
 from tessel.launch.network import listening_address
 from tessel.launch.processes import lock
+from tessel.records.checked import CheckedStore
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
 from tessel.records.store import Store
@@ -35,14 +36,14 @@ def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
 
 async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
     store, keeper = _open_store(cluster, plan, data_dir)
-    jobs = Jobs(store)
-    head = Head(cluster, plan.name, data_dir, jobs, keeper)
+    records = CheckedStore(store)
+    head = Head(cluster, plan.name, data_dir, Jobs(records), keeper)
     duties: list[asyncio.Task[object]] = []
     try:
         await _listen(cluster, plan, head)
         duties += map(asyncio.create_task, (_until_signalled(), head.sweep_forever()))
         if keeper is not None:
-            duties.append(asyncio.create_task(keeper.run_forever(jobs)))
+            duties.append(asyncio.create_task(keeper.run_forever(records)))
         ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
         ended.pop().result()
     finally:

@@ -130,7 +130,7 @@ class Head:
         return wire.Done()
 
     async def _records(self) -> Jobs:
-        if self._keeper is not None and self._keeper.standing.phase != "serving":
+        if self._keeper is not None and not self._keeper.trusted:
             raise StoreUnavailable(self._keeper.problem)
         if not self._format_checked:
             await self._jobs.check_format()

@@ -1,6 +1,7 @@
 """Keeps an etcd member within its quota. Tessel reads no history, so all of it can go."""
 
 import logging
+import random
 
 import msgspec
 
@@ -44,11 +45,23 @@ class Upkeep:
         alarmed = any("NOSPACE" in error for error in status.errors)
         unused = status.db_size - status.db_size_in_use
         # Free pages are reused, and defragmenting stalls the member, so it waits for a good reason.
-        if unused > self._quota / 8 and (alarmed or unused > status.db_size_in_use):
+        if alarmed or unused > max(self._quota / 8, status.db_size_in_use):
             log.info("defragmenting etcd, to free %s", format_size(unused))
             await self._gateway.call("maintenance/defragment", {}, seconds=_DEFRAGMENT_SECONDS)
-        elif alarmed and status.db_size < self._quota:
+        if alarmed:
             await self._clear_alarms()
+        elif full:
+            # Freed pages count as in use until a later write, and we are holding writes back.
+            await self._gateway.call("lease/grant", {"TTL": 1})
+
+    async def give_up_leading(self) -> None:
+        status: _Status = await self._gateway.call("maintenance/status", {}, _Status)
+        if status.leader == status.header.member_id:
+            members = (await self._gateway.call("cluster/member/list", {}))["members"]
+            voters = {int(one["ID"]) for one in members if not one.get("isLearner")}
+            if others := list(voters - {status.leader}):
+                request = {"targetID": str(random.choice(others))}
+                await self._gateway.call("maintenance/transfer-leadership", request, seconds=2)
 
     async def _clear_alarms(self) -> None:
         """Clear those of all members, past ones too. One still too large raises its own anew."""

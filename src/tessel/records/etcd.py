@@ -16,6 +16,7 @@ class _Pair(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_Pair] = []
+    count: int = 0
 
 
 class _Response(msgspec.Struct):
@@ -59,6 +60,15 @@ class EtcdStore:
         request = {"compare": [self._compare(*pair) for pair in expect.items()], "success": writes}
         reply: _Transaction = await self._gateway.call("kv/txn", request, _Transaction)
         return reply.succeeded
+
+    async def count_foreign_keys(self) -> int:
+        """Count those outside our prefix. In an etcd of our own, they are damaged ones."""
+        before, after = (b"\0", self._prefix), (self._key("\x7f"), b"\0")
+        total = 0
+        for key, end in before, after:
+            request = {"key": key, "range_end": end, "count_only": True}
+            total += (await self._gateway.call("kv/range", request, _Range)).count
+        return total
 
     async def close(self) -> None:
         await self._gateway.close()

@@ -19,7 +19,7 @@ import msgspec
 from msgspec.msgpack import decode, encode
 
 from tessel.records.checked import CheckedStore
-from tessel.records.store import Span, Store, only, under
+from tessel.records.store import Span, only, under
 from tessel.wire.cluster import ClusterError
 from tessel.wire.framing import Record
 from tessel.wire.heads import Fenced, Job, JobRecord, OpenJob
@@ -43,16 +43,12 @@ class _Tombstone(Record):
 class Jobs:
     """Every method may raise StoreUnavailable."""
 
-    def __init__(self, store: Store) -> None:
-        self._store = CheckedStore(store)
+    def __init__(self, store: CheckedStore) -> None:
+        self._store = store
 
     @property
     def damage(self) -> str:
-        """What was found to be corrupt in the store, if anything has been."""
         return self._store.damage
-
-    def forget_damage(self) -> None:
-        self._store.damage = ""
 
     async def check_format(self) -> None:
         """Stamp new records, and refuse those of another format."""
@@ -62,6 +58,11 @@ class Jobs:
         if found != _number(FORMAT):
             stamp = found.decode(errors="replace")
             raise ClusterError(f"the records have format {stamp}; this Tessel reads {FORMAT}")
+
+    async def audit(self) -> None:
+        """Check every record that a write can be conditional on. Ledgers are checked when read."""
+        for span in ("", "format"), (only("format")[1], "ledger/"), (under("ledger")[1], "\x7f"):
+            await self._store.scan(span)
 
     async def unfinished(self) -> list[Job]:
         found = await self._store.scan(under("job"))

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import random
 import signal
 import time
 from collections.abc import Callable
@@ -26,7 +27,7 @@ __all__ = ["Fenced", "HeadClient"]
 
 FIRST_ANSWER_SECONDS = 30.0
 REPORT_SECONDS = 1.0
-_PATIENCE_SECONDS = 0.5  # Before the next head is asked as well.
+_PATIENCE_SECONDS = 0.25  # Before asking again. It grows with each request still unanswered.
 _RETRY_SECONDS = 0.05
 _WARNING_SECONDS = 15.0
 
@@ -115,10 +116,12 @@ class HeadClient:
         asked: dict[asyncio.Future[wire.Answer], HeadLink] = {}
         while True:
             links = await self._connected(began, problem)
-            if idle := [link for link in links if link not in asked.values()]:
-                asked[idle[0].ask(question)] = idle[0]
+            # A slow head is asked again too: etcd silently drops what it sent to a dead leader.
+            link = min(links, key=list(asked.values()).count)
+            asked[link.ask(question)] = link
+            patience = _PATIENCE_SECONDS * 1.3 ** len(asked)
             ready, _ = await asyncio.wait(
-                asked, timeout=_PATIENCE_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                asked, timeout=patience, return_when=asyncio.FIRST_COMPLETED
             )
             for future in ready:
                 link, answer = asked.pop(future), future.result()
@@ -193,6 +196,7 @@ class HeadClient:
         if not self._links:
             heads = self._cluster.settings().heads
             self._links = [HeadLink(self._cluster, h, self._on_link, self._take) for h in heads]
+            random.shuffle(self._links)  # Spreads the masters over the heads.
 
     def _play(self, role: "_Role") -> None:
         self._start()
