@@ -18,6 +18,7 @@ import psutil
 from tessel.master.dialer import Dialer
 from tessel.master.hosts import Halt, Host
 from tessel.master.master import Master, Spool
+from tessel.master.observer import Observer
 from tessel.store.disk import Disk
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
@@ -28,6 +29,7 @@ from tessel.wire.connection import Connection, adopt, listen
 from tessel.wire.framing import Message, ProtocolError
 from tessel.wire.head_client import Fenced, HeadClient
 from tessel.wire.heads import Member
+from tessel.wire.insight import Observe
 from tessel.wire.loop import run_and_exit
 
 _TICK_SECONDS = 0.02
@@ -83,6 +85,8 @@ class MasterProcess:
             self._spawn(self._start(message))
         elif self._master is None:
             self._early.append(message)
+        elif isinstance(message, Observe):
+            self._event(lambda _: self._observer.on_message(message))
         elif isinstance(message, script.Fence):
             self._spawn(self._fence(message.request))
         elif isinstance(message, script.End):
@@ -111,13 +115,13 @@ class MasterProcess:
         master = await asyncio.to_thread(
             Master, job, _consume(entries), start.window, spool, self, time.monotonic()
         )
-        self._master = master
+        self._master, self._observer = master, Observer(master, self.to_script)
         attach = nodes.Attach(job.id, user, job.epoch, start.setup)
         self._dialer = Dialer(
             credentials, attach, self, lambda text: self.to_script(script.Notice(text))
         )
         self._heads.watch_members(self._on_members)
-        self._heads.report_job(job, master.status, self._on_fenced)
+        self._heads.report_job(job, self._observer.status, self._on_fenced)
         self.to_script(script.Ready(job.id, job.epoch, master.notes, str(self._folder)))
         while self._early:
             self._on_script(self._early.pop(0))
@@ -129,6 +133,7 @@ class MasterProcess:
         baseline = None
         while not self._stopped:
             self._event(Master.tick)
+            self._event(lambda _: self._observer.tick())
             mapped = process.memory_info().shared
             if baseline is None or mapped - baseline > mapped_limit:
                 for table in *tables, graph.blobs:
@@ -146,6 +151,7 @@ class MasterProcess:
         self.to_script(script.Answer(request))
 
     async def _end(self, master: Master, end: script.End) -> None:
+        self._observer.close()
         self.to_script(
             script.Summary(
                 master.commits.executed,

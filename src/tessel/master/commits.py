@@ -7,7 +7,7 @@ attempts that are done. A unit in a ledger batch is never squashed: the append m
 
 import heapq
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
@@ -19,7 +19,7 @@ from tessel.master.ledger import Done, Ledger
 from tessel.master.lineage import Lineage
 from tessel.master.tables import RAN, WAITING
 from tessel.wire.nodes import Extent, Ran
-from tessel.wire.work import Stored
+from tessel.wire.work import Outcome, Stored
 
 _REPAIR_ATTEMPTS = 2  # After these, it is quicker to run the unit again than to keep trying.
 
@@ -38,11 +38,14 @@ class Unit:
     number: int = 0
     host: Host | None = None
     cores: int = 0
+    sent_at: float = 0.0
+    fetched: Collection[int] = ()  #: The extents that its node was told to get.
     stage: Stage = Stage.SENT
     blockers: int = 0  #: Units that it read from, and that are not yet in a ledger batch.
     dependents: list["Unit"] = field(default_factory=list)
     failed: bool = False  #: Its last task did.
     cut: bool = False
+    outcome: Outcome | None = None
     numbers: range = range(0)  #: Of its extents.
     extents: list[Extent] = field(default_factory=list)
     stored: list[Stored] = field(default_factory=list)
@@ -61,6 +64,7 @@ class _Open:
 class Commits:
     def __init__(self, graph: Graph, copies: Copies, ledger: Ledger, lineage: Lineage) -> None:
         self.on_cancel: Callable[[Unit], None] = lambda unit: None
+        self.on_done: Callable[[Unit], None] = lambda unit: None
         self.executed = 0
         self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
         self._makers: dict[int, Unit] = {}  # By extent, until the unit is in a ledger batch.
@@ -76,7 +80,7 @@ class Commits:
 
     def split(self, unit: Unit, count: int) -> Unit:
         """Return a unit's first tasks as a unit of their own, which the rest then follows."""
-        head = Unit(unit.tasks[:count])
+        head = Unit(unit.tasks[:count], host=unit.host, cores=unit.cores)
         del unit.tasks[:count]
         # It read some of what the whole did. The whole's makers don't say which, so ask the graph.
         extent = self._graph.versions.extent
@@ -101,7 +105,7 @@ class Commits:
         state = self._graph.tasks.state
         for task in unit.tasks:
             state[task] = RAN
-        unit.stored = message.outcome.stored
+        unit.outcome, unit.stored = message.outcome, message.outcome.stored
         if self._lineage.revived:
             self._check_revived(unit)
         self._place(unit)
@@ -270,6 +274,7 @@ class Commits:
         for task in redone:
             self._lineage.finished(task)
         self._release_extents(unit)
+        self.on_done(unit)
         for task in done if unit.cut else redone:
             self._remake_if_needed(task)
 

@@ -42,7 +42,6 @@ class Dispatcher:
         self._planner = Planner(graph, self.ready, self.estimates)
         self._planner.stored_anyway = lineage.expected
         self._numbers = itertools.count(1)
-        self._inputs: dict[int, dict[int, int]] = {}  # Each sent unit's extents.
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
         self._recalled: set[int] = set()
@@ -107,14 +106,13 @@ class Dispatcher:
         unit = self.units.get(message.unit)
         if unit is None:
             return
-        inputs = self._inputs[unit.number]
         self._retire(unit)
         first = unit.tasks[0]
         if message.cause is Cause.RECALLED:
             self._recalled.add(first)
         elif message.cause in (Cause.NO_INPUT, Cause.FULL):
             host.bench(now)
-            for extent in inputs:
+            for extent in unit.fetched:
                 if self._graph.extents[extent] == message.missing:
                     self.doubt(extent)
         elif len(unit.tasks) > 1:
@@ -175,7 +173,7 @@ class Dispatcher:
             host.kinds.add(number)
             host.send(Define(number, graph.kinds[number]))
         unit = Unit(plan.tasks, next(self._numbers), host, weight(graph.kinds[kind], host))
-        self.units[unit.number], self._inputs[unit.number] = unit, plan.fetched
+        self.units[unit.number], unit.sent_at, unit.fetched = unit, now, plan.fetched
         self.placement.charge(host, unit.cores)
         self._commits.sent(unit, plan.read)
         wants = [copies.want(extent, host) for extent in plan.fetched]
@@ -200,5 +198,5 @@ class Dispatcher:
 
     def _retire(self, unit: Unit) -> None:
         assert unit.host is not None
-        del self.units[unit.number], self._inputs[unit.number]
+        del self.units[unit.number]
         self.placement.charge(unit.host, -unit.cores)

@@ -26,7 +26,7 @@ from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 from tessel.wire import nodes, script
 from tessel.wire.framing import Address, Message
-from tessel.wire.heads import JobRecord, JobStatus
+from tessel.wire.heads import JobRecord
 from tessel.wire.work import Define
 
 FULL_DISK_SECONDS = 60.0  #: With nothing done for this long because disks are full, the job stops.
@@ -71,19 +71,19 @@ class Master:
             load_packs(batch, extents, self.copies, now)
             resume.load(batch)
         self.notes = resume.notes
-        self._lineage = Lineage(self.graph, self.copies, job.epoch, self._notify)
-        self.commits = Commits(self.graph, self.copies, self.ledger, self._lineage)
+        self.lineage = Lineage(self.graph, self.copies, job.epoch, self._notify)
+        self.commits = Commits(self.graph, self.copies, self.ledger, self.lineage)
         self._writers = Writers(job.epoch, self.copies)
         self.dispatcher = Dispatcher(
-            self.graph, self.copies, self._writers, self.commits, self._lineage
+            self.graph, self.copies, self._writers, self.commits, self.lineage
         )
         self.dispatcher.notify = self._notify
         self.roster = Roster(job, self.copies, self.dispatcher, self._notify, now)
-        self._deliveries = Deliveries(
-            self.graph, self.copies, self._lineage, spool.shelf, spool.transfers
+        self.deliveries = Deliveries(
+            self.graph, self.copies, self.lineage, spool.shelf, spool.transfers
         )
-        self._deliveries.hurry = self.dispatcher.ready.hurry
-        self._deliveries.doubt = self.dispatcher.doubt
+        self.deliveries.hurry = self.dispatcher.ready.hurry
+        self.deliveries.doubt = self.dispatcher.doubt
         blobs.on_unused = self.copies.evict
         resume.begin()
         self._taken = 0  # Bytes of the window.
@@ -103,9 +103,9 @@ class Master:
                 for blob in [version for version in dropped if version < 0]:
                     graph.blobs.drop(blob)
             case script.Fetch():
-                self._deliveries.fetch(message)
+                self.deliveries.fetch(message)
             case script.Release(request):
-                self._deliveries.release(request)
+                self.deliveries.release(request)
             case script.Put(part):
                 graph.blobs.put(part)
             case Define(_, kind):
@@ -173,13 +173,13 @@ class Master:
     def advance(self) -> None:
         now, roster = self.now, self.roster
         self.copies.review(now, may_copy=roster.surveyed(now))
-        self._lineage.review(now, all_connected=roster.all_connected)
-        answered = self._deliveries.answer(now, self._world.to_script)
+        self.lineage.review(now, all_connected=roster.all_connected)
+        answered = self.deliveries.answer(now, self._world.to_script)
         # Syncs and messages are shared between many tasks, unless somebody may be kept waiting.
         dispatcher, ledger = self.dispatcher, self.ledger
         urgent = (
             sum(self.graph.unfinished) <= 2 * dispatcher.placement.cores
-            or self._taken - self._released() > self._window // 2
+            or self.window_used > 0.5
             or dispatcher.tight
         )
         dispatcher.dispatch(now, urgent=urgent)
@@ -195,19 +195,17 @@ class Master:
         for request in answered:
             self._world.to_script(script.Answer(request))
 
-    def status(self) -> JobStatus:
-        graph = self.graph
-        submitted, running = graph.count - 1, len(self.dispatcher.units)
-        done = max(0, submitted - sum(graph.unfinished) - graph.failed)
-        running = min(running, self.dispatcher.placement.cores)
-        return JobStatus(submitted, done, graph.skipped, running, graph.failed)
+    @property
+    def window_used(self) -> float:
+        """The fraction of the window that is taken."""
+        return (self._taken - self._released()) / self._window
 
     def _released(self) -> int:
         backlog = self.graph.blobs.backlog_bytes
         return self.graph.released - self._window * backlog // _MAX_BLOB_BACKLOG_BYTES
 
     def _report_progress(self) -> None:
-        task, reports = self._deliveries.reports(self.now)
+        task, reports = self.deliveries.reports(self.now)
         progress = script.Progress(self.graph.tasks.ticket[task], reports, self._released())
         last = self._progress
         if reports or (progress.settled, progress.released) != (last.settled, last.released):

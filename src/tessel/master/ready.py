@@ -15,7 +15,7 @@ from tessel.master.tables import READY
 _WORTH_FREEING_BYTES = 64 * 1024
 _CRITICAL_FRACTION = 0.25
 _TASK_BITS = 32
-_TASK_MASK = 2**_TASK_BITS - 1
+_TASK_MASK = (1 << _TASK_BITS) - 1
 _READY_BYTE = bytes([READY])
 _AWAITED = -(2**50)
 _RESCAN_SECONDS, _RESCAN_SECONDS_A_CHAIN = 0.01, 2e-5
@@ -38,8 +38,7 @@ class ReadyQueue:
 
     def first(self) -> int:
         """Return the best ready task, or 0. Taking it changes its state."""
-        heap: list[int] = self._heap
-        tasks = self._graph.tasks
+        heap, tasks = self._heap, self._graph.tasks
         while heap and tasks.state[heap[0] & _TASK_MASK] != READY:
             heapq.heappop(heap)
         task: int = tasks.maps["state"].find(_READY_BYTE, self._cursor, self._graph.count)

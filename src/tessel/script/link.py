@@ -18,6 +18,7 @@ from pathlib import Path
 from tessel.store.parts import Buffer, make_part, read_private
 from tessel.wire import script as wire
 from tessel.wire.framing import Channel, Message
+from tessel.wire.insight import Observe, Snapshot
 from tessel.wire.script import INPUT_BYTES, Region, Report, Summary
 from tessel.wire.work import Define, Kind, Setup
 
@@ -34,6 +35,10 @@ Value = bytes | memoryview | Report
 
 class JobStopped(BaseException):
     """The job cannot go on. A script's `except Exception` must not take this for a task's error."""
+
+
+def _print_notice(text: str) -> None:
+    print(f"tessel: {text}", file=sys.stderr, flush=True)
 
 
 class Link:
@@ -59,6 +64,9 @@ class Link:
         self.next_ticket = 1
         self.settled = 1  #: Every task with a lower ticket has been through `on_progress`.
         self._on_progress, self._before_blocking = on_progress, before_blocking
+        #: Both are called on a background thread.
+        self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
+        self.on_notice: Callable[[str], None] = _print_notice
         self._calls: list[tuple[int, int, bytes, list[int], int]] = []
         self._dropped: deque[int] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
@@ -172,6 +180,10 @@ class Link:
         request = next(self._requests)
         self._ask(wire.Note(request, key, value), request)
 
+    def observe(self, message: Observe) -> None:
+        """Tell the master's observer something."""
+        self._send(message)
+
     def fence(self) -> None:
         """Raise JobStopped if a later run had taken the job over when this was called."""
         request = next(self._requests)
@@ -263,10 +275,12 @@ class Link:
                 self._values[request][first : first + len(values)] = values
             case wire.Answer(request):
                 self._answered.add(request)
+            case Snapshot():
+                self.on_snapshot(message)
             case wire.Ready():
                 self._ready = message
             case wire.Notice(text):
-                print(f"tessel: {text}", file=sys.stderr, flush=True)
+                self.on_notice(text)
             case wire.Stopped(reason):
                 self._stopped = reason
             case Summary():

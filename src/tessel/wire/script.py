@@ -1,6 +1,7 @@
 """The conversation between a script's process and its master."""
 
 from tessel.wire.framing import Message, Record
+from tessel.wire.insight import Observe, Snapshot
 from tessel.wire.work import Define, Part, Setup
 
 #: What an unfinished task, each of its inputs and each of its versions take of the window.
@@ -69,7 +70,7 @@ class End(Message):
     finished: bool  #: The job is over, and everything that it stored can go.
 
 
-ToMaster = Start | Define | Site | Put | Submit | Fetch | Release | Note | Fence | End
+ToMaster = Start | Define | Site | Put | Submit | Fetch | Release | Note | Fence | End | Observe
 
 
 class Ready(Message):
@@ -138,7 +139,7 @@ class Summary(Message):
     stored_peak_bytes: int
 
 
-ToScript = Ready | Values | Answer | Progress | Notice | Stopped | Summary
+ToScript = Ready | Values | Answer | Progress | Notice | Stopped | Summary | Snapshot
 
 
 def window_cost(arguments: int, inputs: int, outputs: int, tasks: int = 1) -> int:

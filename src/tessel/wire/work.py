@@ -97,6 +97,8 @@ class Outcome(Record):
     stored: list[Stored]
     seconds: list[float]  #: Each call's own time.
     busy_seconds: float  #: The whole unit's time, with loading and storing.
+    ended: float = 0.0  #: Unix time on the node. Only for people to read.
+    pid: int = 0
 
 
 class Finished(Message):

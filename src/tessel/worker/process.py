@@ -5,6 +5,7 @@ watchdog thread hands over the calls that have finished and gives up those that 
 neither waits behind it.
 """
 
+import os
 import socket
 import threading
 import time
@@ -83,7 +84,7 @@ class Worker:
             return Full(str(error))
         del seconds[: unit.handed_over]
         busy = time.monotonic() - unit.began
-        return Finished(Outcome(len(seconds), failed, 0, stored, seconds, busy), parts)
+        return Finished(Outcome(len(seconds), failed, 0, stored, seconds, busy, *_stamp()), parts)
 
     def _watch(self) -> None:
         while True:
@@ -108,5 +109,11 @@ class Worker:
             return  # The unit's own end will meet the full disk too, and report it.
         unit.handed_over, unit.began = count, time.monotonic()
         seconds = [elapsed / (count + 1)] * count
-        outcome = Outcome(count, False, unit.current + 1 - count, stored, seconds, elapsed)
+        outcome = Outcome(
+            count, False, unit.current + 1 - count, stored, seconds, elapsed, *_stamp()
+        )
         self._channel.send(Finished(outcome, parts))
+
+
+def _stamp() -> tuple[float, int]:
+    return time.time(), os.getpid()
