@@ -95,7 +95,7 @@ class Aliases:
         self._checking = False
 
     def lend(
-        self, site: Site, values: tuple[Any, ...], keywords: Any, written: list[Any], ticket: int
+        self, site: Site, values: tuple[Any, ...], keywords: Any, written: Any, ticket: int
     ) -> Loan:
         """Note a call's arguments. `written` has one object for each output after the results."""
         key = site, id(written[0]) if written else 0

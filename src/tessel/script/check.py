@@ -66,8 +66,7 @@ class Checker(Sequential):
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
         shape = task.shape(args, kwargs)
-        given: dict[Any, Any] = dict(enumerate((*args, *shape.more_args)))
-        given.update(kwargs, **shape.more_kwargs)
+        given = shape.spread(args, kwargs)
         self._caller = caller
         for instance, _ in self._unsynced.values():
             disarm(instance)
@@ -131,14 +130,14 @@ class Checker(Sequential):
                 written.append((item, mode, _stand_in(item, mode, given), name))
                 return written[-1][2]
 
-            passed[use.key] = for_each_written(given[use.key], use.mode, use.each, stand_in)
+            passed[use.key] = for_each_written(given[use.key], use.mode, use.depth, stand_in)
         checks = self._watch_reads(task, shape, given, [item for item, *_ in written])
         checks.append(self._watch_generators())
         result = None
         with self._files.watching(task.name, [(u.mode, given[u.key]) for u in shape.paths]):
             try:
-                positional = [passed.pop(key) for key in list(passed) if type(key) is int]
-                result = task.function(*positional, **passed)
+                args, kwargs = shape.gather(passed)
+                result = task.function(*args, **kwargs)
             except TaskMisuse as misuse:
                 self._report(f"{task.name}: {misuse}")
                 written = []
@@ -159,7 +158,7 @@ class Checker(Sequential):
     def _watch_reads(
         self, task: Task, shape: Shape, given: dict[Any, Any], written: list[Any]
     ) -> list[Callable[[], None]]:
-        declared = {use.key for use in (*shape.objects, *shape.paths)}
+        declared = {use.key for use in (*shape.objects, *shape.paths)} | set(shape.tuples)
         reads: list[tuple[str, bool, Callable[[], Any]]] = []
         for key, value in given.items():
             if key not in declared and not any(_overlap(value, item) for item in written):
@@ -174,7 +173,9 @@ class Checker(Sequential):
                     (places.describe(*place), False, functools.partial(definitions.read, *place))
                 )
             foreign = set(map(id, mutable_objects(written)))
-            copies = codec.copy([read() for *_, read in reads]) if reads else []
+            copies = codec.decode(b"".join(codec.encode([None, *(read() for *_, read in reads)])))[
+                1:
+            ]
         except CannotTravel as error:
             self._report(f"{task.name}: {error}")
             return []

@@ -29,12 +29,12 @@ class Draws:
     def look(self, next_ticket: int) -> None:
         """Note what the script has done to the generators since the last look."""
         for generator in GENERATORS:
-            if generator.moved() or getattr(generator, "reseeded", False):
+            if generator.moved() or generator.reseeded:
                 with self._lock:
                     stream = self._streams[generator.name]
-                    if generator.drew_first or not getattr(generator, "reseeded", False):
+                    if generator.drew_first or not generator.reseeded:
                         self._note_draw(generator.name, stream, next_ticket)
-                    if getattr(generator, "reseeded", False):
+                    if generator.reseeded:
                         stream.seeded_at = next_ticket
                 generator.mark()
 

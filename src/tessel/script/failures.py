@@ -8,6 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import NoReturn
 
+from tessel.script import loader
 from tessel.script.sites import Sites
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -29,6 +30,7 @@ class Failures:
         self._sites, self._on_raise = sites, on_raise
         self._unseen: dict[int, Report] = {}
         self._errors: dict[int, BaseException] = {}
+        self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
         self._lock = threading.Lock()
 
     def add(self, report: Report) -> None:
@@ -36,7 +38,8 @@ class Failures:
             if report.ticket not in self._errors:
                 self._unseen[report.ticket] = report
 
-    def raise_error(self, report: Report) -> NoReturn:
+    def raise_error(self, report: Report, *, implicit: bool = False) -> NoReturn:
+        """`implicit` is whether it comes out of an ordinary use of a value."""
         ticket = report.ticket
         if ticket not in self._errors:
             error = self._rebuild(report)
@@ -44,7 +47,12 @@ class Failures:
                 self._errors[ticket] = error
                 self._unseen.pop(ticket, None)
             self._on_raise(ticket)
-            self.raised.append(ticket)
+            # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
+            is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
+            if is_stray or isinstance(error, TaskMisuse):
+                self._fatal.add(ticket)
+            else:
+                self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
 
     def earliest_unseen(self) -> Report | None:
@@ -55,14 +63,11 @@ class Failures:
         return next((ticket for ticket, known in self._errors.items() if known is error), None)
 
     def earliest_fatal(self, ending: BaseException | None) -> tuple[int, BaseException] | None:
-        """Return the first failure that a sequential run would not have got past.
-
-        A wrong declaration counts even if the script caught it, since it is not the task's own.
-        """
+        """Return the first failure that a sequential run would not have got past."""
         found = [
             (ticket, error)
             for ticket, error in self._errors.items()
-            if error is ending or isinstance(error, TaskMisuse)
+            if error is ending or ticket in self._fatal
         ]
         if (report := self.earliest_unseen()) is not None:
             error = self._rebuild(report)

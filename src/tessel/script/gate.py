@@ -79,6 +79,13 @@ def value(item: Any) -> Any:
     return item
 
 
+def haystack(items: Any) -> Any:
+    """`in` tries identity first, so a synced future must give way to its value."""
+    if type(items) in (list, tuple) and Future in map(type, items):
+        return map(known, items)
+    return items
+
+
 def deep(item: Any) -> Any:
     return item if type(item) in ATOMS or _waiter is None else _waiter.sync(item, paths=False)
 

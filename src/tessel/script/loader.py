@@ -125,7 +125,8 @@ def _compiled_by_numba(tree: ast.Module) -> set[str]:
 
 
 def is_ungated(frame: FrameType) -> bool:
-    lacks_gate = NAME not in frame.f_globals or frame.f_code in _ungated
+    is_evaluated = frame.f_code.co_filename == "<string>"
+    lacks_gate = is_evaluated or NAME not in frame.f_globals or frame.f_code in _ungated
     return lacks_gate and sources.is_users(frame.f_code.co_filename)
 
 

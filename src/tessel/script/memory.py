@@ -24,7 +24,9 @@ _OVERLAP_EFFORT: Any = 100_000
 _low = operator.attrgetter("low")
 _stamps = itertools.count()
 # These look past a subclass's properties.
-_GETTERS = [vars(np.ndarray)[name].__get__ for name in ("shape", "strides", "dtype", "flags")]
+_shape, _strides, _dtype = (
+    vars(np.ndarray)[name].__get__ for name in ("shape", "strides", "dtype")
+)
 
 
 def is_array(instance: object) -> bool:
@@ -34,6 +36,15 @@ def is_array(instance: object) -> bool:
 @ByClass
 def _is_array_class(cls: type) -> bool:
     return issubclass(native.real_types.get(cls, cls), np.ndarray)
+
+
+def layout_of(array: Any) -> Layout:
+    """Describe an array, even a trapped one."""
+    cls = type(array)
+    native.set_type(array, native.real_types.get(cls, cls))
+    layout = Layout(native.array_address(array), _shape(array), _strides(array), _dtype(array))
+    native.set_type(array, cls)
+    return layout
 
 
 class _Pointer:
@@ -50,13 +61,9 @@ class Region:
     stamp: int
 
     def __init__(self, array: Any) -> None:
-        cls, real = type(array), native.real_type(array)
-        native.set_type(array, real)
-        shape, strides, dtype, flags = [get(array) for get in _GETTERS]
-        native.set_type(array, cls)
-        self.layout = Layout(native.array_address(array), shape, strides, dtype)
-        self.writeable: bool = flags.writeable
-        self.is_plain = real is np.ndarray and not dtype.hasobject
+        self.layout = layout_of(array)
+        self.is_plain = native.real_type(array) is np.ndarray and not self.layout.dtype.hasobject
+        self.writeable = native.is_writeable(array)
         self.owner = id(owner_of(array))
         self.low, self.high = self.layout.bounds() if all(self.layout.shape) else (0, 0)
         self._window: Array | None = None
@@ -118,12 +125,10 @@ class Block:
     def _span_of_first(self) -> int:
         return self.regions[0].high - self.regions[0].low if self.regions else 0
 
-    def exactly(self, wanted: Region) -> Cell | None:
-        """Return the cell whose version is, as it stands, all of `wanted`."""
-        region = self._by_layout.get(wanted.layout)
-        if region and wanted.is_plain and region.cell.is_plain and not region.cell.covered:
-            return region.cell
-        return None
+    def exactly(self, layout: Layout) -> Cell | None:
+        """Return the cell whose version is, as it stands, the ordinary array with this layout."""
+        region = self._by_layout.get(layout)
+        return region.cell if region and region.cell.is_plain and not region.cell.covered else None
 
     def overlapping(self, wanted: Region) -> list[Region]:
         """Return the regions that share memory with `wanted`, oldest first."""

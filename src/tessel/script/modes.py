@@ -4,6 +4,7 @@ import ast
 import builtins
 import enum
 import inspect
+import itertools
 import sys
 import types
 import typing
@@ -43,12 +44,15 @@ WriteDir: TypeAlias = Annotated[Any, Mode.WRITE_DIR]
 ReadWriteDir: TypeAlias = Annotated[Any, Mode.READ_WRITE_DIR]
 
 _UNIONS = (typing.Union, typing.Optional, types.UnionType)
+_TUPLES = (tuple, typing.Tuple)  # noqa: UP006
+_MIXED = "it mixes access modes; give each mode a parameter of its own"
 _BY_NAME = {mode.value: mode for mode in Mode}
 
 
 class Declaration(NamedTuple):
     mode: Mode
-    each: bool  #: The mode is on the items of a container, as in `list[Write[T]]`.
+    depth: int  #: How many containers lie around what has the mode: 1 in `list[Write[T]]`.
+    part: tuple[int, int] | None = None  #: Its position in a tuple of fixed length, and the length.
 
 
 class Use(NamedTuple):
@@ -57,18 +61,42 @@ class Use(NamedTuple):
     key: int | str  #: Its position, or its keyword.
     name: str
     mode: Mode
-    each: bool
+    depth: int
 
 
-class Shape(NamedTuple):
+class Shape:
     """What all calls with the same count of positional arguments and the same keywords share."""
 
-    objects: list[Use]
-    paths: list[Use]
-    #: Defaults to pass explicitly, since they have a mode: positional ones, and by keyword.
-    more_args: tuple[object, ...]
-    more_kwargs: dict[str, object]
-    keys: dict[str, int | str]  #: Where each named parameter's argument is.
+    def __init__(self, keys: dict[str, Any]) -> None:
+        self.keys = keys  #: Where each named parameter's argument is.
+        self.objects: list[Use] = []
+        self.paths: list[Use] = []
+        #: Defaults to pass explicitly, since they have a mode: positional ones, and by keyword.
+        self.more_args: tuple[object, ...] = ()
+        self.more_kwargs: dict[str, object] = {}
+        self.tuples: dict[int | str, int] = {}  #: The length of each whose items have own modes.
+
+    def spread(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[Any, Any]:
+        """Return a call's arguments by the keys of its uses."""
+        given: dict[Any, Any] = dict(enumerate((*args, *self.more_args)))
+        given.update(kwargs, **self.more_kwargs)
+        for key, length in self.tuples.items():
+            parts = [None] * length if given[key] is None else list(given[key])
+            if len(parts) != length:
+                raise TypeError(
+                    f"an argument has {len(parts)} items, but its modes are for {length}"
+                )
+            given.update((f"{key}[{index}]", part) for index, part in enumerate(parts))
+        return given
+
+    def gather(self, given: dict[Any, Any]) -> tuple[tuple[Any, ...], dict[str, Any]]:
+        """Undo `spread`."""
+        for key, length in self.tuples.items():
+            parts = [given.pop(f"{key}[{index}]") for index in range(length)]
+            if given[key] is not None:
+                given[key] = parts if type(given[key]) is list else tuple(parts)
+        args = tuple(value for key, value in given.items() if type(key) is int)
+        return args, {key: value for key, value in given.items() if type(key) is str}
 
 
 class Parameters:
@@ -77,19 +105,19 @@ class Parameters:
     def __init__(self, function: Callable[..., Any]) -> None:
         self.signature = _signature(function)
         scope = getattr(inspect.unwrap(function), "__globals__", {})
-        self.declarations: dict[str, Declaration] = {}
+        self.declarations: dict[str, list[Declaration]] = {}
         for name, parameter in self.signature.parameters.items():
             try:
-                found = _declaration(_leaves(parameter.annotation, scope, each=False))
+                found = _declarations(list(_leaves(parameter.annotation, scope, 0)))
             except ValueError as error:
                 raise TypeError(f"parameter {name!r} of {function.__name__}: {error}") from None
-            if found is not None and found.mode is not Mode.READ:
+            if found:
                 self.declarations[name] = found
 
     def shape(self, count: int, keywords: tuple[str, ...]) -> Shape:
         """Match arguments to parameters. Raises TypeError if they do not fit."""
         keys = self.signature.bind(*range(count), **{name: name for name in keywords}).arguments
-        shape = Shape([], [], (), {}, keys)
+        shape = Shape(keys)
         for position, (name, parameter) in enumerate(self.signature.parameters.items()):
             if name not in self.declarations:
                 continue
@@ -99,14 +127,16 @@ class Parameters:
                 places = [keys[name]]
             elif parameter.kind is parameter.POSITIONAL_ONLY:
                 skipped = list(self.signature.parameters.values())[count : position + 1]
-                shape = shape._replace(more_args=tuple(other.default for other in skipped))
+                shape.more_args = tuple(other.default for other in skipped)
                 places = [position]
             else:
                 shape.more_kwargs[name] = parameter.default
                 places = [name]
-            mode, each = self.declarations[name]
-            uses = shape.paths if mode.is_path else shape.objects
-            uses += [Use(key, name, mode, each) for key in places]
+            for key, (mode, depth, part) in itertools.product(places, self.declarations[name]):
+                if part is not None:
+                    shape.tuples[key] = part[1]
+                use = Use(key if part is None else f"{key}[{part[0]}]", name, mode, depth)
+                (shape.paths if mode.is_path else shape.objects).append(use)
         return shape
 
 
@@ -121,21 +151,18 @@ def _signature(function: Callable[..., Any]) -> inspect.Signature:
         return inspect.signature(lambda *args, **kwargs: None)
 
 
-#: A mode, or None for a position of a tuple that has no mode.
-_Leaves = Iterator[Declaration | None]
+def _declarations(leaves: list[Declaration]) -> list[Declaration]:
+    """Return one declaration for the whole parameter, or one for each item of a tuple."""
+    by_part: dict[object, Declaration] = {}
+    for leaf in sorted(leaves, key=lambda leaf: leaf.depth):
+        if by_part.setdefault(leaf.part, leaf).mode is not leaf.mode:
+            raise ValueError(_MIXED)
+    if len({leaf.part and leaf.part[1] for leaf in by_part.values()}) > 1:
+        raise ValueError(_MIXED)
+    return [leaf for leaf in by_part.values() if leaf.mode is not Mode.READ]
 
 
-def _declaration(leaves: _Leaves) -> Declaration | None:
-    found = list(leaves)
-    declared = [leaf for leaf in found if leaf is not None]
-    if not declared:
-        return None
-    if None in found or len({leaf.mode for leaf in declared}) > 1:
-        raise ValueError("it mixes access modes; give each mode a parameter of its own")
-    return Declaration(declared[0].mode, all(leaf.each for leaf in declared))
-
-
-def _leaves(annotation: Any, scope: dict[str, Any], *, each: bool) -> _Leaves:
+def _leaves(annotation: Any, scope: dict[str, Any], depth: int) -> Iterator[Declaration]:
     if isinstance(annotation, typing.ForwardRef):
         annotation = annotation.__forward_arg__
     if isinstance(annotation, str):
@@ -148,21 +175,32 @@ def _leaves(annotation: Any, scope: dict[str, Any], *, each: bool) -> _Leaves:
     else:
         origin, arguments = typing.get_origin(annotation), list(typing.get_args(annotation))
     if isinstance(annotation, Mode):
-        yield Declaration(annotation, each)
+        yield Declaration(annotation, depth)
     elif type(annotation).__name__ == "TypeAliasType":
-        yield from _leaves(annotation.__value__, scope, each=each)
+        yield from _leaves(annotation.__value__, scope, depth)
     elif origin is Annotated:
-        yield from (Declaration(item, each) for item in arguments if isinstance(item, Mode))
-        yield from _leaves(arguments[0], scope, each=each)
-    elif origin is not None and (head := list(_leaves(origin, scope, each=each))):
+        yield from (Declaration(item, depth) for item in arguments if isinstance(item, Mode))
+        yield from _leaves(arguments[0], scope, depth)
+    elif origin is not None and (head := list(_leaves(origin, scope, depth))):
         yield from head
+    elif any(origin is fixed for fixed in _TUPLES) and ... not in arguments:
+        yield from _tuple_leaves([list(_leaves(item, scope, 0)) for item in arguments], depth)
     elif origin is not None and origin is not typing.Literal:
-        inside = each or not any(origin is union for union in _UNIONS)
-        parts = [list(_leaves(item, scope, each=inside)) for item in arguments if item is not ...]
-        if (origin is tuple or origin is typing.Tuple) and any(parts) and not all(parts):  # noqa: UP006
-            yield None
-        for part in parts:
-            yield from part
+        inside = depth + (not any(origin is union for union in _UNIONS))
+        for item in arguments:
+            yield from _leaves(item, scope, inside)
+
+
+def _tuple_leaves(parts: list[list[Declaration]], depth: int) -> Iterator[Declaration]:
+    is_uniform = all(part == parts[0] for part in parts)
+    for index, part in enumerate(parts):
+        for leaf in part:
+            if leaf.part is not None or (depth and not is_uniform):
+                raise ValueError(_MIXED)
+            if is_uniform:
+                yield Declaration(leaf.mode, depth + 1 + leaf.depth)
+            else:
+                yield Declaration(leaf.mode, leaf.depth, (index, len(parts)))
 
 
 def _take_apart_text(node: ast.expr, scope: dict[str, Any]) -> tuple[Any, list[Any]]:

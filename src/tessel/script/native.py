@@ -20,7 +20,8 @@ _WORD = 8
 _words = memoryview((ctypes.c_char * (1 << 57)).from_address(0)).cast("B").cast("Q")
 
 # Positions, in words, in PyObject, PyTypeObject and PyArrayObject.
-_OB_TYPE, _TP_ALLOC, _TP_FREE, _ARRAY_DATA, _ARRAY_BASE = 1, 38, 40, 2, 6
+_OB_TYPE, _TP_ALLOC, _TP_FREE, _ARRAY_DATA, _ARRAY_BASE, _ARRAY_FLAGS = 1, 38, 40, 2, 6, 8
+_ARRAY_WRITEABLE = 0x400
 # Numbers from typeslots.h, and flags from object.h.
 _SLOT_GETBUFFER, _SLOT_ALLOC, _SLOT_TRAVERSE, _SLOT_FREE = 1, 47, 71, 74
 _FLAG_GC = 1 << 14
@@ -84,6 +85,10 @@ def array_base(array: object) -> Any:
     """Return an array's `base`, whatever type it has for now."""
     address = _words[(id(array) >> 3) + _ARRAY_BASE]
     return _object_at(address) if address else None
+
+
+def is_writeable(array: object) -> bool:
+    return bool(_words[(id(array) >> 3) + _ARRAY_FLAGS] & _ARRAY_WRITEABLE)
 
 
 def real_type(instance: object) -> type:
@@ -182,5 +187,9 @@ def self_test() -> None:
 def self_test_arrays(view: Any) -> None:
     """Refuse a NumPy whose arrays are not laid out as this module expects."""
     words = _words[id(view) >> 3 :]
-    if words[_ARRAY_DATA] != view.ctypes.data or words[_ARRAY_BASE] != id(view.base):
+    if (
+        words[_ARRAY_DATA] != view.ctypes.data
+        or words[_ARRAY_BASE] != id(view.base)
+        or words[_ARRAY_FLAGS] & 0xFFFF != view.flags.num
+    ):
         raise RuntimeError("Tessel does not know the memory layout of this version of NumPy")

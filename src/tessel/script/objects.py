@@ -14,6 +14,8 @@ import sys
 from collections.abc import Callable, Iterable
 from typing import Any
 
+import numpy as np
+
 from tessel.script import native
 from tessel.script.cell import Cell, Held, Kept
 from tessel.script.census import Census, owner_of
@@ -123,8 +125,9 @@ class Objects:
             if held is not None:
                 if name not in held.peeked:
                     held.peeked |= {name}
-                if held.block is not None and is_array(answer):
-                    self.watch(answer)
+                if held.block is not None and type(answer) is np.ndarray:
+                    view = held.block.trapped[id(answer)] = self._hold(answer)
+                    view.block = held.block
                     if self._room < 0:
                         self.sweep()
             return answer

@@ -14,11 +14,13 @@ import types
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
+
 from tessel.script import native
 from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.future import PENDING, Future
-from tessel.script.memory import Region, assembled, is_array
+from tessel.script.memory import Region, assembled, is_array, layout_of
 from tessel.script.modes import Mode
 from tessel.script.objects import Objects
 from tessel.script.trap import disarm
@@ -32,6 +34,7 @@ _FIXED |= {types.ModuleType, types.FunctionType, types.BuiltinFunctionType}
 _FIXED_FAMILIES = {("builtins", "type"), ("enum", "Enum"), ("numpy", "generic"), ("numpy", "dtype")}
 _FIXED_FAMILIES |= {("pathlib", "PurePath"), ("pathlib._local", "PurePath"), ("datetime", "date")}
 _FIXED_FAMILIES |= {("datetime", "timedelta"), ("decimal", "Decimal"), ("fractions", "Fraction")}
+_new, _trap_classes = tuple.__new__, native.real_types
 
 
 class Replan(BaseException):
@@ -81,6 +84,7 @@ class Reader:
 
     def __init__(self, objects: Objects) -> None:
         self.plan: Plan | None = None  #: The call's writes, if a read could alias them unseen.
+        self.continued: Cell | None = None  #: Or its only write, if it needed no plan.
         self.lent: list[tuple[object, type]] = []  #: Arrays to trap again after the call.
         self.hashed: list[tuple[object, object]] = []  #: Large arrays, and their marks.
         self._objects, self._held = objects, objects.held
@@ -89,38 +93,44 @@ class Reader:
     def refer(self, item: Any) -> Any:
         if self.plan is not None:
             self.plan.check_read(item)
-        if type(item) is Future:
+        cls = type(item)
+        if cls is Future:
             if item._tessel_value is not PENDING:
                 return Apply(identity, item._tessel_value)
             if version := item._tessel_version:
-                return Ref(version)
-        held = self._held.get(id(item))
-        if held is None:
+                return _new(Ref, (version, 0))
+        elif cls not in _trap_classes:
             return None
+        held = self._held[id(item)]
         cell = held.cell
+        if (continued := self.continued) is not None and cell is not continued and held.block:  # noqa: SIM102
+            if any(map(Region(item).overlaps, continued.regions)):
+                raise Aliased(item)
         if cell is None or cell.covered:
             return self._refer_to_memory(held)
         if cell.logs:
             raise NeedsReplay
-        return Ref(cell.version, held.index)
+        return _new(Ref, (cell.version, held.index))
 
     def end_call(self) -> None:
         for array, trap in self.lent:
             native.set_type(array, trap)
-        self.plan = None
+        self.plan = self.continued = None
         self.lent.clear()
         while self.hashed:
             self._objects.note_hashed(*self.hashed.pop())
 
     def _refer_to_memory(self, held: Held) -> Any:
         assert held.block is not None
+        if native.real_type(held.instance) is np.ndarray:
+            layout = layout_of(held.instance)
+            if layout in held.block.unchanged:
+                return held.block.unchanged[layout]
+            if (cell := held.block.exactly(layout)) is not None and not cell.logs:
+                return Ref(cell.version)
         wanted = Region(held.instance)
-        if (cell := held.block.exactly(wanted)) is not None and not cell.logs:
-            return Ref(cell.version)
         if regions := pending_under(held, wanted):
             return assembled(wanted, regions)
-        if wanted.is_plain and wanted.layout in held.block.unchanged:
-            return held.block.unchanged[wanted.layout]
         self.lent.append((held.instance, type(held.instance)))
         disarm(held.instance)
         return None
@@ -168,7 +178,7 @@ class Plan:
         """Return whether the call's reads must go through `check_read`."""
         if self._together is not None:
             self._write_together([*self._together, *(self._readers or ())])
-            self.items += self._together[:1]
+            self.items += self._together
         return bool(self._regions or self._replaced)
 
     def write(self, item: Any, mode: Mode) -> object:
@@ -184,7 +194,7 @@ class Plan:
     def _write(self, item: Any, mode: Mode) -> object:
         if type(item) is Future and item._tessel_version:
             if mode is Mode.ACCUMULATE:
-                return self._accumulate(item, self._objects.adopt(item))
+                return self._accumulate(self._objects.adopt(item))
             self._claim(item)
             self.writes.append(item._tessel_version)
             self.outputs.append(item)
@@ -194,9 +204,9 @@ class Plan:
         if mode is Mode.ACCUMULATE:
             if cell is None:
                 raise NeedsCell(item)
-            return self._accumulate(item, cell)
+            return self._accumulate(cell)
         if cell is not None:
-            return self._continue(item, cell, mode)
+            return self._continue(cell, mode)
         if held is None:
             if mode is Mode.WRITE and can_blank(item) and item.flags.writeable:
                 return self._replace_array(item, Region(item), Blank(item))
@@ -232,9 +242,11 @@ class Plan:
         cell = held.cell
         if cell is not None and not cell.covered:
             return cell if held.index == 0 else None
-        return held.block.exactly(Region(held.instance)) if held.block else None
+        if held.block is None or native.real_type(held.instance) is not np.ndarray:
+            return None
+        return held.block.exactly(layout_of(held.instance))
 
-    def _continue(self, item: object, cell: Cell, mode: Mode) -> object:
+    def _continue(self, cell: Cell, mode: Mode) -> object:
         if cell.logs:
             raise NeedsReplay
         self.outputs.append(cell)
@@ -243,11 +255,9 @@ class Plan:
             return self._replace(cell, Blank(cell.regions[0].window))
         self._claim(cell)
         self.writes.append(cell.version)
-        if cell.is_plain:
-            self._claimed.add(id(item))
-        return item
+        return Ref(cell.version)
 
-    def _accumulate(self, item: object, cell: Cell) -> object:
+    def _accumulate(self, cell: Cell) -> object:
         self.outputs.append((cell, None))
         self._occupy(cell.regions)
         return self._replace(cell, Recorder())
@@ -323,7 +333,7 @@ def _is_blankable(region: Region) -> bool:
 
 
 def for_each_written(
-    item: Any, mode: Mode, each: bool, write: Callable[[Any, Mode], object]
+    item: Any, mode: Mode, depth: int, write: Callable[[Any, Mode], object]
 ) -> object:
     """Call `write` on the mutable objects that a written argument consists of.
 
@@ -333,12 +343,12 @@ def for_each_written(
     cls = type(item)
     if cls is Future or cls in native.real_types:
         return write(item, mode)
-    if each and (cls is list or cls is tuple):
-        return cls([for_each_written(part, mode, True, write) for part in item])
-    if each and cls is dict:
-        return {key: for_each_written(part, mode, True, write) for key, part in item.items()}
+    if depth and (cls is list or cls is tuple):
+        return cls([for_each_written(part, mode, depth - 1, write) for part in item])
+    if depth and cls is dict:
+        return {key: for_each_written(part, mode, depth - 1, write) for key, part in item.items()}
     if issubclass(cls, tuple | frozenset):
         for part in item:
-            for_each_written(part, Mode.READ_WRITE, False, write)
+            for_each_written(part, Mode.READ_WRITE, 0, write)
         return item
     return item if is_fixed(item) else write(item, mode)

@@ -4,7 +4,7 @@ Each change is a call to `tessel.script.gate`, which the code knows as `__tessel
 
     f(a, b)            finish(callee(f)(a, b))()
     a is b, x[b]       known(a) is known(b), x[known(b)]
-    a + b, a in b      a + value(b), value(a) in value(b)
+    a + b, a in b      a + value(b), known(a) in haystack(value(b))
     x[i] = a           target(x)[i] = a
     match a:           match deep(a):
 
@@ -51,6 +51,10 @@ def _gated(function: str, node: ast.expr) -> ast.expr:
     return node if isinstance(node, _NEVER_FUTURES) else _through(function, node)
 
 
+def _is_literal(node: ast.expr) -> bool:
+    return all(isinstance(item, ast.Constant) for item in getattr(node, "elts", [node]))
+
+
 def _gated_index(node: ast.expr) -> ast.expr:
     if isinstance(node, ast.Tuple | ast.List):
         node.elts = [_gated_index(item) for item in node.elts]
@@ -93,6 +97,8 @@ class Rewriter(ast.NodeTransformer):
         if isinstance(node.ops[0], ast.Is | ast.IsNot | ast.In | ast.NotIn):
             node.left = _gated("known", node.left)
         node.comparators = [_gated(function, item) for item in node.comparators]
+        if isinstance(node.ops[-1], ast.In | ast.NotIn) and not _is_literal(node.comparators[-1]):
+            node.comparators[-1] = _through("haystack", node.comparators[-1])
         return node
 
     def visit_BinOp(self, node: ast.BinOp) -> ast.AST:

@@ -122,7 +122,7 @@ class Session(engine.Engine):
         last = failures.ticket_of(error)
         self._note_survival(but=last)
         if self._waiter is not None:
-            self._waiter.caller.replay()
+            self._waiter.submitter.replays.submit()
         while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
             link.wait(link.settled)
         ticket, error = failures.earliest_fatal(error) or (None, error)

@@ -16,6 +16,7 @@ from tessel.script.link import Link
 
 _LOOPS = (ast.For, ast.AsyncFor, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
+_WAITS_WORTH_ADVICE = 3
 _NEVER_FROM_TASKS = {"KeyboardInterrupt", "GeneratorExit"}
 
 
@@ -36,7 +37,7 @@ class Site:
         is_script = self.code.co_name == "<module>" and around is Around.NOTHING
         self.may_wait = self.is_direct or not (around is Around.LOOP or is_script)
         self.function: object = None  #: What it called last.
-        self.waits = 0
+        self._waits = 0
         self.most_references = 0  #: To any written container so far; see `tessel.script.escapes`.
         self.has_escapes = False
 
@@ -49,6 +50,17 @@ class Site:
 
     def advise(self, text: str) -> None:
         print(f"tessel: {self.file}, line {self.line}: {text}", file=sys.stderr)
+
+    def advise_if_repeated(self, text: str) -> None:
+        self._waits += 1
+        if self._waits == _WAITS_WORTH_ADVICE:
+            self.advise(text)
+
+    def advise_on_sharing(self, instance: object) -> None:
+        self.advise_if_repeated(
+            f"calls of {self.name} wait for each other, since the objects that they write share a"
+            f" {instance.__class__.__name__}. Give each its own copy, or pass it separately."
+        )
 
 
 class Sites:
@@ -69,11 +81,32 @@ class Sites:
             self.by_number.append(self._sites[key])
         return self._sites[key]
 
-    def is_in_try(self, frame: FrameType | None) -> bool:
+    def must_wait(self, site: Site, caller: FrameType) -> bool:
+        if site.is_direct or not self._is_in_try(caller):
+            return site.is_direct
+        site.advise_if_repeated(
+            f"each call of {site.name} waits, so that the `try` around it can catch its exception."
+            " To run them in parallel, put the `try` around tessel.sync instead."
+        )
+        return True
+
+    def _is_in_try(self, frame: FrameType | None) -> bool:
         while frame is not None:
             around = self._around_frame(frame)
             if around is not Around.NOTHING or frame.f_code.co_name == "<module>":
                 return around is Around.TRY
+            frame = frame.f_back
+        return False
+
+    def may_be_caught(self) -> bool:
+        """Say whether any `try` of the user's is around the code that is running."""
+        frame: FrameType | None = sys._getframe()
+        while frame is not None:
+            if sources.is_users(frame.f_code.co_filename):
+                nodes = ast.walk(sources.tree_of(frame.f_code.co_filename))
+                bodies = [node.body for node in nodes if _catches(node)]  # type: ignore[attr-defined]
+                if any(b[0].lineno <= frame.f_lineno <= b[-1].end_lineno for b in bodies):
+                    return True
             frame = frame.f_back
         return False
 

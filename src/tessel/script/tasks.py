@@ -58,7 +58,7 @@ class Task:
                 f"the decorator under @task changes the arguments of {self.name}(), so their modes"
                 f" are unknown ({problem}); put @task nearest to the function"
             )
-        return Shape([], [], (), {}, {})
+        return Shape({})
 
 
 @overload

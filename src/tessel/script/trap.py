@@ -92,12 +92,17 @@ class Traps:
         peek = self._keeper.peek
 
         def get_item(array: Any, index: Any) -> Any:
-            dimensions = peek(array, "ndim", lambda real: real.ndim)
-            if _gives_view(index, dimensions) or (
-                _is_item(index) and array.dtype.kind != "V" and self._keeper.is_current(array)
-            ):
-                return peek(array, "shape", lambda real: real[index])
-            return self._unwrap(array)[index]
+            def look(real: Any) -> Any:
+                if _gives_view(index, real.ndim) or (
+                    _is_item(index)
+                    and real.dtype.kind not in "VO"
+                    and self._keeper.is_current(real)
+                ):
+                    return real[index]
+                return _ABSENT
+
+            found = peek(array, "shape", look)
+            return self._unwrap(array)[index] if found is _ABSENT else found
 
         def iterate(array: Any) -> Any:
             return (array[row] for row in range(len(array)))

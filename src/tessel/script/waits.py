@@ -10,11 +10,12 @@ from tessel.script.containers import Search, fill
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.future import PENDING, Future, is_settled, set_loan, set_value, set_version
+from tessel.script.future import PENDING, Future, set_loan, set_value, set_version, value_of
 from tessel.script.link import Link, Value
 from tessel.script.objects import Objects
 from tessel.script.output import Output
 from tessel.script.sites import Sites
+from tessel.script.submit import Submitter
 from tessel.values.codec import decode, is_shared
 from tessel.wire.script import Report
 
@@ -36,7 +37,8 @@ class Waiter:
         self._files, self._output, self._lock = files, output, lock
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases, self.draws = Aliases(link, self), draws
-        self.caller = Caller(link, self, sites, files, output, lock)
+        self.submitter = Submitter(link, self, sites, files, output)
+        self.caller = Caller(link, self, sites, lock)
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
@@ -77,10 +79,12 @@ class Waiter:
         self._output.catch_up()
         self.draws.check()
         if failed:
-            self._failures.raise_error(min(failed, key=lambda report: report.ticket))
+            self._failures.raise_error(
+                min(failed, key=lambda report: report.ticket), implicit=not partial
+            )
 
     def update_everything(self) -> None:
-        self.caller.replay()
+        self.submitter.replays.submit()
         self._link.wait()
         self._update_cells(self.objects.all_cells(), partial=True)
 
@@ -94,7 +98,7 @@ class Waiter:
         """Write the cells' versions into their objects, and return the failures met."""
         if not cells:
             return []
-        self.caller.replay(cells)
+        self.submitter.replays.submit(cells)
         versions = [cell.version for cell in cells]
         values = self._link.fetch(versions)
         failed = [value for value in values if type(value) is Report]
@@ -108,17 +112,24 @@ class Waiter:
                 self.objects.update(cell, value)
         return failed
 
-    def wait_for_call(self, result: Any, ticket: int, cells: list[Cell]) -> Any:
+    def wait_for_call(self, result: Any, ticket: int, written: list[Any]) -> Any:
         """Finish a call as plain Python would: return its value, or raise with its writes made."""
         futures = list(result) if type(result) is tuple else [result]
-        members = [held.instance for cell in cells for held in cell.members if held]
+        objects = [item for item in written if type(item) is not Future]
         try:
-            self.update(futures, members, partial=True)
+            self.update(futures, objects, partial=True)
         except BaseException as error:
             if self._failures.ticket_of(error) == ticket:
                 self._output.release(ticket)  # No line has run since the call.
+                with self._lock:
+                    pending = [item for item in written if type(item) is Future]
+                    for future in pending:
+                        if future._tessel_version:
+                            self.objects.adopt(future)
+                    self._update_cells(self.objects.cells_behind(pending), partial=True)
             raise
-        return fill(result, {}) if all(map(_is_plain, futures)) else self.sync(result, paths=False)
+        values = list(map(value_of, futures))
+        return tuple(values) if type(result) is tuple else values[0]
 
     def _fetch_futures(self, futures: list[Future]) -> list[Report]:
         failed: list[Report] = []
@@ -148,7 +159,3 @@ class Waiter:
                     set_loan(future, None)
                 if is_new and is_shared(value):
                     self.aliases.on_sync(future, version, loan)
-
-
-def _is_plain(future: Future) -> bool:
-    return is_settled(future) and type(future._tessel_value) is not Future
