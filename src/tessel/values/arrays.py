@@ -6,6 +6,7 @@ wherever it had any gap. Only the items travel; gaps are put back on arrival. Ar
 memory instead keep their exact strides over one common block.
 """
 
+import functools
 import itertools
 from collections.abc import Sequence
 from typing import Any
@@ -22,6 +23,17 @@ Block = bytes | np.ndarray  #: An array of them is flat, with one byte an item.
 Strides = tuple[int, ...]
 #: Shape, writable, offset and strides in the block (None: C order), and the same two with gaps.
 Geometry = tuple[tuple[int, ...], bool, int, Strides | None, tuple[int, Strides] | None]
+
+
+dtype_of = functools.cache(np.dtype)
+
+
+def is_simple(value: Any) -> bool:
+    """Return whether a value is an ordinary array, which its dtype's code and shape describe."""
+    if type(value) is not np.ndarray:
+        return False
+    dtype = value.dtype
+    return value.flags.carray and dtype.kind in "biufc" and dtype.isnative and not dtype.metadata
 
 
 def pack(array: np.ndarray) -> tuple[Geometry, Block]:

@@ -265,14 +265,14 @@ class PackedTask:
         try:
             function = None if value is None else node(value)
             for value in args:
-                positional.append(node(value))
+                positional.append(value if type(value) in ATOMS else node(value))
             if kwargs:
                 keywords = {}
                 for name, value in kwargs.items():
                     keywords[name] = node(value)
         except CannotTravel as error:
             raise error.within(self._name_of(value, args, kwargs)) from None
-        if (encoder.found or positions) and self._widen(encoder):
+        if (encoder.found or (positions and found.epoch != catalog.epoch)) and self._widen(encoder):
             return None
         return encoder, [groups, bound, function, positional, keywords], *written
 
@@ -284,7 +284,7 @@ class PackedTask:
             for key in encoder.found:
                 catalog.make_portable(key)
         if encoder.positions:
-            stale |= not program.takes_versions or program.reach.epoch != catalog.epoch
+            stale |= program.reach.epoch != catalog.epoch
             program.takes_versions = True
         if stale:
             program.rescan(encoder.found)

@@ -1,26 +1,28 @@
 """The stored form of a version: a *group* of objects, encoded together.
 
-One byte says which form follows. A group of one atom is that atom, marshalled. Any other is a
-marshalled tree and then its large blocks, each aligned so that arrays can use it where it lies.
+One byte says which form follows. A group of one atom is that atom, marshalled. A group of one
+simple array is its dtype and shape, and then its items. Any other is a marshalled tree and then its
+large blocks. Blocks are aligned, so that arrays can use them where they lie.
 """
 
 import marshal
+import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
 import xxhash
 
-from tessel.values import hooks, nodes
+from tessel.values import arrays, hooks, nodes
 from tessel.values.catalog import catalog
-from tessel.values.decoder import Decoder
+from tessel.values.decoder import Decoder, overwrite
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 
 Buffer = bytes | bytearray | memoryview
 
-ATOM_FORM, _TREE_FORM, _SHARED_TREE_FORM = b"\x01", b"\x02", b"\x03"
+ATOM_FORM, _TREE_FORM, _SHARED_TREE_FORM, ARRAY_FORM = b"\x01", b"\x02", b"\x03", b"\x04"
 _ALIGNMENT = 64
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
 _MAPPED_BYTES = 64 * 1024
@@ -123,10 +125,33 @@ def dumps(tree: Any) -> bytes:
         raise CannotTravel(f"{TOO_DEEP}, or holds a string of over 2 GB") from None
 
 
+def encode_simple(group: Sequence[Any]) -> list[Buffer] | None:
+    """Return the pieces of a group that needs no tree, or None."""
+    if len(group) != 1:
+        return None
+    value = group[0]
+    if type(value) in ATOMS:
+        return [ATOM_FORM + dumps(value)]
+    if not arrays.is_simple(value):
+        return None
+    head = ARRAY_FORM + dumps((value.dtype.char, value.shape))
+    if value.nbytes < _MAPPED_BYTES:
+        return [head + value.tobytes()]
+    return [head + bytes(-len(head) % _ALIGNMENT), value.data.cast("B")]
+
+
+def _decode_array(data: Buffer) -> np.ndarray:
+    view = memoryview(data)
+    code, shape = marshal.loads(view[1:])
+    dtype = arrays.dtype_of(code)
+    array = np.ndarray(shape, dtype, view, len(view) - dtype.itemsize * math.prod(shape))
+    return array.copy() if view.readonly or len(view) < _MAPPED_BYTES else array
+
+
 def encode(group: Sequence[Any], refer: Refer | None = None) -> list[Buffer]:
     """Return the pieces of a group's stored form. They may be views of its arrays."""
-    if len(group) == 1 and type(group[0]) in ATOMS:
-        return [ATOM_FORM + dumps(group[0])]
+    if pieces := encode_simple(group):
+        return pieces
     encoding = Encoding(group, refer)
     if not hooks.in_worker:
         for key in encoding.encoder.found:
@@ -141,12 +166,10 @@ def decode(data: Buffer, into: Sequence[Any] = ()) -> list[Any]:
     """
     if data[0] == ATOM_FORM[0]:
         return [marshal.loads(data[1:])]
-    return GroupDecoder(data, into).group
-
-
-def copy(group: Sequence[Any]) -> list[Any]:
-    """Return a group as it would arrive in another process."""
-    return decode(b"".join(Encoding(group).pieces()))
+    if data[0] != ARRAY_FORM[0]:
+        return GroupDecoder(data, into).group
+    array = _decode_array(data)
+    return [array if not into or into[0] is None else overwrite(into[0], array)]
 
 
 def is_shared(data: Buffer) -> bool:

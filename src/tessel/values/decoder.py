@@ -96,7 +96,7 @@ class Decoder:
     def _array(self, node: Node) -> Any:
         number = self._reserve()
         _, index, geometry = self.table[node[1]]
-        dtype = _dtype(node[2]) if type(node[2]) is str else self.value(node[2])
+        dtype = arrays.dtype_of(node[2]) if type(node[2]) is str else self.value(node[2])
         block = self.blocks[index]
         if type(block) is int:
             block = self.blocks[index] = self.buffer(block)
@@ -104,7 +104,7 @@ class Decoder:
             block = self.blocks[index] = np.frombuffer(block, np.uint8).copy()
         value = arrays.unpack(geometry, dtype, block)
         if number in self.targets:
-            value = _overwrite(self.targets[number], value)
+            value = overwrite(self.targets[number], value)
         self.objects[number] = value
         if len(node) > 3:
             cls = self.value(node[3])
@@ -160,7 +160,7 @@ class Decoder:
         return value
 
 
-def _overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
+def overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:
     if target.dtype != source.dtype or target.size != source.size:
         raise TaskMisuse(
             f"a task changed the size or dtype of an array in place, from {target.dtype}"
@@ -180,7 +180,6 @@ def _import(module: str, name: str) -> Any:
     return functools.reduce(getattr, name.split("."), found) if name else found
 
 
-_dtype = functools.cache(np.dtype)
 _by_tag: dict[int, Callable[[Decoder, Node], Any]] = {
     nodes.SEEN: lambda self, node: self.objects[node[1]],
     nodes.INPUT: Decoder._input,
@@ -192,7 +191,7 @@ _by_tag: dict[int, Callable[[Decoder, Node], Any]] = {
     nodes.DICT: Decoder._dict,
     nodes.SET: Decoder._set,
     nodes.FROZENSET: lambda self, node: frozenset(self.each(node[1])),
-    nodes.SCALAR: lambda self, node: _dtype(node[1]).type(node[2]),
+    nodes.SCALAR: lambda self, node: arrays.dtype_of(node[1]).type(node[2]),
     nodes.ARRAY: Decoder._array,
     nodes.INSTANCE: Decoder._instance,
     nodes.OBJECT: Decoder._object,

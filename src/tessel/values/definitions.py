@@ -33,6 +33,8 @@ class _Absent(enum.Enum):
 ABSENT = _Absent.ABSENT
 Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
 
+#: From Python 3.14, code holds slices, which the older format cannot.
+_CODE_MARSHAL_VERSION = MARSHAL_VERSION if sys.version_info < (3, 14) else marshal.version
 _FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__", "__doc__")
 _MODULE_FIELDS = ("__name__", "__file__", "__package__")
 #: `Generic` and `ctypes` look at these while a class is being made.
@@ -53,7 +55,7 @@ def skeleton(definition: Any) -> Recipe:
     """Return how to build a definition, without what its places hold."""
     match definition:
         case Body(code=code, namespace=namespace):
-            return _make_body, (marshal.dumps(code, MARSHAL_VERSION), namespace)
+            return _make_body, (marshal.dumps(code, _CODE_MARSHAL_VERSION), namespace)
         case Namespace(module=None):
             return _make_namespace, ()
         case Namespace(module=module):

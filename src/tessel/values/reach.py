@@ -102,7 +102,8 @@ class Reach:
         documented = "__doc__" in self.words
         meaning = [item for item in self._meaning if documented or item[1] != "__doc__"]
         self.digest = codec.checksum(codec.dumps(meaning))
-        self.epoch = catalog.epoch
+        #: The catalog's epoch, if all that was portable then is reached.
+        self.epoch = catalog.epoch if portable else None
         self.holds = self._make_guard()
 
     def _unreached(self, *, supplied: bool) -> list[str]:

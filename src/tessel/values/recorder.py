@@ -138,6 +138,24 @@ def finish(handle: Handle) -> bytes:
     return _fields(handle)[0].finish()
 
 
+def map_operands(log: bytes, encode: Callable[[list[Any]], bytes]) -> bytes:
+    """Return the log with each operand encoded again, by `encode`."""
+
+    def again(operand: Any) -> Any:
+        if type(operand) is not tuple:
+            return codec.decode(encode([operand]))[0]
+        return (
+            operand if operand[0] == _HANDLE else (*operand[:2], encode(codec.decode(operand[2])))
+        )
+
+    return codec.dumps(
+        [
+            (name, list(map(again, operands)), {key: again(item) for key, item in keywords.items()})
+            for name, operands, keywords in marshal.loads(log)
+        ]
+    )
+
+
 def replay(target: Any, *logs: bytes) -> None:
     """Apply logs to the accumulator, in order."""
     for number, log in enumerate(logs):

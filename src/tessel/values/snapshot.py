@@ -14,7 +14,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec
+from tessel.values import arrays, codec
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.marks import Ref
 
@@ -32,7 +32,7 @@ class Mapped:
 
     def locate(self, block: np.ndarray) -> tuple[int, int] | None:
         offset = block.ctypes.data - self._start
-        return (offset, len(block)) if 0 <= offset < len(self.block) else None
+        return (offset, block.nbytes) if 0 <= offset < len(self.block) else None
 
     def hash(self, block: np.ndarray) -> int | None:
         """Return the hash of a block that lies in this mapping, computing it only once."""
@@ -71,8 +71,12 @@ class Snapshot:
 
     def _take(self) -> Any:
         values = self._values
-        if len(values) == 1 and not (self._mapped or self._foreign) and _is_simple(values[0]):
-            return values[0].shape, values[0].dtype, codec.checksum(values[0])
+        if len(values) == 1 and not self._foreign and arrays.is_simple(array := values[0]):
+            return (
+                array.shape,
+                array.dtype,
+                self._mark(array) if self._mapped else codec.checksum(array),
+            )
         encoding = codec.Encoding(values, self._refer if self._foreign else None, views=False)
         return encoding.tree, list(encoding.encoder.positions), [*map(self._mark, encoding.buffers)]
 
@@ -97,10 +101,6 @@ def changed_read(what: str, path: str, *, is_argument: bool) -> TaskMisuse:
         f"the task changed {what}{where}, which the script and other tasks would never see. Pass it"
         " as a ReadWrite or Accumulate argument, or return the new value"
     )
-
-
-def _is_simple(value: Any) -> bool:
-    return type(value) is np.ndarray and value.flags.c_contiguous and value.dtype.kind in "biufc"
 
 
 def _page_faults() -> int:

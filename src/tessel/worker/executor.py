@@ -143,7 +143,7 @@ class Executor:
         arguments.verify()
         for blank in self._blanks:
             blanks.require_written(blank, arguments.name_of(blank))
-        groups = self._results(program, result) + self._written(arguments)
+        groups = [*self._results(program, result), *map(self._written, arguments.writes)]
         del result
         self._store(call, program, groups, self._sharing(call, program, arguments, groups))
 
@@ -237,11 +237,14 @@ class Executor:
             raise TaskMisuse(f"the task declares returns={program.results}, but returned {got}")
         return [[value] for value in values]
 
-    def _written(self, arguments: Arguments) -> list[list[Any]]:
-        return [
-            [recorder.finish(group[0])] if type(group[0]) is recorder.Handle else group
-            for group in arguments.writes
-        ]
+    def _written(self, group: list[Any]) -> list[Any]:
+        """Return what to store for a written group: for an accumulator, the log."""
+        if type(group[0]) is not recorder.Handle:
+            return group
+        log = recorder.finish(group[0])
+        if self._has_files and self._sandbox.marker in log:
+            log = recorder.map_operands(log, self._encode_now)
+        return [log]
 
     def _sharing(
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
@@ -266,27 +269,29 @@ class Executor:
     def _store(
         self, call: Call, program: Program, groups: list[list[Any]], shared: list[Shared]
     ) -> None:
+        marked = {i for item in shared for i in (item.output, item.partner)} if shared else ()
         # Outputs that share with each other must come apart, as they would if they were stored.
-        apart = self._has_files or any(item.partner is not None for item in shared)
+        apart = bool(shared) and any(item.partner is not None for item in shared)
         for index, group in enumerate(groups):
             version = call[1] + 1 + index
             try:
-                if apart or not self._versions.hand_on(version, group):
-                    marked = any(index in (item.output, item.partner) for item in shared)
-                    self._encode_output(version, group, shared=marked)
+                if apart or self._has_files or not self._versions.hand_on(version, group):
+                    self._store_one(version, group, shared=index in marked)
             except CannotTravel as error:
                 what = "the result" if index < program.results else "a written argument"
                 raise error.within(f"in task {program.name}, {what}") from None
             self._stored = index + 1
 
-    def _encode_output(self, version: int, group: list[Any], *, shared: bool) -> None:
-        if not self._has_files and len(group) == 1 and type(group[0]) in ATOMS:
-            self._add(version, codec.encode(group))
-            return
-        encoding = codec.Encoding(group)
-        as_it_is = not self._restore_paths(encoding) and not shared
-        if not (as_it_is and self._versions.hand_on(version, group)):
-            self._add(version, encoding.pieces(shared=shared))
+    def _store_one(self, version: int, group: list[Any], *, shared: bool) -> None:
+        may_hold_path = self._has_files and type(group[0]) in (str, bytes)
+        pieces = None if shared or may_hold_path else codec.encode_simple(group)
+        changed = shared
+        if pieces is None:
+            encoding = codec.Encoding(group)
+            changed |= self._restore_paths(encoding)
+            pieces = encoding.pieces(shared=shared)
+        if changed or not self._has_files or not self._versions.hand_on(version, group):
+            self._add(version, pieces)
 
     def _restore_paths(self, encoding: codec.Encoding) -> bool:
         """Put the script's paths in place of the task's private ones, if there are any."""
@@ -342,8 +347,7 @@ class Executor:
                 for blank in self._blanks:
                     if blank is group[0]:
                         blanks.require_written(blank, "")
-                log = type(group[0]) is recorder.Handle
-                data = self._encode_now([recorder.finish(group[0])] if log else group)
+                data = self._encode_now(self._written(group))
             except Exception:
                 continue  # Whoever asks for this output gets the task's exception instead.
             self._add(first + index, [data], store=True)

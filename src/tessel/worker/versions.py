@@ -18,7 +18,7 @@ from tessel.wire.work import LARGE_BYTES, Call
 from tessel.worker.storage import Inputs, Outputs
 
 _MAX_KEPT = 64
-_ATOM = codec.ATOM_FORM[0]
+_ATOM, _ARRAY = codec.ATOM_FORM[0], codec.ARRAY_FORM[0]
 
 
 class Loaded:
@@ -29,10 +29,14 @@ class Loaded:
     def __init__(self, version: int, key: Any, data: bytes | memoryview) -> None:
         self.version, self.key = version, key
         self.mapped = [Mapped(data)] if _is_mapped(data) else []  # type: ignore[arg-type]
-        decoder = codec.GroupDecoder(data)
-        self.group = decoder.group
         #: All that a task could keep a reference to. A view refers to its block.
-        self.objects = decoder.objects + [b for b in decoder.blocks if type(b) is np.ndarray]
+        self.objects: list[Any]
+        if data[0] == _ARRAY:
+            self.group = self.objects = codec.decode(data)
+        else:
+            decoder = codec.GroupDecoder(data)
+            self.group = decoder.group
+            self.objects = decoder.objects + [b for b in decoder.blocks if type(b) is np.ndarray]
         self.snapshot = Snapshot(self.group, {}, self.mapped)
 
 
