@@ -106,6 +106,16 @@ SAME = {
         except OSError as error:
             print(error.errno)
     """,
+    "append-with-nothing-to-lose": """
+        @task
+        def log(path: WriteFile, clear):
+            if clear:
+                Path(path).unlink(missing_ok=True)
+            for word in "ab":
+                with Path(path).open("a") as file:
+                    file.write(word)
+        log("new", False); log("new", True); log("old", True)
+    """,
     "scratch-copied-by-pathlib": """
         paths = [Path(scratch()) for _ in range(3)] + [scratch().parent / "x" for _ in range(3)]
         for path in paths:
@@ -155,6 +165,15 @@ SAME = {
 
 REFUSED = {
     "folder-partly-rewritten": ('fill("d", "a"); fill("d", "b")', "ReadWriteDir"),
+    "append-to-an-older-file": (
+        """
+        @task
+        def log(path: WriteFile):
+            open(path, "a").close()
+        log("old")
+        """,
+        "script.py:27 appended to",
+    ),
     "private-path-in-a-binary-file": (
         """
         @task
@@ -166,9 +185,9 @@ REFUSED = {
     ),
     "unseen-reader-of-an-old-file": (
         """
-        write("old")
+        write("folder/kept")
         import posix
-        posix.stat("old")
+        posix.stat("folder/kept")
         """,
         "FileNotFoundError",
     ),
@@ -193,6 +212,7 @@ def test_clear_error(name, cluster, tmp_path):
     outcome = cluster.runner.run(tmp_path)
     assert outcome.status != 0
     assert message in outcome.stderr, str(outcome)
+    assert outcome.files["old"][1] == b"old"
 
 
 def test_failure_leaves_the_files_that_a_later_folder_replaced(cluster, tmp_path):

@@ -103,6 +103,25 @@ def test_update_is_applied_once_after_a_power_cut(cluster, work, tmp_path):
     assert not list(tmp_path.glob("home/originals/*"))
 
 
+@pytest.mark.parametrize("state", ["as-left", "pristine", "edited"])
+def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path):
+    lines = 'print(open("state").read()); append("state", "1"); barrier(); pause()'
+    job = ["--job", tmp_path.name]
+    with start_paused(cluster, work, lines, options=job) as running:
+        running.interrupt()
+        running.wait()
+    moved = work.rename(tmp_path / "moved")
+    if state != "as-left":
+        (moved / "state").write_text("0" if state == "pristine" else "edited")
+    (tmp_path / "hold").unlink()
+    outcome = cluster.runner.run(moved, options=job, env={"TESSEL_HOME": str(tmp_path / "empty")})
+    if state == "edited":
+        assert "put the original there" in outcome.stderr
+        assert outcome.files["state"][1] == b"edited"
+    else:
+        assert (outcome.stdout, outcome.files["state"][1]) == ("0\n", b"01"), str(outcome)
+
+
 def test_other_job_is_told_where_the_old_file_is(cluster, work):
     with start_paused(cluster, work, 'append("state", "1"); pause()'):
         write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})

@@ -22,7 +22,7 @@ REPLACES, NO_FOLDER = 8, 16
 STR, PATH, BYTES, PURE_PATH = range(4)
 
 _FORMAT = 1
-_FOOTER = struct.Struct("<IB")
+_FOOTER = struct.Struct("<I?B")  # Length of the index, `appended`, format.
 _MAP_FROM_BYTES = 2**20
 
 Buffer = bytes | memoryview
@@ -90,7 +90,8 @@ class Packed(Sequence[Buffer]):
     Large files are mapped when asked for, one at a time, because each mapping holds a descriptor.
     """
 
-    def __init__(self, path: str, skip: Container[str] = ()) -> None:
+    def __init__(self, path: str, skip: Container[str] = (), *, appended: bool = False) -> None:
+        self.appended = appended  #: A task wrote this as if it were adding to an older file.
         self.items: list[tuple[str, int, int]] = []
         self._pieces: list[bytes | str] = []
         self._mapped = "", memoryview(b"")
@@ -100,7 +101,7 @@ class Packed(Sequence[Buffer]):
             self.items.append((name, status.st_mode, size))
             self._pieces.append(piece)
         index = marshal.dumps(self.items, 2)  # Later versions depend on reference counts.
-        self._pieces.append(index + _FOOTER.pack(len(index), _FORMAT))
+        self._pieces.append(index + _FOOTER.pack(len(index), appended, _FORMAT))
 
     def complete_in_place(self) -> bool:
         """Turn a lone large file into its packed bytes, with no copy. Return whether it was one."""
@@ -157,10 +158,10 @@ class Tree:
         self.items: list[tuple[str, int, int]]
         self._contents: Sequence[Buffer]
         if isinstance(data, Packed):
-            self.items, self._contents = data.items, data
+            self.items, self._contents, self.appended = data.items, data, data.appended
             return
         view = memoryview(data)
-        length, version = _FOOTER.unpack(view[-_FOOTER.size :])
+        length, self.appended, version = _FOOTER.unpack(view[-_FOOTER.size :])
         if version != _FORMAT:
             raise ValueError(f"a stored file has format {version}; this Tessel reads {_FORMAT}")
         self.items = marshal.loads(view[-_FOOTER.size - length : -_FOOTER.size])

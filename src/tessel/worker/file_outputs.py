@@ -1,5 +1,6 @@
 """Making the files that a task wrote fit to be stored."""
 
+import builtins
 import gc
 import io
 import os
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from stat import S_IMODE, S_ISLNK
+from typing import Any
 
 from tessel.values.tree import Buffer, Packed
 
@@ -34,6 +36,41 @@ class OpenFiles:
         self._known = len(descriptors)
 
 
+class Appends:
+    """Notices a task that appends to a WriteFile, and so expects the old content to be there.
+
+    The functions are wrapped only while such a task runs. An audit hook would slow every task.
+    """
+
+    def __init__(self) -> None:
+        self.found: set[str] = set()
+        self._blank: set[str] = set()
+        self._plain = open, os.remove, os.unlink
+        self._wrapped = self._open, self._remove, self._remove
+
+    def start(self, blank: set[str]) -> None:
+        self._blank, self.found = blank, set()
+        if blank:
+            self._install(*self._wrapped)
+
+    def stop(self) -> None:
+        if os.remove is self._wrapped[1]:
+            self._install(*self._plain)
+
+    def _install(self, opener: Any, remove: Any, unlink: Any) -> None:
+        builtins.open = io.open = opener
+        os.remove, os.unlink = remove, unlink
+
+    def _open(self, file: Any, mode: str = "r", *args: Any, **kwargs: Any) -> Any:
+        if "a" in mode and not isinstance(file, int) and not os.path.lexists(file):
+            self.found |= self._blank & {os.path.realpath(os.fsdecode(file))}
+        return self._plain[0](file, mode, *args, **kwargs)
+
+    def _remove(self, path: Any, **kwargs: Any) -> None:
+        self._blank.discard(os.path.realpath(os.fsdecode(path)))
+        self._plain[1](path, **kwargs)
+
+
 def _path_of(descriptor: str) -> str:
     try:
         return os.readlink(f"/proc/self/fd/{descriptor}")
@@ -41,9 +78,11 @@ def _path_of(descriptor: str) -> str:
         return ""
 
 
-def pack_output(path: str, marker: bytes, restore: Callable[[bytes], bytes]) -> Packed:
+def pack_output(
+    path: str, marker: bytes, restore: Callable[[bytes], bytes], appended: bool
+) -> Packed:
     """Pack an output, with the script's paths in place of private ones in links and text files."""
-    packed = Packed(path)
+    packed = Packed(path, appended=appended)
     changed = [item for k, item in enumerate(packed.items) if _mentions(packed[k], marker)]
     for name, mode, _ in changed:
         place = Path(path + name)
@@ -60,7 +99,7 @@ def pack_output(path: str, marker: bytes, restore: Callable[[bytes], bytes]) -> 
         else:
             place.write_bytes(restore(content))
             place.chmod(S_IMODE(mode))
-    return Packed(path) if changed else packed
+    return Packed(path, appended=appended) if changed else packed
 
 
 def _mentions(content: Buffer, marker: bytes) -> bool:

@@ -15,6 +15,10 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
+# Python's own `os.memfd_create` and its constants are missing from conda's builds.
+_libc = ctypes.PyDLL(None)
+_CLOSE_ON_EXEC, _ALLOW_SEALING, _ADD_SEALS, _SEAL_SHRINK = 1, 2, 1033, 2
+
 
 class _Sink(io.RawIOBase):
     """The bottom of the worker's `sys.stdout`."""
@@ -37,7 +41,7 @@ class Capture:
     def __init__(self) -> None:
         self._writes: list[tuple[int, bytearray]] = []  # With the file's length at the time.
         self._file = self._new_file()
-        self._flush_c = ctypes.PyDLL(None).fflush
+        self._flush_c = _libc.fflush
         self._stream = self._new_stream()
         self._forked = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_forked", True))
@@ -80,10 +84,12 @@ class Capture:
         return len(text) - before
 
     def _new_file(self) -> int:
-        file = os.memfd_create("stdout", os.MFD_CLOEXEC | os.MFD_ALLOW_SEALING)
+        file: int = _libc.memfd_create(b"stdout", _CLOSE_ON_EXEC | _ALLOW_SEALING)
+        if file < 0:
+            raise OSError("no file could be made for the output of tasks")
         fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
         # Opening /dev/stdout for writing would otherwise wipe what was printed before.
-        fcntl.fcntl(file, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+        fcntl.fcntl(file, _ADD_SEALS, _SEAL_SHRINK)
         os.dup2(file, 1)
         return file
 

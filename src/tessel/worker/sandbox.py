@@ -20,7 +20,7 @@ from tessel.store.parts import checksum, checksum_all
 from tessel.values import tree
 from tessel.values.tree import DIRECTORY, NO_FOLDER, READ, REPLACES, WRITE, Packed, Tree
 from tessel.wire.work import Call
-from tessel.worker.file_outputs import OpenFiles, pack_output
+from tessel.worker.file_outputs import Appends, OpenFiles, pack_output
 from tessel.worker.mirror import Mirror
 from tessel.worker.shelf import Shelf
 from tessel.worker.storage import Inputs, Outputs
@@ -60,7 +60,7 @@ class Sandbox:
         self.marker = self._mirror.marker
         self._shelf = Shelf(os.path.realpath(folder))
         self._held = self._shelf.held
-        self._open_files = OpenFiles()
+        self._open_files, self._appends = OpenFiles(), Appends()
         self._notes: list[tuple[str, Any]] = []
         self._tidy = True
 
@@ -70,6 +70,7 @@ class Sandbox:
         """Start a unit."""
         self._calls, self._unstored, self._inputs, self._outputs = calls, unstored, inputs, outputs
         self._counted = False
+        self._appends.stop()
         while self._held:  # From a unit that was abandoned.
             tree.remove(self._held.popitem()[1])
 
@@ -102,10 +103,13 @@ class Sandbox:
             self._lay_out()
         except OSError as error:
             raise self._blame(error) from None
+        root = self._mirror.root
+        self._appends.start({root + u.real for u in self._uses if u.mode & (READ | WRITE) == WRITE})
         return [self._build(argument) for argument in arguments]
 
     def leave(self, failed: bool) -> None:
         """Store the call's files. Unless it `failed`, raise FileFault if it misused one."""
+        self._appends.stop()
         try:
             faults = self._finish(failed)
         except OSError as error:
@@ -339,7 +343,7 @@ class Sandbox:
         if use.blank is not None:
             os.close(use.blank)
         try:
-            packed = pack_output(path, self.marker, self.restore_bytes)
+            packed = pack_output(path, self.marker, self.restore_bytes, path in self._appends.found)
             fault = None if failed else self._check_whole(use, packed, overlaid)
         except (ValueError, PermissionError) as error:
             packed, fault = Packed(""), self._mirror.restore(str(error))
@@ -365,12 +369,13 @@ class Sandbox:
         if packed.items and S_ISDIR(packed.items[0][1]):
             names = (checksum(os.fsencode(name)).to_bytes(8) for name, _, _ in packed.items)
             self._notes.append(("listing", (use.real, b"".join(names), overlaid)))
-        if packed.items or use.mode & READ:
+        if use.mode & READ or (packed.items and not packed.appended):
             return None
+        deed = "appended to" if packed.appended else "did not write"
         if use.mode & REPLACES:
             return (
-                f"the task did not write {use.spelling}, where an earlier task's output may be; to "
-                "keep or remove that, declare the parameter as ReadWriteFile or ReadWriteDir"
+                f"the task {deed} {use.spelling}, where an earlier task's output may be; for the "
+                "task to find that, declare the parameter as ReadWriteFile or ReadWriteDir"
             )
-        self._notes.append(("unwritten", use.real))
+        self._notes.append(("incomplete", (use.real, deed)))
         return None

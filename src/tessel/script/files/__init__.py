@@ -8,6 +8,7 @@ scratch    paths for intermediate files, and their lifetime
 publish    from pending versions to the disk
 disk       every change made to the user's files
 journal    what was moved or overwritten, so that it can be put back
+receipts   the ledger's record of that, for a resume on another machine
 history    the files as they were when a task failed
 hooks      how the standard library is observed
 watcher    the standard library's use of a path, as a sync

@@ -9,6 +9,7 @@ import ctypes
 import filecmp
 import os
 import shutil
+import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -26,10 +27,10 @@ from tessel.script.files.journal import (
     sync_path,
 )
 from tessel.script.files.names import parents
+from tessel.script.files.receipts import Receipts
 from tessel.script.link import Link
 from tessel.values import tree
 
-_NOTE = "files.journal"
 _MAX_SEPARATE_SYNCS = 200
 
 
@@ -49,8 +50,14 @@ class Disk:
         self._first_use: dict[int, int] = {}
         self._unsynced: set[str] = set()
         self._devices: dict[int, str] = {}
-        self._noted = False
-        self._resumed = exists(self._home) and self._recover()
+        self._receipts = Receipts(link)
+        self._restored = False
+        self._journalled: set[str] = (
+            set()
+        )  # Originals that an earlier run's journal has dealt with.
+        if exists(self._home):
+            self._recover()
+            self.restore_without_journal()
 
     @cached_property
     def journal(self) -> Journal:
@@ -58,12 +65,33 @@ class Disk:
         os.makedirs(self._home, 0o700, exist_ok=True)
         return Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
 
-    def check_resumable(self) -> None:
-        if not self._resumed and (home := self._link.ready().notes.get(_NOTE)):
-            raise RuntimeError(
-                f"an earlier run of this job overwrote its own input files, and kept the originals "
-                f"in {os.fsdecode(home)}; resume where that folder is, or start again with --fresh"
-            )
+    def restore_without_journal(self, reading: str | None = None) -> None:
+        """Restore originals by their receipts, before the first call or the script's first read.
+
+        This waits for the master, so reads that are only part of starting up do not count.
+        """
+        if self._restored or (reading and not self._is_data(reading)):
+            return
+        self._restored = True
+        originals = self._receipts.overwritten(self._journalled)
+        if originals:
+            read = [path for path in originals if self._use(path)]
+            with self.publishing():
+                for path, original in originals.items():
+                    self._first_use[hash(path)] = 0
+                    self.publish(path, [("", original)], False, None)
+                    del self._first_use[hash(path)]
+            self.flush()
+            if read:
+                raise RuntimeError(
+                    f"the script read {read[0]} as an earlier run of this job had left it. Its "
+                    "original is now back: run the same command again"
+                )
+        self._receipts.clear()
+
+    def _is_data(self, path: str) -> bool:
+        is_code = path.endswith(".py") or "/__pycache__/" in path or path.startswith(sys.prefix)
+        return path.startswith(self._receipts.directory) and not is_code
 
     def saw_read(self, path: str, *, by_task: bool) -> None:
         if self._first_use.setdefault(key := hash(path), 1) and by_task:
@@ -162,9 +190,9 @@ class Disk:
             if os.listdir(self._home) == ["lock"]:
                 tree.remove(self._home)
 
-    def _recover(self) -> bool:
-        """Clear up after earlier runs of this name. Return whether one was of this very job."""
-        job, resumed = self._link.ready().job_id, False
+    def _recover(self) -> None:
+        """Clear up after earlier runs of this name, and restore the originals of this very job."""
+        job = self._link.ready().job_id
         with locked(self._home):
             self._link.fence()
             for name in sorted(set(os.listdir(self._home)) - {"lock"}, reverse=True):
@@ -173,7 +201,7 @@ class Disk:
                 earlier = Journal.read(f"{self._home}/{name}")
                 earlier.seal()
                 if name.startswith(job):
-                    resumed = True
+                    self._journalled.update(earlier.originals)
                     for path in earlier.restore():
                         self.made_earlier.add(path)
                         self.journal.record("made", path)
@@ -182,9 +210,6 @@ class Disk:
                         with suppress(FileNotFoundError):
                             sync_path(os.path.dirname(path))
                 earlier.close(delete=True)
-                if self._link.ready().notes.get(_NOTE):
-                    self._link.note(_NOTE, b"")
-        return resumed
 
     def _use(self, path: str) -> int:
         """Return how the content at `path` was first used, alone or as part of a folder."""
@@ -194,9 +219,7 @@ class Disk:
     def _keep(self, path: str, *, leaving: bool = False) -> None:
         self.journal.keep(path, leaving=leaving)
         self.journal.sync()
-        if not self._noted:
-            self._link.note(_NOTE, os.fsencode(self._home))
-            self._noted = True
+        self._receipts.add(path, self.journal.originals[path])
 
     def _replace(self, path: str, staged: str, old: str, guarded: bool) -> None:
         journal = self.journal
@@ -220,6 +243,8 @@ class Disk:
                 tree.remove(old)
         if path in journal.originals or path in journal.made:
             journal.note_state(path)
+        if path in journal.originals:
+            self._receipts.update(path)
 
     def _make_folders(self, folder: str) -> None:
         """Create the folders that a task made for its output."""

@@ -118,8 +118,8 @@ class Files:
                 if kind == "named":
                     self._scratch.name(subject)
                     continue
-                if kind == "unwritten":
-                    fault = self._publisher.unwritten(subject, ticket)
+                if kind == "incomplete":
+                    fault = self._publisher.incomplete(ticket, *subject)
                 else:
                     fault = self._left_out(*subject)
                 if fault and not self._fault:
@@ -198,7 +198,8 @@ class Files:
         if self._checked:
             return
         self._checked = True
-        self._disk.check_resumable()
+        with unwatched:
+            self._disk.restore_without_journal()
         while self._freed:
             number = self._freed.pop()
             self._scratch.on_disk.discard(number)

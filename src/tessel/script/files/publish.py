@@ -31,6 +31,7 @@ class Publisher:
         self._snapshots, self._disk, self._fail = snapshots, disk, fail
         self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
         self.umask = 0
+        self.spoiled: dict[str, str] = {}  #: Paths that must not be published, and why.
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
 
@@ -95,8 +96,13 @@ class Publisher:
             for path in group
             if isinstance(value := values[path], bytes | memoryview)
         ]
-        entry, index = table.entries[top], layers[0][1].items
-        if not index and not entry.mode & READ and (fault := self.unwritten(top, entry.ticket)):
+        entry = table.entries[top]
+        # The task's note says the same, but only once every earlier task has settled.
+        if layers[0][1].appended:
+            self.incomplete(entry.ticket, top, "appended to")
+        elif not layers[0][1].items and not entry.mode & READ:
+            self.incomplete(entry.ticket, top, "did not write")
+        if fault := self.spoiled.pop(top, None):
             self._snapshots.discard(table.remove(top).version)
             self._disk.unguard(top)
             raise RuntimeError(fault)
@@ -114,13 +120,13 @@ class Publisher:
                 self._snapshots.discard(version)
         self._names.forget()  # There may be new links.
 
-    def unwritten(self, path: str, ticket: int) -> str | None:
-        """Say what is wrong if this task left a Write path empty where a file was before."""
+    def incomplete(self, ticket: int, path: str, deed: str) -> str | None:
+        """Say what is wrong if this task's Write had an older file to replace, and did not."""
         first, line = self.overwriting.get(path, (0, ""))
         if first != ticket:
             return None
-        del self.overwriting[path]
-        return (
-            f"the task called at {line} did not write {path}, and an older file is there; to keep "
-            "or remove that file, declare the parameter as ReadWriteFile"
+        self.spoiled[path] = fault = (
+            f"the task called at {line} {deed} {path}, where there was an older file; for the task "
+            "to find that file, declare the parameter as ReadWriteFile"
         )
+        return fault
