@@ -75,6 +75,7 @@ class RichProgram(SimpleProgram):
             self.branch: 2,
             self.caught_failure: 2,
             self.copy: 2,
+            self.rearrange: 4,
         }
 
     def datum(self, name):
@@ -122,6 +123,19 @@ class RichProgram(SimpleProgram):
         failure = f"fail({self.tag()}, {self.pick(self.objects)})"
         handler = "except ValueError as error:\n    print(error)"
         return f"try:\n    sync(work(0, read={failure}))\n{handler}"
+
+    def rearrange(self):
+        """Change which objects are inside which."""
+        return self.pick(
+            [
+                f"both['items'] = {self.pick(self.lists)}",
+                f"both['a'] = {self.pick(self.arrays)}",
+                f"model.log = {self.pick(self.lists)}",
+                f"model.field = {self.pick(self.arrays)}",
+                f"row = b[{self.tag() % 4}]",
+                f"{self.pick(self.results)} = sync({self.pick(self.results)})",
+            ]
+        )
 
     def copy(self):
         return f"{self.pick(self.results)} = put({self.pick(self.lists)})"

@@ -77,8 +77,8 @@ a, b, large = np.zeros(4), np.ones((4, 4)), np.zeros(10_000)
 items, table, model = [], {}, Model()
 r0, r1, r2 = work(0), work(1), put([2])
 temporary = scratch("part.txt")
-os.mkdir("d0")
-os.mkdir("d1")
+os.makedirs("d0", exist_ok=True)
+os.makedirs("d1", exist_ok=True)
 """
 ENDING = """
 barrier()

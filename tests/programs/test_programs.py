@@ -6,12 +6,13 @@ runs other seeds. A failing program is left as `work/script.py` in the test's te
 """
 
 import os
+import signal
 
 import pytest
 
 from tests.programs.rich import RichProgram
 from tests.programs.simple import SimpleProgram
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
+from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_TEST_SEEDS", "0:6").split(":")))
 
@@ -24,4 +25,39 @@ def test_random_program_matches_the_oracle(program, seed, cluster, tmp_path):
     options = ["--window", "16kB"] if seed % 3 == 0 else []
     expected, actual = run_with_oracle(cluster.runner, tmp_path, files, options=options)
     assert expected.status == 0, f"Broken program: {expected}"
+    assert_same(expected, actual)
+
+
+class DyingProgram(RichProgram):
+    """Kills itself at a few places, once at each. It leaves files to its tasks, since nothing
+    promises to undo what a script does to a file itself."""
+
+    def statements(self):
+        statements = super().statements() | {self.death: 2}
+        del statements[self.file_operation]
+        return statements
+
+    def death(self):
+        return f"die_once('../fuses/{self.tag()}')"
+
+
+DIE_ONCE = """
+def die_once(fuse):
+    if os.path.isdir("../fuses") and not os.path.exists(fuse):
+        os.mkdir(fuse)
+        os.kill(os.getpid(), 9)
+"""
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_random_program_resumes_to_the_same_answer(seed, cluster, tmp_path):
+    files = {SCRIPT: DIE_ONCE + DyingProgram(seed).source(length=200)}
+    for name in "expected", "work":
+        write_files(tmp_path / name, files)
+    expected = ORACLE.run(tmp_path / "expected")
+    (tmp_path / "fuses").mkdir()
+    for _ in range(files[SCRIPT].count("die_once")):
+        actual = cluster.runner.run(tmp_path / "work")
+        if actual.status != -signal.SIGKILL:
+            break
     assert_same(expected, actual)
