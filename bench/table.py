@@ -98,7 +98,7 @@ GROUPS: dict[str, list[Workload]] = {
         _BACKLOG,
         replace(_BACKLOG, name="backlog-32mb", about="the same, with --window 32MB",
                 run_options=("--window", "32MB")),
-        Workload("steady", "steady", 4000, "64 coupled chains of N 1 ms steps, with --window 1MB",
+        Workload("steady", "steady", 1500, "64 coupled chains of N 1 ms steps, with --window 1MB",
                  {"seconds": 0.001}, drivers.watched, run_options=("--window", "1MB")),
     ],
     "data": [

@@ -1,5 +1,9 @@
-"""Microseconds that the script spends on a call, for each kind of argument."""
+"""Microseconds that the script spends on a call, for each kind of argument.
 
+The `cpu` figures count only the calling thread, so a busy machine disturbs them less.
+"""
+
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -103,10 +107,11 @@ results, costs = [], {}
 run.start()
 for kind, call in CALLS.items():
     call(0)  # The first call also ships the function.
-    began = run.elapsed()
+    began, cpu_began = run.elapsed(), time.thread_time()
     for number in range(run.size):
         last = call(number)
     costs[f"{kind}_us"] = 1e6 * (run.elapsed() - began) / run.size
+    costs[f"{kind}_cpu_us"] = 1e6 * (time.thread_time() - cpu_began) / run.size
     results.append(tessel.sync(last))
     tessel.barrier()
 run.stop()
