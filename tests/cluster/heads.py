@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+import signal
 
 import psutil
 from msgspec.structs import replace
@@ -80,6 +81,17 @@ def with_client(cluster, scenario):
 async def until(condition):
     while not condition():
         await asyncio.sleep(0.01)
+
+
+def members(cluster):
+    status = cluster.status()
+    return {member["name"]: member for member in status["heads"] + status["nodes"]}
+
+
+def kill(member, number=signal.SIGKILL):
+    process = psutil.Process(member["pid"])
+    process.send_signal(number)
+    wait_until(lambda: not is_alive(process), "the member to end")
 
 
 def is_alive(process):

@@ -12,20 +12,9 @@ import pytest
 
 from tessel.wire import heads as wire
 from tessel.wire.cluster import LOOPBACK, Cluster
-from tests.cluster.heads import is_alive, refusal, until, with_client
+from tests.cluster.heads import is_alive, kill, members, refusal, until, with_client
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command, tessel, wait_until
-
-
-def members(cluster):
-    status = cluster.status()
-    return {member["name"]: member for member in status["heads"] + status["nodes"]}
-
-
-def kill(member, number=signal.SIGKILL):
-    process = psutil.Process(member["pid"])
-    process.send_signal(number)
-    wait_until(lambda: not is_alive(process), "the member to end")
 
 
 def test_a_cluster_is_private_and_leaves_no_process(etcd, tmp_path):
@@ -83,8 +72,7 @@ def test_nodes_are_added_by_up_and_removed_by_drain(tmp_path):
         tessel("drain", *where, "node1")
         wait_until(lambda: not is_alive(process), "the drained node to end")
         tessel("up", *where)
-        alive = [name for name, member in members(cluster).items() if member["alive"]]
-        assert alive == ["head0", "node0", "node2"]
+        assert list(members(cluster)) == ["head0", "node0", "node2"]
 
 
 def test_jobs_are_listed_and_discarded_by_their_owners(cluster):

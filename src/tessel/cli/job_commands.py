@@ -30,7 +30,7 @@ def jobs(directory: options.OptionalDirectory = None, json: options.Json = False
 def cancel(
     job: Job, directory: options.OptionalDirectory = None, any_user: AnyUser = False
 ) -> None:
-    """Stop a job's script. What is done is kept, and the same command resumes it."""
+    """Stop a job. What is done is kept, and the same command resumes it."""
     found, cluster = _own_job(job, directory, any_user)
     if directory is not None or found.state == "running":
         ask_any_head(cluster, CancelJob(found.id, found.epoch, discard=False))

@@ -76,7 +76,9 @@ def survey(cluster: Cluster) -> ClusterState:
     }
     views = [view for overview in overviews for view in overview.nodes]
     for view in sorted(views, key=lambda view: (view.alive, view.presence.started)):
-        nodes[view.presence.member.name] = _node(view)
+        name, drained = view.presence.member.name, view.presence.member.draining and not view.alive
+        if name in nodes or not drained:
+            nodes[name] = _node(view)
     for name, process in processes.local_processes(cluster).items():
         running = processes.is_running(cluster, name)
         if process.role == "node":

@@ -6,6 +6,7 @@ import time
 from msgspec.structs import replace
 
 from tessel.cli.survey import ClusterState, MemberState, NodeState, ask_heads, survey
+from tessel.launch import processes
 from tessel.launch.launcher import Launcher
 from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
 from tessel.wire.cluster import Cluster, ClusterError
@@ -59,10 +60,11 @@ def drain_node(cluster: Cluster, name: str) -> None:
         print(f"tessel: {name} is down; jobs copy its data again from elsewhere", file=sys.stderr)
     else:
         _wait_until_empty(cluster, name)
-        while _find(survey(cluster).nodes, name).ready:
+        while any(one.name == name and one.ready for one in survey(cluster).nodes):
             ask_heads(cluster, DrainNode(name, stop=True))
     settings = cluster.settings()
     cluster.save(replace(settings, nodes=[one for one in settings.nodes if one.name != name]))
+    processes.forget(cluster, name)
 
 
 def _wait_until_empty(cluster: Cluster, name: str) -> None:

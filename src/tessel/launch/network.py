@@ -2,9 +2,9 @@
 
 import contextlib
 import ipaddress
+import itertools
 import random
 import socket
-from collections.abc import Iterable
 
 from tessel.wire.cluster import LOOPBACK, ClusterError
 
@@ -25,8 +25,10 @@ def listening_address(host: str) -> str:
     return host if _is_address(host) else "0.0.0.0"
 
 
-def own_address(others: Iterable[str]) -> str:
-    """Return this machine's address on the way to the first of `others` that is not loopback."""
+def own_address(others: list[str]) -> str:
+    """Return the address at which the machines `others` can reach this one."""
+    if all(map(is_loopback, others)):
+        return LOOPBACK
     for host in others:
         with socket.socket(type=socket.SOCK_DGRAM) as probe:
             try:
@@ -35,7 +37,12 @@ def own_address(others: Iterable[str]) -> str:
                 raise ClusterError(f"there is no way to {host}: {error.strerror}") from None
             if not is_loopback(address := probe.getsockname()[0]):
                 return str(address)
-    return LOOPBACK
+    # They are all names of this machine, but more machines may join.
+    import psutil
+
+    interfaces = itertools.chain(*psutil.net_if_addrs().values())
+    addresses = (one.address for one in interfaces if one.family == socket.AF_INET)
+    return next(itertools.filterfalse(is_loopback, addresses), LOOPBACK)
 
 
 def lasting_ports(count: int, host: str) -> list[int]:

@@ -76,6 +76,11 @@ def members_command(cluster: Cluster, action: str, *words: str) -> list[str]:
     return [sys.executable, "-P", "-m", "tessel.cli.members", action, str(cluster.path), *words]
 
 
+def forget(cluster: Cluster, name: str) -> None:
+    """Drop the trace of a member that has left for good."""
+    _run_file(cluster, name).unlink(missing_ok=True)
+
+
 def log_tail(cluster: Cluster, name: str, lines: int, containing: str = "") -> list[str]:
     """Return the last lines of a member's log."""
     try:
