@@ -144,8 +144,11 @@ class Aliases:
         self._objects.sweep()
         self._prune()
         links, self._links = self._links, []
+        # When a site stores something in an object again, what it stored before may have gone.
+        newest = {(id(link.holder()), link.site, link.shared.parameter): link for link in links}
         for link in links:
-            if not self._is_intact(link):
+            is_newest = newest.get((id(link.holder()), link.site, link.shared.parameter)) is link
+            if not self._is_intact(link, may_be_replaced=not is_newest):
                 raise _refusal(link)
         self._links += links
 
@@ -201,7 +204,7 @@ class Aliases:
                 return site, [shared for shared in sharing if shared.output == output] + mirrored
         return None
 
-    def _is_intact(self, link: Link) -> bool:
+    def _is_intact(self, link: Link, *, may_be_replaced: bool = False) -> bool:
         if _has_lapsed(link) or self._checking:
             return True
         self._checking = True  # Syncing one side must not check the other in turn.
@@ -210,7 +213,11 @@ class Aliases:
         finally:
             self._checking = False
         wanted = list(zip(*link.shared.parts, strict=True)) or [(), (link.shared.fingerprint,)]
-        return sides[0] is sides[1] or all(map(_still_holds, sides, wanted))
+        if sides[0] is sides[1]:
+            return True
+        if not _still_holds(sides[0], wanted[0]):
+            return may_be_replaced
+        return _still_holds(sides[1], wanted[1])
 
 
 def _mirror(shared: Shared) -> Shared:
@@ -237,7 +244,7 @@ def _refusal(link: Link) -> TaskMisuse:
     name = link.shared.parameter
     error = TaskMisuse(
         f"{link.site.name} returned or stored an object that {name if ' ' in name else f'`{name}`'}"
-        " also holds, and that object has changed since. Line by line the change would show in"
+        " also holds, and one of the two has changed it since. Line by line the change would show in"
         " both, but here they are copies. Have the task return or store a copy (`x.copy()`)"
     )
     error.add_note(f"The task {link.site.name} was called here:\n{link.site}")

@@ -89,7 +89,7 @@ class Census:
             for cls in new:
                 self._births[cls] = native.Births(cls)
             for array in _search_heap(new):
-                listed = self._births[type(array)].addresses
+                listed = self._births[native.real_type(array)].addresses
                 listed.append(id(array))
             for cls in new:  # Another thread may have made some meanwhile.
                 listed = self._births[cls].addresses
@@ -130,6 +130,7 @@ def _family(cls: type) -> Iterator[type]:
 
 def _search_heap(classes: set[type]) -> list[Any]:
     """Return the instances of array classes that anything in the process refers to."""
+    classes = classes | {trap for trap, real in native.real_types.items() if real in classes}
     found: dict[int, Any] = {}
     holders = [_running_locals(), *gc.get_objects()]
     seen: set[int] = set()

@@ -19,6 +19,8 @@ if TYPE_CHECKING:
 Function = TypeVar("Function", bound=Callable[..., Any])
 __tessel__ = None  # The gate lets futures through to functions whose module has this name.
 
+_LIMITS = {"cores": (1, 1024), "retries": (0, 10**6), "returns": (0, 10**6)}
+_MAX_MEMORY = 64 * 10**12
 _LAZY = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
@@ -115,9 +117,9 @@ def _check_options(given: dict[str, Any]) -> Options:
     for name in given.keys() - Options._fields:
         raise TypeError(f"@task has no option {name!r}; it has {', '.join(Options._fields)}")
     options = {name: value for name, value in given.items() if value is not None}
-    for name, least in ("cores", 1), ("retries", 0), ("returns", 0):
+    for name, limits in _LIMITS.items():
         if name in options:
-            options[name] = _whole_number(name, options[name], least)
+            options[name] = _whole_number(name, options[name], *limits)
     if "memory" in options:
         options["memory"] = _memory(options["memory"])
     if "timeout" in options:
@@ -125,24 +127,24 @@ def _check_options(given: dict[str, Any]) -> Options:
     return Options(**options)
 
 
-def _whole_number(name: str, value: Any, least: int) -> int:
-    problem = f"@task({name}={value!r}): {name} must be a whole number from {least} to 1,000,000"
+def _whole_number(name: str, value: Any, least: int, most: int) -> int:
+    problem = f"@task({name}={value!r}): {name} must be a whole number from {least} to {most}"
     if isinstance(value, bool) or not hasattr(value, "__index__"):
         raise TypeError(problem)
-    if not least <= value <= 10**6:
+    if not least <= value <= most:
         raise ValueError(problem)
     return int(value)
 
 
 def _memory(value: Any) -> int:
-    problem = f"@task(memory={value!r}): memory must be a size such as '8GB', or a number of bytes"
+    problem = f"@task(memory={value!r}): memory must be a size such as '8GB', up to 64TB"
     if isinstance(value, bool) or not (isinstance(value, str) or hasattr(value, "__float__")):
         raise TypeError(problem)
     try:
         size = parse_size(value)
     except ValueError:
         raise ValueError(problem) from None
-    if not 0 < size < 2**63:
+    if not 0 < size <= _MAX_MEMORY:
         raise ValueError(problem)
     return size
 
