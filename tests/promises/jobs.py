@@ -20,6 +20,7 @@ from tests.promises.history import read_events
 from tests.promises.judge import ORACLE_RUN
 from tests.promises.ledgers import Heads, LedgerWatch
 from tests.promises.scripts.marks import pack, unpack
+from tests.support.commands import wait_until
 from tests.support.scripts import ONE_THREAD, ORACLE
 
 SCRIPTS = Path(__file__).with_name("scripts")
@@ -58,6 +59,10 @@ class Run:
 
     def has(self, kind):
         return self.job.history.has(self.job.name, self.number, kind)
+
+    def wait_for(self, kind):
+        wait_until(lambda: self.has(kind) or self.process.poll() is not None, f"a {kind} event")
+        assert self.has(kind), Path(f"{self._stem}.err").read_text()
 
     def end(self):
         """Let the script past its last line, wait for it, and record it. Return its status."""
@@ -129,7 +134,7 @@ class Job:
                     self.run.end()
                     stops += not self.run.harm
                     self.run, self.over = None, stops >= _MOST_UNPROVOKED_STOPS
-                elif self.run.has("gate") and not self.run.harm and self.ledger.read() is not None:
+                elif self.run.has("gate") and self.ledger.read() is not None:
                     self._finish()
 
     def _finish(self):

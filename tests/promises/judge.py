@@ -117,7 +117,8 @@ def resume_skips(job):
     views = job.of["ledger"]
     if reports and reports[0] and views and not job.plan["every_copy_lost"]:
         earlier = sum(len(b["done"]) for b in job.batches if b["epoch"] < views[-1]["epoch"])
-        if reports[0]["skipped"] != earlier:
+        # The ledger also has the tasks that apply updates, which the report leaves out.
+        if reports[0]["skipped"] < earlier - reports[0]["helper_tasks"]:
             yield f"{reports[0]['skipped']} tasks were skipped, and {earlier} had been done"
 
 

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import operator
 import os
 import threading
 import time
@@ -64,7 +66,8 @@ class LedgerWatch:
                 return None
             digests = [xxhash.xxh32_intdigest(entry) for entry in entries]
             batches = list(read_batches(entries))
-            unchanged = len(os.path.commonprefix([digests, self._digests]))
+            alike = map(operator.eq, digests, self._digests)
+            unchanged = sum(itertools.takewhile(bool, alike))
             self._history.note(
                 "ledger",
                 job=self._job,

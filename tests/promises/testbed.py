@@ -64,7 +64,7 @@ def copy_disk(source, target):
 class Member:
     def __init__(self, testbed, role, name):
         self.role, self.name, self._testbed = role, name, testbed
-        self.address, self._prefix = testbed.network.add_machine()
+        self.address, self.prefix = testbed.network.add_machine()
         self.drive = testbed.folder / "drives" / name
         self.drive.mkdir(parents=True)
         self.disk, self.old_disk = self.drive / "data", testbed.folder / "drives" / f"{name}.old"
@@ -80,7 +80,7 @@ class Member:
             words += ["--host", self.address, "--machine", self.drive.name]
         with open(testbed.history.folder / f"{self.name}.log", "ab") as log:
             self._popen = subprocess.Popen(
-                [*self._prefix, *TESSEL, *words],
+                [*self.prefix, *TESSEL, *words],
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -16,9 +16,14 @@ import time
 MARK = re.compile(r"(\d+):[0-9a-f]{12}~([0-9a-f]{12})")
 
 
+def _setting(key):
+    # A variable that a task's code names in full counts as part of that code on a resume.
+    return os.environ[f"PROMISES_{key}"]
+
+
 def note(kind, **fields):
     """Add an event to this machine's part of the history."""
-    folder, job, run = (os.environ[f"PROMISES_{key}"] for key in ("HISTORY", "JOB", "RUN"))
+    folder, job, run = map(_setting, ("HISTORY", "JOB", "RUN"))
     event = {"kind": kind, "time": time.time(), "job": job, "run": int(run), **fields}
     os.makedirs(folder, exist_ok=True)
     with open(f"{folder}/{job}-{run}-{kind}.jsonl", "ab", buffering=0) as file:
@@ -32,10 +37,10 @@ def without_nonces(text):
 def attempt(call, inputs, seconds=0):
     """Log an attempt that has read `inputs`, spend its time, and return its mark."""
     truth = hashlib.sha256(without_nonces(f"{call} {inputs}").encode()).hexdigest()[:12]
-    nonce = os.urandom(6).hex() if os.environ["PROMISES_NONCES"] == "random" else truth
+    nonce = os.urandom(6).hex() if _setting("NONCES") == "random" else truth
     mark = f"{call}:{truth}~{nonce}"
     note("attempt", mark=mark, inputs=inputs)
-    if seconds and os.environ["PROMISES_RUN"] != "0":  # The oracle need not wait.
+    if seconds and _setting("RUN") != "0":  # The oracle need not wait.
         time.sleep(seconds)
     return mark
 

@@ -1,0 +1,158 @@
+"""The short promise check, and proof that its judge notices a history that breaks a promise."""
+
+import copy
+import re
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.get_etcd import get_etcd
+from tests.promises.faults import stop_script
+from tests.promises.history import History, read_events
+from tests.promises.jobs import Job, Load
+from tests.promises.judge import PROMISES, judge
+from tests.support.commands import Command, wait_until
+
+SMALL = [
+    "--users",
+    "2",
+    "--calls",
+    "250",
+    "--nodes",
+    "3",
+    "--slots",
+    "2",
+    "--longest",
+    "2",
+    "--gap",
+    "1",
+]
+NODE_FAULTS = "kill_worker kill_template kill_node pause_node wipe_node old_node_disk corrupt_node"
+OTHER_FAULTS = "kill_master move_script overtake_script wipe_head pause_head"
+NETWORK_FAULTS = "partition one_way_partition cut_node_from_peers fill_disks"
+
+
+@pytest.mark.parametrize(
+    ("heads", "faults"), [(1, NODE_FAULTS), (3, f"{OTHER_FAULTS} {NETWORK_FAULTS}")], ids=["1", "3"]
+)
+def test_the_promises_hold_under_faults(heads, faults, tmp_path):
+    if heads > 1 and get_etcd() is None:
+        pytest.skip("etcd is not installed, and could not be fetched")
+    words = [sys.executable, "-m", "tests.promises", *SMALL, "--heads", heads, "--folder", tmp_path]
+    words += ["--faults", len(faults.split()), "--only", *faults.split()]
+    with Command(words, folder=Path(__file__).parents[2]) as check:
+        try:
+            assert check.wait(500) == 0, str(check)
+        finally:
+            check.process.terminate()  # Unlike a kill, this lets it stop its cluster.
+            check.wait()
+
+
+@pytest.fixture(scope="module")
+def events(cluster, tmp_path_factory):
+    """The true history of a job whose first run was killed after its last task."""
+    folder = tmp_path_factory.mktemp("honest")
+    history = History(folder / "history")
+    load = Load(cluster.folder, folder / "work", history, seed=1, calls=150)
+    job = Job(load, load.plan(seed=1, nonces="random", window=8_000))
+    job.start()
+    job.run.wait_for("gate")
+    disks = [node["data_dir"] for node in cluster.status()["nodes"]]
+    wait_until(lambda: job.ledger.audit(disks, []), "an audit")
+    stop_script(job)
+    job.drive()
+    load.finish(0)
+    return read_events(history.folder)
+
+
+def last(events, kind, **fields):
+    return [e for e in events if e["kind"] == kind and fields.items() <= e.items()][-1]
+
+
+def other_nonce(text):
+    return re.sub(r"~\w{12}", "~" + "0" * 12, text, count=1)
+
+
+def edit(kind, field, change, **fields):
+    def doctor(events):
+        event = last(events, kind, **fields)
+        event[field] = change(event[field])
+
+    return doctor
+
+
+def edit_journal(change):
+    return edit(
+        "files", "files", lambda files: files | {"journal.txt": change(files["journal.txt"])}
+    )
+
+
+def mix_attempts(events):
+    """A visible task read another attempt of its input than the script saw."""
+    first = next(e for e in events if e["kind"] == "sync" and e["run"] == 1)["text"].split()[1]
+    twin = last(events, "attempt", mark=first) | {"mark": other_nonce(first)}
+    events.append(twin)
+    reader = last(events, "files")["files"]["journal.txt"].split()[-1]
+    last(events, "attempt", mark=reader)["inputs"].append(twin["mark"])
+
+
+def run_done_task_again(events):
+    mark = last(events, "files")["files"]["journal.txt"].split()[-1]
+    events.append(last(events, "attempt", mark=mark) | {"run": 2, "mark": other_nonce(mark)})
+
+
+def add_batch(**fields):
+    batch = {"epoch": 2, "done": [], "redone": []} | fields
+    return edit("ledger", "batches", lambda batches: [*batches, batch])
+
+
+def submit_everything_at_once(events):
+    for event in events:
+        if event["kind"] == "call":
+            event["time"] = 0
+    events.insert(0, last(events, "ledger") | {"length": 0, "batches": []})
+
+
+DOCTORS = {
+    "stale value": ("sequential_values", edit("sync", "text", lambda t: t.replace(":", ":0"))),
+    "lost line": ("sequential_output", edit("ended", "stdout", lambda t: t.partition("\n")[2])),
+    "line printed twice": ("sequential_output", edit("ended", "stdout", lambda t: t + t[-20:])),
+    "double effect": ("sequential_files", edit_journal(lambda t: t + t.splitlines(True)[-1])),
+    "stray file": ("sequential_files", edit("files", "files", lambda f: f | {"half.bin": "torn"})),
+    "stale input": ("fresh_inputs", edit("attempt", "mark", lambda t: f"1{t}", run=1)),
+    "mixed attempts": ("one_attempt", mix_attempts),
+    "resume differs": ("one_attempt", edit("sync", "text", other_nonce, run=2)),
+    "invented value": ("one_attempt", edit_journal(other_nonce)),
+    "done task runs again": ("no_rerun", run_done_task_again),
+    "done twice": ("no_rerun", add_batch(done=[1])),
+    "needless lineage": ("no_rerun", add_batch(redone=[1])),
+    "nothing skipped": ("resume_skips", edit("ended", "report", lambda r: r | {"skipped": 0})),
+    "rollback": ("ledger_only_grows", edit("ledger", "unchanged", lambda _: 0)),
+    "old master appends": ("ledger_only_grows", add_batch(epoch=0)),
+    "done at one copy": ("two_copies", edit("audit", "never_on_two", lambda _: ["an extent"])),
+    "early free": ("two_copies", edit("audit", "on_none", lambda _: ["an extent"])),
+    "old script finishes": ("fencing", edit("ended", "harm", lambda _: "overtaken")),
+    "no throttle": ("bounded_window", submit_everything_at_once),
+    "needless stop": ("progress", edit("ended", "harm", lambda _: "", run=1)),
+    "hang": ("progress", lambda events: events.remove(last(events, "files"))),
+}
+
+
+def test_an_honest_history_passes(events):
+    violations, counts = judge(events)
+    assert violations == []
+    assert counts["tasks skipped"] >= 150
+    assert counts["extents audited"] > 0
+
+
+@pytest.mark.parametrize("name", DOCTORS)
+def test_a_doctored_history_is_caught(name, events):
+    promise, doctor = DOCTORS[name]
+    doctored = copy.deepcopy(events)
+    doctor(doctored)
+    assert promise in {violation.promise for violation in judge(doctored)[0]}
+
+
+def test_every_rule_has_a_doctored_history():
+    assert {promise for promise, _ in DOCTORS.values()} == {rule.__name__ for rule in PROMISES}
