@@ -61,8 +61,12 @@ class MasterProcess:
 
     def append(self, index: int, entry: bytes) -> None:
         async def append() -> None:
-            await self._heads.append(self._job, index, entry)
-            self._event(Master.on_appended)
+            try:
+                await self._heads.append(self._job, index, entry)
+            except Fenced as error:
+                self._on_fenced(error)
+            else:
+                self._event(Master.on_appended)
 
         self._spawn(append())
 
