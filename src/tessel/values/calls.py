@@ -18,7 +18,7 @@ from collections.abc import Callable, Sequence
 from types import FunctionType
 from typing import Any, Protocol
 
-from tessel.values import codec, definitions, hooks, nodes, process, reach
+from tessel.values import builtin, codec, definitions, hooks, nodes, process, reach
 from tessel.values.arrays import INLINE_BYTES
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder, Refer
@@ -73,6 +73,8 @@ class Packer:
         """Prepare calls of a function. `options` are the fields of `Options`."""
         chosen = Options(**options)
         name = getattr(function, "__qualname__", type(function).__qualname__)
+        if function is builtin.identity or function is builtin.replay:
+            name = f"tessel.{name}"
         identity = getattr(function, "__code__", type(function)), name, chosen
         if definitions.is_wrapper(type(function)) or (
             type(function) is FunctionType and identity not in self._programs

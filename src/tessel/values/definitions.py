@@ -97,13 +97,16 @@ def place_names(definition: Any) -> list[str]:
     return [*_FUNCTION_FIELDS, *names] if isinstance(definition, FunctionType) else names
 
 
+def has_table(definition: Any) -> bool:
+    cls = type(definition)
+    return cls.__dictoffset__ != 0 and not (issubclass(cls, Body | ModuleType) or is_wrapper(cls))
+
+
 def table(definition: Any) -> Mapping[str, Any]:
     """Return the live mapping that holds a definition's named places."""
     if type(definition) is Namespace:
         return definition.names
-    if isinstance(definition, Body | ModuleType) or is_wrapper(type(definition)):
-        return {}
-    return getattr(definition, "__dict__", {})
+    return definition.__dict__ if has_table(definition) else {}
 
 
 def is_field(owner: Any, name: str) -> bool:
@@ -112,6 +115,8 @@ def is_field(owner: Any, name: str) -> bool:
 
 
 def read(owner: Any, name: str) -> Any:
+    if type(owner) is Namespace:
+        return owner.names.get(name, ABSENT)
     if not is_field(owner, name):
         return table(owner).get(name, ABSENT)
     try:
@@ -121,6 +126,9 @@ def read(owner: Any, name: str) -> Any:
 
 
 def write(owner: Any, name: str, value: Any) -> None:
+    if type(owner) is Namespace and value is not ABSENT:
+        owner.names[name] = value
+        return
     if read(owner, name) is value:
         return
     if isinstance(owner, type):
@@ -148,16 +156,12 @@ def task_function(value: Any) -> Any:
     cls = type(value)
     home = value.__globals__.get("__name__") if cls is FunctionType else cls.__module__
     if isinstance(home, str) and home.startswith("tessel."):
-        return vars(value).get("__tessel_function__", value) if _has_dict(cls) else value
+        return vars(value).get("__tessel_function__", value) if cls.__dictoffset__ else value
     return value
 
 
 def _module_namespace(module: ModuleType) -> Namespace:
     return catalog.module_namespace(module)
-
-
-def _has_dict(cls: type) -> bool:
-    return cls.__dictoffset__ != 0
 
 
 def _is_compiled(cls: type, method: str) -> bool:

@@ -50,6 +50,13 @@ class GlobalGenerator:
         self._set_seeded(False)
         self.mark()
 
+    def rewind(self) -> None:
+        """Go back to an unrepeatable stream at the last `mark`, which is quicker than `scramble`."""
+        self._seed(0)  # It also drops a spare Gaussian, which lies outside the state.
+        self._state[:] = self._marked
+        self._set_seeded(False)
+        self.mark()
+
     def _set_seeded(self, repeatable: bool) -> None:
         global seeded
         seeded = tuple(sorted({*seeded, self.name} if repeatable else {*seeded} - {self.name}))

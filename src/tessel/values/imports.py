@@ -57,6 +57,12 @@ def compiled_files() -> ModuleFiles:
     }
 
 
+def with_packages(files: ModuleFiles) -> ModuleFiles:
+    """Add empty packages for modules to be in, where the task reaches nothing else in them."""
+    paths = [name.split(".") for name in files]
+    return {".".join(path[:n]): ("", b"") for path in paths for n in range(1, len(path))} | files
+
+
 def unloaded_files() -> ModuleFiles:
     """Return the modules beside the script, and in the user's packages, that it has not imported."""
     folders = [("", entry or ".") for entry in sys.path[:1]]

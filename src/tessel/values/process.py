@@ -114,11 +114,19 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     return meaning  # type: ignore[no-any-return]
 
 
-def limit_threads(cores: int) -> None:
+def limit_threads(cores: int, *, numba: bool = True) -> None:
     """Set the threads of the math libraries that are loaded. Later ones read the environment."""
     import threadpoolctl
 
     threadpoolctl.threadpool_limits(cores)
+    if numba:
+        limit_numba_threads(cores)
+
+
+def limit_numba_threads(cores: int) -> None:
+    """This starts Numba's threads, so it is only for tasks that may use them."""
+    if numba := sys.modules.get("numba"):
+        numba.set_num_threads(min(cores, numba.config.NUMBA_NUM_THREADS))
 
 
 def _capture() -> State:
@@ -180,7 +188,7 @@ def _restore_loggers(described: dict[str, Any]) -> None:
         logger = logging.getLogger(name)
         logger.setLevel(level)
         logger.propagate = propagate
-        logger.handlers.clear()
+        logger.handlers = [h for h in logger.handlers if type(h) is not logging.StreamHandler]
         for stream, handler_level, formatter in handlers:
             handler = logging.StreamHandler(getattr(sys, stream))
             handler.setLevel(handler_level)

@@ -305,9 +305,8 @@ class Reach:
     def _add_compiled_modules(self) -> None:
         mentions = b"".join(filter(None, [*self.static.values(), *self.recipes.values()]))
         files = imports.compiled_files()
-        self._add_files(
-            {n: f for n, f in files.items() if n in self.libraries or n.encode() in mentions}
-        )
+        used = {n: f for n, f in files.items() if n in self.libraries or n.encode() in mentions}
+        self._add_files(imports.with_packages(used))
 
     def _make_guard(self) -> Any:
         owners = [catalog.objects[key] for key in self.recipes]

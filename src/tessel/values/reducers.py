@@ -24,7 +24,7 @@ import cloudpickle
 import numpy as np
 
 from tessel.values.errors import CannotTravel
-from tessel.values.modules import by_class, find_compiled
+from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
 Reduction = tuple[Any, ...]
 
@@ -131,6 +131,8 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
         return _reduce_object_array
     if issubclass(cls, pathlib.PurePath):
         return _reduce_path
+    if issubclass(cls, tuple) and _is_librarys_row(cls):
+        return _reduce_row
     if issubclass(cls, property):
         return _reduce_property
     if is_compiled_function(cls):
@@ -284,6 +286,24 @@ def _reduce_path(path: pathlib.PurePath) -> Reduction:
     # As one string, so that a task's private paths can be found and mapped back.
     maker: Any = path.__reduce_ex__(4)[0]
     return (maker, (str(path),)) if isinstance(maker, type) else path.__reduce_ex__(4)  # type: ignore[return-value]
+
+
+def _is_librarys_row(cls: type) -> bool:
+    """Return whether a library made this named tuple on the spot, as `itertuples` does each time."""
+    return "_fields" in vars(cls) and not is_user_class(cls) and find_import(cls) is None
+
+
+def _reduce_row(row: Any) -> Reduction:
+    return _make_row, (type(row).__name__, row._fields, *row)
+
+
+def _make_row(name: str, fields: tuple[str, ...], *items: Any) -> Any:
+    return _row_class(name, fields)(*items)
+
+
+@functools.cache
+def _row_class(name: str, fields: tuple[str, ...]) -> Any:
+    return collections.namedtuple(name, fields, rename=True, module=__name__)
 
 
 def _reduce_property(value: property) -> Reduction:

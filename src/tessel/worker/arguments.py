@@ -122,9 +122,7 @@ class Arguments(Decoder):
             for key, kept in self._kept.items():
                 self._versions.keep(key, kept)
         if self.bound:
-            for owner, name in self._program.dynamic:
-                if not definitions.is_field(owner, name):
-                    definitions.write(owner, name, definitions.ABSENT)
+            self._program.unbind_dynamic()
 
     def named(self) -> Iterator[tuple[str, Any, bool]]:
         """Yield each value that the task was given, with its name and whether it is an argument."""

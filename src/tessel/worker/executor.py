@@ -128,7 +128,7 @@ class Executor:
             if program.state is not self._state or program.cores != self._cores:
                 self._enter_state(program.state, program.cores)
             if not program.ready:
-                self._finish_loading(program)
+                program.settle()
             result = self._call(program, program.function, parts, {})
             if type(result) in ATOMS and program.results == 1 and not program.split:
                 self._add(call[1] + 1, [codec.ATOM_FORM + marshal.dumps(result, MARSHAL_VERSION)])
@@ -165,7 +165,7 @@ class Executor:
         arguments.decode(parts)
         self._arguments, self._blanks = arguments, blanks.made[:]
         if not program.ready:
-            self._finish_loading(program)
+            program.settle()
         arguments.watch()
         return arguments
 
@@ -175,10 +175,10 @@ class Executor:
             result = function(*args, **kwargs)
         finally:
             self._seconds = _clock() - began
+            if generators.seeded or GENERATORS[0].moved() or GENERATORS[-1].moved():
+                self._check_generators()
             if process.probe() != self._probe:
                 self._state = None
-        if generators.seeded or GENERATORS[0].moved() or GENERATORS[-1].moved():
-            self._check_generators()
         if errors.raised:
             raise errors.raised[0]
         if not program.intact():
@@ -191,6 +191,9 @@ class Executor:
             self._bound = None
         if number not in self._programs:
             self._programs[number] = Program(self._kinds[number], self._finder)
+            self._capture.take()  # The script has shown what its imports print.
+            for generator in GENERATORS:
+                generator.scramble()
         program = self._programs[number]
         program.bind()
         self._bound = program
@@ -198,25 +201,19 @@ class Executor:
             program.clear_stale_caches(b"")
         return program
 
-    def _finish_loading(self, program: Program) -> None:
-        program.finish_loading()
-        self._capture.take()  # The script has shown what its imports print.
-        for generator in GENERATORS:
-            generator.scramble()
-
     def _enter_state(self, state: bytes, cores: int) -> None:
         if state != self._state or cores != self._cores:
             self._script_seeded = process.apply(state, cores, self._folder).seeded
             self._probe = process.probe()
         if cores != self._cores:
-            process.limit_threads(cores)
+            process.limit_threads(cores, numba=False)
         self._state, self._cores = state, cores
 
     def _check_generators(self) -> None:
         report = self._reporting()
         for generator in GENERATORS:
             moved = generator.moved()
-            if generator.drew_first or (moved and not generator.seeded):
+            if generator.drew_first or (moved and not generator.reseeded):
                 report.drew += (generator.name,)
                 if generator.name in self._script_seeded:
                     errors.misuse(
@@ -226,7 +223,11 @@ class Executor:
                     )
             if generator.seeded and moved:
                 report.seeded += (generator.name,)
-            generator.scramble() if generator.seeded else generator.mark()
+            if generator.seeded and not generator.drew_first:
+                generator.rewind()
+            elif generator.seeded:
+                generator.scramble()
+            generator.mark()
 
     def _results(self, program: Program, result: Any) -> list[list[Any]]:
         if not program.split:
@@ -334,10 +335,8 @@ class Executor:
         if self._arguments is not None and self._bound is not None:
             self._store_partial(call[1] + 1, self._bound.results, self._arguments)
         errors.raised.clear()
-        for generator in GENERATORS:
-            generator.scramble()
         if self._bound is not None:
-            self._bound.bind()
+            self._bound.ready = False
 
     def _store_partial(self, first: int, results: int, arguments: Arguments) -> None:
         for index, group in enumerate(arguments.writes, results):

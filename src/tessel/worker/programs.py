@@ -1,15 +1,16 @@
-"""A task function in a worker, with the globals and process state that it had in the script.
+"""A task function in a worker, with the globals and class attributes that it had in the script.
 
-The worker's copies of the user's modules start empty. Only the running program's places are bound,
+The worker's copies of the user's modules start empty, and hold only the running program's places,
 so a task can never see a value that was meant for another.
 """
 
 import functools
 import linecache
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from types import ModuleType
 from typing import Any
 
-from tessel.values import codec, definitions, places, setup
+from tessel.values import codec, definitions, places, process, setup
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.imports import Finder
@@ -17,53 +18,81 @@ from tessel.values.kinds import load_code
 from tessel.values.snapshot import changed_read
 from tessel.wire.work import Kind
 
+#: For each of the user's `lru_cache` functions, what its globals were while it was filled.
 _filled_under: dict[Any, tuple[int, bytes]] = {}
 
 
 class Program:
+    """Use `bind`, then fill the `dynamic` places, then `settle` unless it is `ready`."""
+
     def __init__(self, kind: Kind, finder: Finder) -> None:
-        self.name, self.cores = kind.name, kind.cores
         self._code = code = load_code(kind.code)
+        self.name, self.cores, self._digest = kind.name, kind.cores, kind.digest
         self.results, self.split, self.state = code.results, code.split, code.state
+        self.ready = False
         self.function: Any = None
-        self.dynamic: list[places.Place] = []
-        self.caches: list[Any] = []  #: The user's `lru_cache` functions.
-        self._digest = kind.digest
-        self._statics_hold: Callable[[], bool] = lambda: False
-        finder.files |= code.files
-        self.intact: Callable[[], bool] = lambda: True
+        #: A fast test that every static place holds its value, and that there are no new ones.
+        self.intact: Callable[[], bool] = lambda: False
         self._static: list[tuple[Any, str, Any]] = []
         self._globals: list[tuple[dict[str, Any], str, Any]] = []
-        self._late: list[tuple[Any, str, bytes]] = []
-        self._tables: list[tuple[Any, set[str]]] = []
-        self.ready = self._loaded = False
+        self._is_parallel = False
+        finder.files |= code.files
+        for file, lines in code.sources.items():
+            linecache.cache[file] = 0, None, lines, file
+        for library in code.libraries:
+            setup.import_quietly(library)
+        catalog.recipes |= {k: functools.partial(_build, data) for k, data in code.recipes.items()}
+        self._owners = {key: catalog.get(key) for key in code.recipes if key not in code.compiled}
+        self._names = {*code.static, *code.dynamic}
+        self.dynamic: list[places.Place] = [(catalog.get(key), name) for key, name in code.dynamic]
+        self.caches = [o for o in self._owners.values() if type(o) is functools._lru_cache_wrapper]
+        # Numba compiles a function with a signature at once, so all its globals must be there.
+        self._late: list[tuple[str, str, bytes]] = []
+        # Plain references come first, since building a value such as a set may run methods.
+        for (key, name), data in sorted(code.static.items(), key=_needs_code):
+            if data is not None and any(late.encode() in data for late in code.compiled):
+                self._late.append((key, name, data))
+            else:
+                self._add(key, name, data)
+        others = [place[:2] for place in self._static if type(place[0]) is not Namespace]
+        self._others_hold = places.make_guard(others, ())
+        setup.require_same_packages()
 
     def bind(self) -> None:
         """Fill the static places."""
-        if not self._loaded:
-            self._load()
         for names, name, value in self._globals:
             names[name] = value
-        if not self._statics_hold():
-            for owner, name, value in self._static:
-                definitions.write(owner, name, value)
+        if not self._others_hold():
+            self._write_static()
+        self.ready = False
 
     def unbind(self) -> None:
         for names, name, _ in self._globals:
             names.pop(name, None)
+        self.unbind_dynamic()
 
-    def finish_loading(self) -> None:
-        """Do what must wait until the dynamic places are filled too."""
-        # Numba compiles a function with a signature at once, and needs its callees first.
-        while self._late:
-            self._add(*self._late[-1])
-            self._late.pop()
-        if self._code.function is not None:
-            self.function = catalog.get(self._code.function)
-        made = [catalog.objects.get(key) for key in self._code.recipes]
-        self._tables = [(item, set(definitions.table(item))) for item in made]
-        self._statics_hold = places.make_guard([place[:2] for place in self._static], ())
-        self._guard()
+    def unbind_dynamic(self) -> None:
+        for owner, name in self.dynamic:
+            if not definitions.is_field(owner, name):
+                definitions.write(owner, name, ABSENT)
+
+    def settle(self) -> None:
+        """Remove what other programs or a failed task left, and finish loading."""
+        if not self.intact():
+            while self._late:  # Callees were found after their callers, and must compile first.
+                self._add(*self._late[-1])
+                self._late.pop()
+            self._write_static()
+            for owner, name in list(self._strays()):
+                definitions.write(owner, name, ABSENT)
+            self._guard()
+            self.function = self._code.function and catalog.get(self._code.function)
+            compiled = map(catalog.get, self._code.compiled)
+            self._is_parallel = any(
+                getattr(f, "targetoptions", {}).get("parallel") for f in compiled
+            )
+        if self._is_parallel:
+            process.limit_numba_threads(self.cores)
         self.ready = True
 
     def clear_stale_caches(self, dynamic_values: bytes) -> None:
@@ -75,56 +104,32 @@ class Program:
 
     def verify(self) -> None:
         """After `intact` has failed, raise TaskMisuse unless only Python's own caches changed."""
-        for owner, name in self._places():
-            if definitions.read(owner, name) is not self._expected[id(owner), name]:
-                raise changed_read(places.describe(owner, name), "", is_argument=False)
-        for owner, known in self._tables:
-            for name in definitions.table(owner).keys() - known:
-                if not name.startswith("__") and name != "_inverted_":
-                    definitions.write(owner, name, ABSENT)
-                    raise changed_read(places.describe(owner, name), "", is_argument=False)
+        rebound = (p[:2] for p in self._static if definitions.read(p[0], p[1]) is not p[2])
+        for place in *rebound, *self._strays():
+            raise changed_read(places.describe(*place), "", is_argument=False)
         self._guard()
 
-    def _places(self) -> list[places.Place]:
-        return [(catalog.get(key), name) for key, name in self._code.static]
+    def _strays(self) -> Iterator[places.Place]:
+        for key, owner in self._owners.items():
+            for name in definitions.place_names(owner):
+                imported = type(definitions.read(owner, name)) is ModuleType
+                if (key, name) not in self._names and not name.startswith("__") and not imported:
+                    yield owner, name
 
     def _guard(self) -> None:
-        tables = [definitions.table(owner) for owner, _ in self._tables]
-        self._expected = {(id(p[0]), p[1]): definitions.read(*p) for p in self._places()}
-        self.intact = places.make_guard(self._places(), tables)
+        tables = [definitions.table(o) for o in self._owners.values() if definitions.has_table(o)]
+        self.intact = places.make_guard([place[:2] for place in self._static], tables)
 
-    def _load(self) -> None:
-        code = self._code
-        for file, lines in code.sources.items():
-            linecache.cache[file] = 0, None, lines, file
-        for library in code.libraries:
-            setup.import_quietly(library)
-        catalog.recipes |= {
-            key: functools.partial(_build, data) for key, data in code.recipes.items()
-        }
-        for key in code.recipes:
-            if key not in code.compiled:
-                catalog.get(key)
-        made = map(catalog.objects.get, code.recipes)
-        self.caches = [item for item in made if type(item) is functools._lru_cache_wrapper]
-        self.dynamic = [(catalog.get(key), name) for key, name in code.dynamic]
-        # Plain references come first, since building a value such as a set may run methods.
-        for (key, name), data in sorted(code.static.items(), key=_needs_code):
-            if data is not None and any(late.encode() in data for late in code.compiled):
-                self._late.append((catalog.get(key), name, data))
-            else:
-                self._add(catalog.get(key), name, data)
-        setup.require_same_packages()
-        self._loaded = True
+    def _write_static(self) -> None:
+        for place in self._static:
+            definitions.write(*place)
 
-    def _add(self, owner: Any, name: str, data: bytes | None) -> None:
-        value = ABSENT if data is None else _static_value(id(owner), name, data)
-        if type(value) is Body:
-            value = value.code
+    def _add(self, key: str, name: str, data: bytes | None) -> None:
+        owner, value = catalog.get(key), ABSENT if data is None else _static_value(key, name, data)
+        value = value.code if type(value) is Body else value
         definitions.write(owner, name, value)
-        if type(owner) is not Namespace:
-            self._static.append((owner, name, value))
-        elif value is not ABSENT:
+        self._static.append((owner, name, value))
+        if type(owner) is Namespace and value is not ABSENT:
             self._globals.append((owner.names, name, value))
 
 
@@ -137,6 +142,6 @@ def _build(data: bytes) -> Any:
 
 
 @functools.cache
-def _static_value(owner: int, name: str, data: bytes) -> Any:
+def _static_value(key: str, name: str, data: bytes) -> Any:
     """Decode a place's value once, so that programs which share it need not rebind it."""
     return _build(data)

@@ -44,6 +44,7 @@ class Versions:
     def __init__(self) -> None:
         self._kept: dict[Any, Any] = {}  # By identity, oldest use first.
         self._kept_before: dict[Any, Any] = {}  # By the last unit, and not yet used by this one.
+        self._unit = 0  # A version that is made again may differ, so its key includes this.
         self._live: dict[int, list[Any]] = {}
         self._local: dict[int, bytes] = {}
         self._readers: Counter[int] = Counter()
@@ -54,6 +55,7 @@ class Versions:
         self.unstored, self._inputs, self._outputs = unstored, inputs, outputs
         self._kept_before, self._kept = self._kept, {}
         self._live, self._local = {}, {}
+        self._unit += 1
         later = itertools.islice(calls, 1, None)
         self._readers = Counter(itertools.chain.from_iterable(call[4] for call in later))
 
@@ -129,7 +131,11 @@ class Versions:
         self._live, self._local, self._kept_before = {}, {}, {}
 
     def _key(self, version: int) -> Any:
-        return version if version in self._local else self._inputs.identity(version)
+        return (
+            (version, self._unit, None)
+            if version in self._local
+            else self._inputs.identity(version)
+        )
 
 
 def _is_mapped(data: bytes | memoryview) -> bool:
