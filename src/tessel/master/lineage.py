@@ -37,28 +37,28 @@ class Lineage:
         self._graph, self._copies, self._epoch, self._notify = graph, copies, epoch, notify
         self.revived: dict[int, _Group] = {}
         self.expected: dict[int, int] = {}  #: Checksums, by version.
-        self._absences: dict[int, _Absence] = {}  # By extent.
+        self.absences: dict[int, _Absence] = {}  # By extent.
         self._replaced: dict[int, int] = {}  # Lost extents, kept in case their nodes come back.
         self._announced = False
         graph.on_gone = self.need
 
     def await_extent(self, extent: int, version: int, now: float, task: int = 0) -> None:
         """No node in reach has the version. Park its reader until one does, or it is made again."""
-        absence = self._absences.setdefault(extent, _Absence(now))
+        absence = self.absences.setdefault(extent, _Absence(now))
         absence.versions.add(version)
         if task:
             absence.parked.append(task)
 
     def review(self, now: float, *, all_connected: bool) -> None:
         graph = self._graph
-        for extent, absence in list(self._absences.items()):
+        for extent, absence in list(self.absences.items()):
             lost = [v for v in absence.versions if graph.versions.extent[v] == extent]
             if lost and not self._copies.reachable(extent):
                 if self._may_return(extent, absence, now, all_connected):
                     continue
                 for version in lost:
                     self._lose(version)
-            del self._absences[extent]
+            del self.absences[extent]
             for task in absence.parked:
                 graph.requeue(task)
 
@@ -114,7 +114,7 @@ class Lineage:
         if pack.asked or pack.unchecked:
             return True
         if pack.away and waited > _NOTICE_SECONDS and not absence.announced:
-            for other in self._absences.values():
+            for other in self.absences.values():
                 other.announced = True
             self._notify(f"waiting for {' or '.join(sorted(pack.away))}, to read what they hold")
         return waited < ABSENCE_SECONDS and (bool(pack.away) or not all_connected)

@@ -67,6 +67,9 @@ class Link:
         #: Both are called on a background thread.
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
         self.on_notice: Callable[[str], None] = _print_notice
+        #: Called on the thread that is about to wait, with whether that is for the window.
+        self.on_wait: Callable[[bool], None] = lambda for_window: None
+        self.on_resume: Callable[[], None] = lambda: None
         self._calls: list[tuple[int, int, bytes, list[int], int]] = []
         self._dropped: deque[int] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
@@ -220,7 +223,7 @@ class Link:
         if self._taken - self._released >= self._window:
             self._before_blocking()
             self.flush()
-        self._wait(lambda: self._taken - self._released < self._window)
+        self._wait(lambda: self._taken - self._released < self._window, for_window=True)
         self._flush_at = min(self._taken + _BATCH_BYTES, self._released + self._window)
 
     def _ask(self, message: Message, request: int) -> None:
@@ -229,9 +232,15 @@ class Link:
         self._wait(lambda: request in self._answered)
         self._answered.remove(request)
 
-    def _wait(self, condition: Callable[[], bool]) -> None:
-        with self._changed:
-            self._changed.wait_for(lambda: self._stopped is not None or condition())
+    def _wait(self, condition: Callable[[], bool], *, for_window: bool = False) -> None:
+        if condition():
+            return
+        self.on_wait(for_window)
+        try:
+            with self._changed:
+                self._changed.wait_for(lambda: self._stopped is not None or condition())
+        finally:
+            self.on_resume()
         if not condition():
             raise JobStopped(self._stopped)
 
