@@ -244,8 +244,8 @@ def _refusal(link: Link) -> TaskMisuse:
     name = link.shared.parameter
     error = TaskMisuse(
         f"{link.site.name} returned or stored an object that {name if ' ' in name else f'`{name}`'}"
-        " also holds, and one of the two has changed it since. Line by line the change would show in"
-        " both, but here they are copies. Have the task return or store a copy (`x.copy()`)"
+        " also holds, and one of the two has changed it since. Line by line the change would show"
+        " in both, but here they are copies. Have the task return or store a copy (`x.copy()`)"
     )
     error.add_note(f"The task {link.site.name} was called here:\n{link.site}")
     return error

@@ -14,12 +14,14 @@ from tessel.script import loader, native, sources
 from tessel.script.aliases import Loan
 from tessel.script.containers import ATOMS, Search
 from tessel.script.future import Future, make_future, set_value
+from tessel.script.layout import assign
 from tessel.script.link import Link
-from tessel.script.modes import Shape
+from tessel.script.modes import Mode, Shape
 from tessel.script.plan import unwrap
 from tessel.script.sites import Site, Sites
 from tessel.script.submit import Form
 from tessel.script.tasks import Task
+from tessel.script.trap import is_plain_index
 from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
@@ -67,13 +69,14 @@ class Caller:
         self._submit, self._packer = waiter.submitter.submit, waiter.submitter.packer
         self._lend = waiter.aliases.lend
         self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
-        self._puts = 0
+        self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
+        self._helpers = 0
         self._has_noticed = False
 
     @property
     def helper_tasks(self) -> int:
         """How many of the submitted tasks are not the user's."""
-        return self._puts + self._waiter.submitter.replays.submitted
+        return self._helpers + self._waiter.submitter.replays.submitted
 
     def call(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
@@ -121,8 +124,27 @@ class Caller:
             ticket, _, _ = self._submit(
                 self._identity, self._sites.find(caller, "put"), (value,), {}
             )
-            self._puts += 1
+            self._helpers += 1
             return make_future(ticket + 1)
+
+    def assign(self, array: Any, index: Any, value: Future, caller: FrameType) -> bool:
+        """Try to make `array[index] = value` a task, so that a loop of them need not wait."""
+        parts = index if type(index) is tuple else (index,)
+        if native.real_type(array) is not np.ndarray or array.dtype.kind not in "biufc":
+            return False
+        if not native.is_writeable(array) or not all(map(is_plain_index, parts)):
+            return False
+        with self._lock:
+            site = self._sites.find(caller, "assign")
+            if site.may_wait and self._sites.must_wait(site, caller):
+                return False
+            part = array[(*parts, ...)]
+            ticket, _, must_wait = self._submit(self._assign, site, (part, value), {})
+            self._link.drop(ticket + 1)
+            self._helpers += 1
+        if must_wait:
+            self._waiter.release([part])
+        return True
 
     def _prepare(self, task: Task) -> Prepared:
         self.first_call = self.first_call or time.perf_counter()

@@ -32,8 +32,6 @@ from tessel.values.members import mutable_objects
 from tessel.values.reach import Reach
 from tessel.values.snapshot import changed_read
 
-_OWN_REFERENCES = 3  # The table, a loop variable, and the argument of `getrefcount`.
-
 
 class _WriteOnly(np.ndarray[Any, Any]):
     """A blank array that refuses to be an operand while any of it is unwritten."""
@@ -207,11 +205,11 @@ class Checker(Sequential):
         return check
 
     def _arm(self) -> None:
-        for key, (instance, _) in list(self._unsynced.items()):
-            if sys.getrefcount(instance) <= _OWN_REFERENCES:
+        for key, entry in list(self._unsynced.items()):
+            if sys.getrefcount(entry[0]) <= 2:  # Ours, and the argument.
                 del self._unsynced[key]
             else:
-                self._traps.arm(instance)
+                self._traps.arm(entry[0])
 
     def _forget(self, instance: object) -> None:
         """Count an object as synced, with everything in it and every view of it."""

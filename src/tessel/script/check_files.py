@@ -22,7 +22,7 @@ class FileCheck:
         self._declared: dict[str, Mode] = {}
         self._old: set[str] = set()  # WriteFile paths that still hold what was there before.
         self._undeclared: set[str] = set()  # Paths that the running task has written.
-        hooks.listen({"open": self._on_open, "tessel.stat": lambda event: self._use(event[0])})
+        hooks.listen({"open": self._on_open, "tessel.stat": self._on_stat})
 
     @contextlib.contextmanager
     def watching(self, task: str, uses: list[tuple[Mode, object]]) -> Iterator[None]:
@@ -69,6 +69,11 @@ class FileCheck:
             elif _is_under(path, [*self.unsynced]):
                 self._report(f"{self._task} reads {path}, which it does not declare as a ReadFile")
         return None
+
+    def _on_stat(self, event: tuple[Any, ...]) -> None:
+        self._use(event[0])
+        for path in self._old.intersection(_paths_in(event[0])) if self._task else ():
+            self._report(f"{self._task} looks for the old {path}; declare it as a ReadWriteFile")
 
     def _use(self, name: object) -> None:
         if self._task or not self.unsynced:

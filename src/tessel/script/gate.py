@@ -126,7 +126,14 @@ class _Store:
     def __init__(self, container: object) -> None:
         _set_container(self, container)
 
-    def __setitem__(self, key: object, item: object) -> None:
+    def __setitem__(self, key: object, item: Any) -> None:
+        is_pending = type(item) is Future and not is_settled(item)
+        if (
+            is_pending
+            and _waiter
+            and _waiter.caller.assign(self.container, key, item, sys._getframe(1))
+        ):
+            return
         self.container[key] = deep(item)
 
     def __setattr__(self, name: str, item: object) -> None:
@@ -201,13 +208,14 @@ def _looking_ahead(items: Iterator[Any]) -> Iterator[Any]:
     """Yield values, but let a run of calls start together before waiting for the first."""
     run: list[Any] = []
     for item in items:
-        # Only a future that nothing else names is sure not to be written by a later call.
-        is_fresh = type(item) is Future and not is_settled(item) and sys.getrefcount(item) <= 2
         if not run and type(item) in ATOMS:
             yield item
             continue
+        is_pending = type(item) is Future and not is_settled(item)
         run.append(item)
-        if not is_fresh or len(run) >= _LOOK_AHEAD:
+        del item
+        # Only a future that nothing else names is sure not to be written by a later call.
+        if not is_pending or sys.getrefcount(run[-1]) > 2 or len(run) >= _LOOK_AHEAD:
             yield from deep(run)
             run = []
     yield from deep(run)

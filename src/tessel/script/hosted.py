@@ -38,12 +38,13 @@ def gate_notebook() -> None:
     """Rewrite the cells that IPython runs from now on, and the modules that they import."""
     if shell := _ipython():
         from tessel.script import loader
-        from tessel.script.rewrite import Rewriter
+        from tessel.script.rewrite import CellRewriter
 
         loader.add_gate(shell.user_global_ns)
         shell.events.register("pre_execute", lambda: loader.add_gate(shell.user_global_ns))
-        shell.ast_transformers.append(Rewriter())
+        shell.ast_transformers.append(CellRewriter())
         loader.gate_imports()
+        loader.note_running_cell()
 
 
 def _ipython() -> Any:

@@ -57,6 +57,11 @@ def _is_packed_like(array: np.ndarray[Any, Any], layout: Layout) -> bool:
     return array.flags.forc and (array.shape, array.strides, array.dtype) == layout[1:]
 
 
+def assign(part: np.ndarray[Any, Any], value: Any) -> None:
+    """The task behind `array[index] = future`."""
+    part[... if part.ndim else ()] = value
+
+
 def overwrite(part: np.ndarray[Any, Any], array: np.ndarray[Any, Any]) -> None:
     if (array.shape, array.dtype) != (part.shape, part.dtype):
         raise ValueError(

@@ -124,6 +124,14 @@ def _compiled_by_numba(tree: ast.Module) -> set[str]:
     return names
 
 
+def note_running_cell() -> None:
+    frame: FrameType | None = sys._getframe()
+    while frame is not None:
+        if frame.f_globals.get("__name__") == "__main__":
+            _ungated.update(sources.nested_code(frame.f_code))
+        frame = frame.f_back
+
+
 def is_ungated(frame: FrameType) -> bool:
     is_evaluated = frame.f_code.co_filename == "<string>"
     lacks_gate = is_evaluated or NAME not in frame.f_globals or frame.f_code in _ungated

@@ -76,6 +76,12 @@ class Shape:
         self.more_kwargs: dict[str, object] = {}
         self.tuples: dict[int | str, int] = {}  #: The length of each whose items have own modes.
 
+    @classmethod
+    def writing_first(cls, mode: Mode) -> "Shape":
+        shape = cls({})
+        shape.objects.append(Use(0, "target", mode, 0))
+        return shape
+
     def spread(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[Any, Any]:
         """Return a call's arguments by the keys of its uses."""
         given: dict[Any, Any] = dict(enumerate((*args, *self.more_args)))

@@ -136,3 +136,13 @@ class Rewriter(ast.NodeTransformer):
         self.generic_visit(node)
         node.exc = node.exc and _gated("value", node.exc)
         return node
+
+
+class CellRewriter(Rewriter):
+    """For a notebook, which shows a cell's last value by its type."""
+
+    def visit_Module(self, node: ast.Module) -> ast.AST:
+        self.generic_visit(node)
+        if node.body and isinstance(last := node.body[-1], ast.Expr):
+            last.value = _gated("known", last.value)
+        return node

@@ -58,7 +58,7 @@ class Session(engine.Engine):
         self._output, self._draws = Output(link), Draws()
         self._waiter: Waiter | None = None
         self._built.set()
-        os.register_at_fork(after_in_child=self._leave_to_parent)
+        os.register_at_fork(before=self._before_fork, after_in_child=self._leave_to_parent)
 
     def call(
         self, task: "Task", args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
@@ -184,6 +184,12 @@ class Session(engine.Engine):
                     notes.append((report.ticket, content.files))
         self._files.progress(settled, notes, failed)
         self._output.progress(settled, printed, failed)
+
+    def _before_fork(self) -> None:
+        """A child cannot wait for anything, so it must find written objects up to date."""
+        if engine.current is self and self._waiter is not None and self._waiter.objects.held:
+            with self._lock:
+                self._waiter.update_everything()
 
     def _leave_to_parent(self) -> None:
         self._close("this is a child process; sync it before starting the child")

@@ -11,7 +11,7 @@ from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
 from tessel.script.future import PENDING, Future, set_version
 from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape, Use
+from tessel.script.modes import Mode, Shape
 from tessel.script.output import Output
 from tessel.script.plan import (
     Aliased,
@@ -71,9 +71,7 @@ class Submitter:
         self.packer = Packer(link, self._reader.refer)
         replay = self.packer.task(builtin.replay, results=0)
         self.replays = Replays(link, replay, sites, output)
-        shape = Shape({})
-        shape.objects.append(Use(0, "accumulator", _READ_WRITE, 0))
-        self._empty_replay = Form(replay, 0, shape)
+        self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE))
 
     def submit(
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]

@@ -121,6 +121,10 @@ def _defined(cls: type, name: str) -> Any:
     return _ABSENT
 
 
+def is_plain_index(part: object) -> bool:
+    return type(part) is int or type(part) is slice or issubclass(type(part), np.integer)
+
+
 def _is_item(index: Any) -> bool:
     return all(type(part) is int for part in (index if type(index) is tuple else (index,)))
 

@@ -1,0 +1,90 @@
+"""Tessel as a guest in another program: a test runner, a prompt, IPython, a type checker."""
+
+import sys
+
+from tests.support.scripts import Runner, write_files
+
+TASKS = """
+import numpy as np
+from tessel import ReadWrite, sync, task
+@task
+def bump(values: ReadWrite[np.ndarray]):
+    values += 1
+
+@task
+def fail():
+    raise KeyError("from the task")
+
+"""
+
+
+def python(cluster, *words):
+    return Runner((sys.executable, *words), {"TESSEL_CLUSTER": str(cluster.folder)})
+
+
+def test_under_pytest(cluster, tmp_path):
+    tests = """
+import pytest
+def test_writes():
+    values = np.zeros(2)
+    bump(values)
+    assert sync(values).tolist() == [1, 1]
+def test_raises():
+    with pytest.raises(KeyError):
+        fail()
+"""
+    write_files(tmp_path, {"test_mine.py": TASKS + tests})
+    outcome = python(cluster, "-m", "pytest", "-q").run(tmp_path, "test_mine.py")
+    assert outcome.status == 0, str(outcome)
+    assert "2 passed" in outcome.stdout
+
+
+def test_at_a_prompt(cluster, tmp_path):
+    lines = TASKS + "sync(fail())\nvalues = np.zeros(2)\n_ = bump(values)\nprint(values)\n"
+    outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=lines)
+    assert (outcome.status, outcome.stdout) == (0, "[1. 1.]\n"), str(outcome)
+    assert "KeyError: 'from the task'" in outcome.stderr
+
+
+def test_failure_that_no_sync_saw_sets_the_status_of_a_command(cluster, tmp_path):
+    outcome = python(cluster, "-c").run(tmp_path, TASKS + "fail()")
+    assert outcome.status == 1, str(outcome)
+    assert "KeyError: 'from the task'" in outcome.stderr
+
+
+def test_in_ipython(cluster, tmp_path):
+    cells = [
+        TASKS,
+        "@task\ndef speak(x):\n    print('task', len(x))\n\nprint('first')",
+        "result = speak([1]); print(result is None)",
+        "sync(fail())",
+        "speak('ab');",
+        "values = np.zeros(2); bump(values); print(type(values).__name__, values)",
+    ]
+    shell = f"""
+from IPython.core.interactiveshell import InteractiveShell
+shell = InteractiveShell.instance(colors="nocolor")
+shell.showtraceback = lambda *_, **__: None
+print([shell.run_cell(cell).success for cell in {cells!r}])
+"""
+    runner = python(cluster, "-c")
+    outcome = runner.run(tmp_path, shell, env={"IPYTHONDIR": str(tmp_path / "ipython")})
+    expected = (
+        "first\ntask 1\nTrue\ntask 2\nndarray [1. 1.]\n[True, True, True, False, True, True]\n"
+    )
+    assert (outcome.status, outcome.stdout) == (0, expected), str(outcome)
+
+
+def test_type_checkers_see_a_tasks_own_signature(tmp_path):
+    source = """
+        from tessel import ReadWrite, WriteFile, sync, task
+        @task(cores=2)
+        def step(state: ReadWrite[list[int]], out: WriteFile) -> float:
+            return 1.0
+        reveal_type(sync(step([], "a")))
+        step("text", "a")
+    """
+    write_files(tmp_path, {"script.py": source})
+    outcome = Runner((sys.executable, "-m", "mypy", "--cache-dir=/dev/null")).run(tmp_path)
+    assert 'float"' in outcome.stdout.splitlines()[0], str(outcome)
+    assert 'script.py:6: error: Argument 1 to "step" has incompatible type' in outcome.stdout
