@@ -165,7 +165,7 @@ class Testbed:
         self.lost_disks.append(self.folder / "drives" / f"lost{next(self._numbers)}")
         copy_disk(node.disk, self.lost_disks[-1])
         if len(self.lost_disks) > 3:
-            shutil.rmtree(self.lost_disks.popleft())
+            shutil.rmtree(self.lost_disks.popleft(), ignore_errors=True)
 
     def replace(self, node):
         """Put a new node, with a new name and an empty disk, where one was lost for good."""
