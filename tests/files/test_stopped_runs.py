@@ -153,6 +153,22 @@ def test_published_folders_do_not_make_their_tasks_run_again(cluster, work):
     assert (outcome.report["executed"], outcome.files["b/c"][1]) == (0, b"deep")
 
 
+@pytest.mark.parametrize("name", ["new", "state"])
+def test_outside_changes_to_a_pending_working_directory_survive(name, cluster, work):
+    lines = """
+@task
+def add(folder: ReadWriteDir):
+    Path(folder, "made").touch()
+add("."); pause()
+"""
+    with start_paused(cluster, work, lines) as running:
+        (work / name).write_text("mine")
+        (work / "../hold").unlink()
+        outcome = running.finish()
+    assert outcome.files[name][1] == b"mine"
+    assert "made" in outcome.files if name == "new" else "another program" in outcome.stderr
+
+
 def test_overtaken_run_publishes_nothing(cluster, work):
     lines = 'sync(append("state", os.environ.pop("MARK"))); pause(); barrier()'
     with start_paused(cluster, work, lines, env={"MARK": "old"}) as old:

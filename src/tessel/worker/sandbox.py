@@ -13,12 +13,21 @@ import time
 from collections.abc import Container, Iterator
 from contextlib import suppress
 from pathlib import Path, PurePath
-from stat import S_ISDIR, S_ISLNK
+from stat import S_IFREG, S_ISDIR, S_ISLNK
 from typing import Any
 
 from tessel.store.parts import checksum, checksum_all
 from tessel.values import tree
-from tessel.values.tree import DIRECTORY, NO_FOLDER, READ, REPLACES, WRITE, Packed, Tree
+from tessel.values.tree import (
+    DIRECTORY,
+    NO_FOLDER,
+    PERMISSIONS_SHIFT,
+    READ,
+    REPLACES,
+    WRITE,
+    Packed,
+    Tree,
+)
 from tessel.wire.work import Call
 from tessel.worker.file_outputs import Appends, OpenFiles, pack_output
 from tessel.worker.mirror import Mirror
@@ -89,6 +98,7 @@ class Sandbox:
             self._counted = True
         umask, directory, arguments = marshal.loads(description)
         os.umask(umask)
+        self._usual_mode = S_IFREG | 0o666 & ~umask
         self._call, self._directory = call, directory
         self._uses: list[_Use] = []
         self._links: dict[str, str] = {}  # Links that lead to the paths or out of them.
@@ -342,6 +352,10 @@ class Sandbox:
         overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
         if use.blank is not None:
             os.close(use.blank)
+        if (permissions := use.mode >> PERMISSIONS_SHIFT) and not use.mode & READ:
+            with suppress(FileNotFoundError):  # Opening a file for writing keeps its permissions.
+                if os.lstat(path).st_mode == self._usual_mode:
+                    os.chmod(path, permissions)
         try:
             packed = pack_output(path, self.marker, self.restore_bytes, path in self._appends.found)
             fault = None if failed else self._check_whole(use, packed, overlaid)

@@ -7,6 +7,7 @@ names      from a spelling to the one real path
 scratch    paths for intermediate files, and their lifetime
 publish    from pending versions to the disk
 disk       every change made to the user's files
+merge      the same, for a path that cannot be swapped whole
 journal    what was moved or overwritten, so that it can be put back
 receipts   the ledger's record of that, for a resume on another machine
 history    the files as they were when a task failed

@@ -29,6 +29,7 @@ from tessel.values.tree import (
     DIRECTORY,
     NO_FOLDER,
     PATH,
+    PERMISSIONS_SHIFT,
     PURE_PATH,
     READ,
     REPLACES,
@@ -40,6 +41,7 @@ _WHOLE = (("", ""),)
 _STREAMS = ("/dev/stdout", "/dev/stderr", "/dev/fd/", "/proc/")
 # An entry's mode has this if the folder held files before the job wrote to it.
 _MERGING = 32
+_PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 # A link to anything larger, or to a folder, is taken to lead into an archive, and is read in place.
 _MAX_LINKED_BYTES = 256 * 2**20
 
@@ -81,12 +83,13 @@ class Describer:
     def describe(self, uses: list[tuple[int, object]], inputs: list[int]) -> bytes:
         self._inputs, self.writes = inputs, []
         self._directory = ""
+        self._linked.clear()
         arguments = []
         for mode, value in uses:
             arguments.append(self._argument(mode, value))
         if self._linked:
             arguments += self._linked_files()
-        return marshal.dumps((self._publisher.umask, self._directory, arguments), 2)
+        return marshal.dumps((self._disk.umask, self._directory, arguments), 2)
 
     def commit(self, ticket: int, end: int) -> None:
         """Enter the call's writes. `end` is the first version that is not the call's."""
@@ -102,7 +105,6 @@ class Describer:
                 self._discard(entry.version)
                 self._history.add(ticket, path, entry.version)
                 entry.version, entry.ticket, entry.mode = version, ticket, mode
-                entry.fresh |= not mode & READ
             else:
                 entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
                 if snapshot := self._snapshots.known.get(path):
@@ -118,13 +120,11 @@ class Describer:
     def _linked_files(self) -> list[object]:
         """Describe the files that links in the call's folders lead to, as more ReadFiles."""
         names = [(goal, self.name(goal)) for goal in dict.fromkeys(self._linked)]
-        arguments = [
+        return [
             self._path(READ, STR, goal, name)
             for goal, name in names
             if self._table.covers(name.real) or _is_modest_file(name.real)
         ]
-        self._linked.clear()
-        return arguments
 
     def _clear_inside(self, folder: str, ticket: int) -> None:
         for path in list(self._table.inside(folder)):
@@ -143,11 +143,8 @@ class Describer:
             text, claim = unwrap(value)
             if claim.number in self._scratch.on_disk:
                 return self._path(mode, PATH, text, None)
-            if (
-                mode & READ
-                or claim.folder in self._below
-                or text.rpartition("/")[0] != claim.folder
-            ):
+            folder = claim.folder
+            if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
             self.writes.append((Name(text, None), mode))  # The first use of its folder.
             return mode, PATH, text, None, ()
@@ -188,7 +185,8 @@ class Describer:
             if entry.links and mode & READ:
                 self._linked += entry.links
             if mode & WRITE:
-                mode |= REPLACES | (entry.mode & _MERGING and _MERGING | READ)
+                mode |= REPLACES | entry.mode & _PERMISSIONS
+                mode |= entry.mode & _MERGING and _MERGING | READ
                 self.writes.append((name, mode))
                 if not mode & READ:
                     return mode, form, spelling, name.route, ()
@@ -222,7 +220,10 @@ class Describer:
                 return ["device", form, spelling]
             mode = found
         elif mode & WRITE:
-            mode |= REPLACES | entries[top].mode & _MERGING
+            outermost = table.above(path)[-1]
+            old = self._disk.old_content(outermost) + path[len(outermost) :]
+            mode |= REPLACES | self._disk.unusual_permissions(old) << PERMISSIONS_SHIFT
+            mode |= entries[top].mode & _MERGING
         # Line by line, the task would find other tasks' files in its folder, and might leave them.
         if path in self._below or (mode & DIRECTORY and top not in (None, path)):
             mode |= READ | (mode & WRITE and REPLACES)
@@ -252,6 +253,8 @@ class Describer:
         if mode & WRITE:
             if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
                 mode |= REPLACES
+            if path not in made_earlier:
+                mode |= self._disk.unusual_permissions(path) << PERMISSIONS_SHIFT
             if S_ISDIR(kind) and not mode & READ and path not in made_earlier:
                 # Line by line, the task would find the old files, and might leave some.
                 with unwatched:
@@ -274,6 +277,7 @@ class Describer:
                 self._inputs.append(version)
                 sources.append(("", ""))
         for inside in self._table.inside(path):
+            self._disk.saw_write(inside)  # What the disk has there is no part of the snapshot.
             self._inputs.append(entries[inside].version)
             sources.append(("", inside[len(path) :]))
         return tuple(sources)

@@ -6,15 +6,13 @@ the job, so a run that was paused cannot overwrite its successor's files.
 """
 
 import ctypes
-import filecmp
 import os
-import shutil
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import cached_property
-from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
 import xxhash
@@ -26,12 +24,21 @@ from tessel.script.files.journal import (
     locked,
     sync_path,
 )
+from tessel.script.files.merge import (
+    changed_meanwhile,
+    is_folder,
+    merge,
+    open_paths,
+    outside_changes,
+)
 from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
 from tessel.script.link import Link
 from tessel.values import tree
 
 _MAX_SEPARATE_SYNCS = 200
+# What first happened to the content that a path had when the run started.
+_REPLACED, _READ_BY_SCRIPT, _READ_BY_TASK = range(3)
 
 
 class Disk:
@@ -42,19 +49,19 @@ class Disk:
         home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
         digest = xxhash.xxh3_64_hexdigest(os.fsencode(name))
         self._home = os.path.realpath(f"{home}/originals/{digest}")
+        self.umask = os.umask(0o077)
+        os.umask(self.umask)
         self._started_ns = time.time_ns()
-        #: Folders that an earlier run published. This run's calls must not know, or they would
-        #: differ from that run's and be run again.
+        #: Folders, and files with unusual permissions, that an earlier run published. This run's
+        #: calls must not know of them, or they would differ from that run's and be run again.
         self.made_earlier: set[str] = set()
-        # By the hash of a path: was its content read (by a task 2, the script 1), or replaced (0)?
-        self._first_use: dict[int, int] = {}
+        self._first_use: dict[int, int] = {}  # By the hash of a path.
+        self._unguarded: dict[str, tree.Signature] = {}  # As they were when they became pending.
         self._unsynced: set[str] = set()
         self._devices: dict[int, str] = {}
         self._receipts = Receipts(link)
         self._restored = False
-        self._journalled: set[str] = (
-            set()
-        )  # Originals that an earlier run's journal has dealt with.
+        self._journalled: set[str] = set()  # Originals that a journal has dealt with.
         if exists(self._home):
             self._recover()
             self.restore_without_journal()
@@ -78,8 +85,7 @@ class Disk:
             read = [path for path in originals if self._use(path)]
             with self.publishing():
                 for path, original in originals.items():
-                    self._first_use[hash(path)] = 0
-                    self.publish(path, [("", original)], False, None)
+                    self.publish(path, [("", original)], guarded=False)
                     del self._first_use[hash(path)]
             self.flush()
             if read:
@@ -94,14 +100,14 @@ class Disk:
         return path.startswith(self._receipts.directory) and not is_code
 
     def saw_read(self, path: str, *, by_task: bool) -> None:
-        if self._first_use.setdefault(key := hash(path), 1) and by_task:
-            self._first_use[key] = 2
+        if self._first_use.setdefault(key := hash(path), _READ_BY_SCRIPT) and by_task:
+            self._first_use[key] = _READ_BY_TASK
 
     def saw_write(self, path: str) -> None:
-        self._first_use.setdefault(hash(path), 0)
+        self._first_use.setdefault(hash(path), _REPLACED)
 
     def is_task_input(self, path: str) -> bool:
-        return self._use(path) == 2
+        return self._use(path) == _READ_BY_TASK
 
     def keep_from_script(self, path: str, *, leaving: bool) -> None:
         """Keep a file that tasks have read, and that running the script again would not remake."""
@@ -109,62 +115,65 @@ class Disk:
             return
         if any(0 < item[4] < self._started_ns for item in tree.signature(path)):
             with self.publishing():
-                self._keep(path, leaving=leaving)
-        self._first_use[hash(path)] = 0
+                self._keep([path], leaving=leaving)
+        self._first_use[hash(path)] = _REPLACED
 
     def guard(self, path: str) -> bool:
         """See that nothing can read the old content of `path`. Return False if that cannot be."""
         status = lstat(path)
         if S_ISDIR(status.st_mode):
-            if path in self._busy_folders():
-                return False
-        elif status.st_nlink > 1:
-            return False
-        journal = self.journal
-        with locked(self._home):
-            return journal.set_aside(path)
+            movable = not any(
+                f"{busy}/".startswith(path + "/") for busy in {self._home, *open_paths()}
+            )
+        else:
+            movable = status.st_nlink == 1
+        if movable:
+            journal = self.journal
+            with locked(self._home):
+                if journal.set_aside(path):
+                    return True
+        self._unguarded[path] = tree.signature(path)
+        return False
 
     def unguard(self, path: str) -> None:
-        if self.is_aside(path):
+        self._unguarded.pop(path, None)
+        if self.old_content(path) != path:
             with locked(self._home):
                 self.journal.put_back(path)
 
-    def is_aside(self, path: str) -> bool:
-        return "journal" in self.__dict__ and path in self.journal.aside
+    def old_content(self, path: str) -> str:
+        """Return where the content is that `path` had before it became pending."""
+        return self.journal.aside.get(path, path) if "journal" in self.__dict__ else path
+
+    def unusual_permissions(self, path: str) -> int:
+        """Return the permissions of a file that has not got those of a new one, or else 0."""
+        mode = lstat(path).st_mode if exists(path) else 0
+        return S_IMODE(mode) if S_ISREG(mode) and S_IMODE(mode) != 0o666 & ~self.umask else 0
 
     @contextmanager
-    def publishing(self) -> Iterator[None]:
-        """Hold the right to change files."""
+    def publishing(self, paths: Sequence[str] = ()) -> Iterator[None]:
+        """Hold the right to change files, and keep the originals among `paths`."""
         with locked(self._home):
             self._link.fence()
-            kept = len(self.journal.originals)
+            originals = self.journal.originals
+            self._keep([path for path in paths if path not in originals and self._use(path)])
             yield
-            if len(self.journal.originals) > kept:
+            if replaced := [path for path in paths if path in originals]:
                 self.journal.sync()
+                self._receipts.update(replaced)
 
-    def publish(
-        self, path: str, layers: list[tuple[str, tree.Tree]], guarded: bool, umask: int | None
-    ) -> None:
-        """Put the first tree at `path`, with the others at their places under it.
-
-        With a `umask`, a file that has the default permissions takes those of the old one, as it
-        would if it had been opened for writing.
-        """
+    def publish(self, path: str, layers: list[tuple[str, tree.Tree]], guarded: bool) -> None:
+        """Put the first tree at `path`, with the others at their places under it."""
         journal, folder = self.journal, path.rpartition("/")[0]
         old = journal.aside.get(path, path)
         if guarded and (not is_placeholder(path) if old != path else exists(path)):
-            raise RuntimeError(
-                f"{path} was changed by compiled code or another program while a task's write to "
-                "it was pending; call tessel.sync on the path before it is used"
-            )
+            raise changed_meanwhile(path)
         if not layers[0][1].items and len(layers) == 1 and not exists(path):
             return
         self._make_folders(folder)
         staged = journal.temporary(folder if access(folder or "/", os.W_OK) else self._home)
         try:
             _build(staged, layers)
-            if umask is not None and exists(old):
-                _inherit_permissions(staged, old, umask)
             self._replace(path, staged, old, guarded)
         finally:
             tree.remove(staged)
@@ -214,37 +223,37 @@ class Disk:
     def _use(self, path: str) -> int:
         """Return how the content at `path` was first used, alone or as part of a folder."""
         uses = (self._first_use.get(hash(each)) for each in (path, *parents(path)))
-        return next((use for use in uses if use is not None), 0)
+        return next((use for use in uses if use is not None), _REPLACED)
 
-    def _keep(self, path: str, *, leaving: bool = False) -> None:
-        self.journal.keep(path, leaving=leaving)
-        self.journal.sync()
-        self._receipts.add(path, self.journal.originals[path])
+    def _keep(self, paths: list[str], *, leaving: bool = False) -> None:
+        if paths:
+            for path in paths:
+                self.journal.keep(path, leaving=leaving)
+            self.journal.sync()
+            self._receipts.add({path: self.journal.originals[path] for path in paths})
 
     def _replace(self, path: str, staged: str, old: str, guarded: bool) -> None:
         journal = self.journal
-        if path not in journal.originals:
-            if self._use(path):
-                self._keep(path)
-            elif _is_folder(staged) and not exists(old):
-                journal.record("made", path)
-        self._first_use[hash(path)] = 0
+        telling = is_folder(staged) or self.unusual_permissions(staged)
+        if telling and path not in journal.originals and not exists(old):
+            journal.record("made", path)
+        self._first_use[hash(path)] = _REPLACED
         self.made_earlier.discard(path)
         if guarded:
-            if old != path and (_is_folder(staged) or not exists(staged)):
+            if old != path and (is_folder(staged) or not exists(staged)):
                 os.unlink(path)
             if exists(staged):
                 os.rename(staged, path)
         else:
-            _merge(staged, path, self._busy_files())
+            before = self._unguarded.get(path)
+            merge(staged, path, outside_changes(staged, path, before) if before else set())
+            self._unguarded.pop(path, None)
         if old != path:
             journal.record("settled", path)
             if journal.originals.get(path) != old:
                 tree.remove(old)
         if path in journal.originals or path in journal.made:
             journal.note_state(path)
-        if path in journal.originals:
-            self._receipts.update(path)
 
     def _make_folders(self, folder: str) -> None:
         """Create the folders that a task made for its output."""
@@ -263,21 +272,6 @@ class Disk:
             for place, layer in layers:
                 self._unsynced.update(path + place + name for name, _, _ in layer.items)
 
-    def _busy_files(self) -> set[str]:
-        """Return the paths that this process has open, is working in, or keeps its journal in."""
-        busy = {self._home}
-        for name in ("../cwd", *os.listdir("/proc/self/fd")):
-            with suppress(OSError):
-                busy.add(readlink(f"/proc/self/fd/{name}"))
-        return busy
-
-    def _busy_folders(self) -> set[str]:
-        return {folder for path in self._busy_files() for folder in (path, *parents(path))}
-
-
-def _is_folder(path: str) -> bool:
-    return exists(path) and S_ISDIR(lstat(path).st_mode)
-
 
 def _build(path: str, layers: list[tuple[str, tree.Tree]]) -> None:
     for place, layer in layers:
@@ -286,38 +280,6 @@ def _build(path: str, layers: list[tuple[str, tree.Tree]]) -> None:
             if layer.items:
                 os.makedirs(os.path.dirname(path + place), exist_ok=True)
         layer.extract(path + place)
-
-
-def _inherit_permissions(new: str, old: str, umask: int) -> None:
-    if exists(new):
-        mode, old_mode = lstat(new).st_mode, lstat(old).st_mode
-        if S_ISREG(mode) and S_ISREG(old_mode) and S_IMODE(mode) == 0o666 & ~umask:
-            os.chmod(new, S_IMODE(old_mode))
-
-
-def _merge(source: str, target: str, busy: set[str]) -> None:
-    """Make `target` like `source` piece by piece, for a path that cannot be swapped whole."""
-    if _is_folder(source) and _is_folder(target):
-        for name in {*os.listdir(source), *os.listdir(target)}:
-            # An open file, such as the script's log, has moved on since the task was called.
-            if (child := f"{target}/{name}") not in busy or _is_folder(child):
-                _merge(f"{source}/{name}", child, busy)
-        shutil.copymode(source, target)
-    elif (
-        exists(source)
-        and exists(target)
-        and all(S_ISREG(lstat(p).st_mode) for p in (source, target))
-    ):
-        if filecmp.cmp(source, target, shallow=False):
-            shutil.copymode(source, target)
-        elif lstat(target).st_nlink > 1 or not access(os.path.dirname(target), os.W_OK):
-            shutil.copy(source, target)
-        else:
-            os.rename(source, target)
-    else:
-        tree.remove(target)
-        if exists(source):
-            tree.move(source, target)
 
 
 def _sync_file_system(folder: str) -> None:

@@ -2,7 +2,6 @@
 
 import heapq
 import marshal
-import os
 import sys
 import threading
 from collections import OrderedDict
@@ -60,8 +59,6 @@ class Files:
         with unwatched:
             self._disk = disk = Disk(link, name)
             self._publisher = publisher = Publisher(link, table, names, snapshots, disk, fail)
-            publisher.umask = os.umask(0o077)
-            os.umask(publisher.umask)
         self._scratch = scratch = Scratch(link, table, disk)
         self._history = history = History(link, table, disk, publisher.caught)
         self._describer = describer = Describer(

@@ -99,7 +99,7 @@ class Journal:
         self.file = file
         self.aside: dict[str, str] = {}  #: Path, and where its old content is.
         self.originals: dict[str, str] = {}  #: The same, with "" if there was nothing.
-        self.made: set[str] = set()  #: Folders that publishing created.
+        self.made: set[str] = set()  #: Folders and files with unusual permissions that it created.
         self.states: dict[str, str] = {}  #: Of those two kinds, as this job left them.
         self._stashes: list[str] = []
         self._litter: set[str] = set()
@@ -172,6 +172,8 @@ class Journal:
             if not exists(path):
                 os.makedirs(os.path.dirname(path), exist_ok=True)
                 tree.move(item, path)
+                if self.originals.get(path) == item:
+                    self.record("returned", path)
             elif self.originals.get(path) != item:
                 tree.remove(item)  # Another program has replaced it on purpose.
         self.record("settled", path)
@@ -213,7 +215,7 @@ class Journal:
         return bool(self.originals or self.made)
 
     def restore(self) -> set[str]:
-        """Put the originals back. Return the folders that this job made and nobody has changed."""
+        """Put the originals back. Return the paths that this job made and nobody has changed."""
         same = {path for path in self.states if self.states[path] == _state(path)}
         for path, item in self.originals.items():
             if self._sealed or path in same or not (exists(item) and exists(path)):
@@ -294,6 +296,8 @@ class Journal:
                 del self.aside[path]
             case "original":
                 self.originals[path] = detail
+            case "returned":
+                del self.originals[path]
             case "made":
                 self.made.add(path)
             case "state":

@@ -30,7 +30,6 @@ class Publisher:
         self._link, self._table, self._names = link, table, names
         self._snapshots, self._disk, self._fail = snapshots, disk, fail
         self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
-        self.umask = 0
         self.spoiled: dict[str, str] = {}  #: Paths that must not be published, and why.
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
@@ -69,7 +68,7 @@ class Publisher:
             self._fail(min(failures, key=lambda report: report.ticket))
         undone = [group for group in groups if values[group[0]] is None]
         if len(undone) < len(groups):
-            with self._disk.publishing():
+            with self._disk.publishing([top for top, *_ in groups if values[top] is not None]):
                 for group in groups:
                     if values[group[0]] is not None:
                         self._place(group, values)
@@ -106,7 +105,11 @@ class Publisher:
             self._snapshots.discard(table.remove(top).version)
             self._disk.unguard(top)
             raise RuntimeError(fault)
-        self._disk.publish(top, layers, entry.guarded, self.umask if entry.fresh else None)
+        self._disk.publish(
+            top,
+            layers,
+            entry.guarded,
+        )
         self.overwriting.pop(top, None)
         for path in group:
             version, value = table.remove(path).version, values[path]

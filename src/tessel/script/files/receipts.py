@@ -8,6 +8,9 @@ run started are recorded relative to it, so the whole directory may move.
 
 import marshal
 import os
+from typing import Any
+
+import xxhash
 
 from tessel.script.files.journal import exists
 from tessel.script.link import Link
@@ -15,7 +18,7 @@ from tessel.store.parts import checksum_all
 from tessel.values import tree
 
 _ORIGINAL, _CURRENT = "files.1.original.", "files.1.current."
-_MAX_CONTENT_BYTES, _MAX_TOTAL_BYTES = 256 * 1024, 16 * 2**20
+_MAX_NOTE_BYTES, _MAX_TOTAL_BYTES = 256 * 1024, 16 * 2**20
 
 
 class Receipts:
@@ -26,32 +29,32 @@ class Receipts:
         self.directory = os.getcwd().rstrip("/") + "/"
         self._room = _MAX_TOTAL_BYTES
 
-    def add(self, path: str, item: str) -> None:
-        """The original of `path`, or nothing if `item` is empty, is stashed at `item`."""
-        packed = tree.Packed(item)
-        small = sum(map(len, packed)) <= min(_MAX_CONTENT_BYTES, self._room)
-        content = b"".join(packed) if small else b""
-        self._room -= len(content)
-        name = path.removeprefix(self.directory)
-        receipt = name, checksum_all(packed), item, content
-        self._link.note(_ORIGINAL + ascii(name), marshal.dumps(receipt, 2))
+    def add(self, originals: dict[str, str]) -> None:
+        """Record paths' originals, given where each is stashed: "" if there was nothing."""
+        receipts, room = [], _MAX_NOTE_BYTES
+        for path, item in originals.items():
+            packed = tree.Packed(item)
+            small = sum(map(len, packed)) <= min(room, self._room)
+            content = b"".join(packed) if small else b""
+            room, self._room = room - len(content), self._room - len(content)
+            receipts.append(
+                (path.removeprefix(self.directory), checksum_all(packed), item, content)
+            )
+        self._note(_ORIGINAL, receipts)
 
-    def update(self, path: str) -> None:
-        """The job has put something new at `path`."""
-        name = path.removeprefix(self.directory)
-        self._link.note(_CURRENT + ascii(name), checksum_all(tree.Packed(path)).to_bytes(8))
+    def update(self, paths: list[str]) -> None:
+        """The job has put something new at these paths."""
+        states = [(p.removeprefix(self.directory), checksum_all(tree.Packed(p))) for p in paths]
+        self._note(_CURRENT, states)
 
     def overwritten(self, skip: set[str]) -> dict[str, tree.Tree]:
         """Return the originals of the paths that hold what an earlier run put there."""
-        notes, originals = self._link.ready().notes, {}
-        for key, receipt in notes.items():
-            if not (key.startswith(_ORIGINAL) and receipt):
-                continue
-            name, checksum, item, content = marshal.loads(receipt)
+        originals, published = {}, set(self._read(_CURRENT))
+        for name, checksum, item, content in self._read(_ORIGINAL):
             path = os.path.join(self.directory, name)
             if path in skip or (now := checksum_all(tree.Packed(path))) == checksum:
                 continue
-            ours = not exists(path) or notes.get(_CURRENT + ascii(name)) == now.to_bytes(8)
+            ours = not exists(path) or (name, now) in published
             if not ours or not (content or checksum_all(tree.Packed(item)) == checksum):
                 raise RuntimeError(
                     f"an earlier run of this job changed its input {path}, and its journal is not "
@@ -63,6 +66,20 @@ class Receipts:
 
     def clear(self) -> None:
         """The originals are back in place."""
-        for key, receipt in self._link.ready().notes.items():
-            if key.startswith(_ORIGINAL) and receipt:
+        for key, value in self._link.ready().notes.items():
+            if key.startswith((_ORIGINAL, _CURRENT)) and value:
                 self._link.note(key, b"")
+
+    def _note(self, kind: str, items: list[Any]) -> None:
+        """A later note about the same paths replaces this one."""
+        names = xxhash.xxh3_64_hexdigest(ascii([item[0] for item in items]).encode())
+        self._link.note(kind + names, marshal.dumps(items, 2))
+
+    def _read(self, kind: str) -> list[Any]:
+        notes = self._link.ready().notes.items()
+        return [
+            item
+            for key, data in notes
+            if key.startswith(kind) and data
+            for item in marshal.loads(data)
+        ]

@@ -9,20 +9,18 @@ below it laid on top.
 from collections.abc import Iterator
 
 from tessel.script.files.names import parents
-from tessel.values.tree import READ
 
 
 class Entry:
     """A pending path."""
 
-    __slots__ = ("first", "fresh", "guarded", "links", "mode", "ticket", "version")
+    __slots__ = ("first", "guarded", "links", "mode", "ticket", "version")
 
     def __init__(self, version: int, ticket: int, mode: int, guarded: bool) -> None:
         self.version, self.ticket, self.mode = version, ticket, mode
         #: The disk has nothing at the path, or only a placeholder, and must stay that way.
         self.guarded = guarded
         self.first = ticket  #: Of the first write since the path was on disk.
-        self.fresh = not mode & READ  #: It does not descend from the file on disk.
         self.links: tuple[str, ...] = ()  #: Those of the folder on disk that it descends from.
 
 

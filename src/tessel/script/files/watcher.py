@@ -79,9 +79,7 @@ class Watcher:
             "os.utime": on(look, 0, 3),
             "sqlite3.connect": lambda arguments: self._open(_plain_part(arguments[0]), os.O_RDWR),
             "mmap.__new__": on(self._map, 0, 2),
-            "tessel.umask": lambda arguments: setattr(
-                self._publisher, "umask", arguments[0] & 0o777
-            ),
+            "tessel.umask": lambda arguments: setattr(self._disk, "umask", arguments[0] & 0o777),
             **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
             **{
                 f"tessel.{name}": on(look, 0, 1)
