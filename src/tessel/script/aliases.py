@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from tessel.script.containers import ATOMS
 from tessel.script.future import Future, set_loan, set_value
+from tessel.script.kept import Keeper
 from tessel.script.link import Link as Line
 from tessel.script.plan import is_fixed, unwrap
 from tessel.script.sites import Site
@@ -86,7 +87,8 @@ class Aliases:
     def __init__(self, line: Line, waiter: "Waiter") -> None:
         #: Site and sharing, by ticket. Filled on the link's thread.
         self.reported: dict[int, tuple[Site, list[Shared]]] = {}
-        self._line, self._waiter, self._objects = line, waiter, waiter.objects
+        self._line, self._waiter = line, waiter
+        self._keeper = Keeper(waiter.objects.references_to)
         #: Loans to look at once settled: with a result that a task went on to write, or with None.
         self._due: list[tuple[Loan, Future | None, int]] = []
         self._latest: dict[tuple[Site, int], Loan] = {}  # By the id of the first written object.
@@ -141,7 +143,7 @@ class Aliases:
 
     def check(self) -> None:
         """Raise if a shared object has changed. Every task must have settled."""
-        self._objects.sweep()
+        self._keeper.sweep()
         self._prune()
         links, self._links = self._links, []
         # When a site stores something in an object again, what it stored before may have gone.
@@ -156,7 +158,7 @@ class Aliases:
         value = unwrap(value)
         if type(value) is Future:
             return weakref.ref(value)
-        return _gone if is_fixed(value) and type(value) is not tuple else self._objects.keep(value)
+        return _gone if is_fixed(value) and type(value) is not tuple else self._keeper.keep(value)
 
     def _add_due(self, loan: Loan, result: Future | None, version: int) -> None:
         self._due.append((loan, result, version))

@@ -26,18 +26,6 @@ class Cell:
         return len(self.members) == 1 and bool(self.regions) and self.regions[0].is_plain
 
 
-class Kept:
-    """Like a weak reference, for objects that allow none: a sweep empties it."""
-
-    __slots__ = ("instance",)
-
-    def __init__(self, instance: object) -> None:
-        self.instance = instance
-
-    def __call__(self) -> object:
-        return self.instance
-
-
 class Held:
     """An object whose contents may be out of date: a trapped one, or a future in a written one."""
 

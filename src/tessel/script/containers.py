@@ -5,8 +5,8 @@ value are one thing. Tuples are built again.
 """
 
 import collections
-import functools
 import gc
+import operator
 import os
 import sys
 import types
@@ -15,12 +15,13 @@ from typing import Any
 
 from tessel.script import native
 from tessel.script.by_class import ByClass
-from tessel.script.future import Future, is_settled
+from tessel.script.future import PENDING, Future
 from tessel.script.sources import is_users
 
 _NUMBERS = frozenset({bool, int, float, complex, types.NoneType})
 ATOMS = _NUMBERS | {str, bytes}
-_DICT_VIEWS: tuple[type, ...] = (type({}.values()), type({}.items()))
+_DICT_VIEWS: tuple[type, ...] = (type({}.keys()), type({}.values()), type({}.items()))
+_NESTED_OBJECTS = 100
 _LEAF, _LIST, _DICT, _TUPLE, _INSTANCE, _VIEW, _SET, _PATH = range(8)
 
 
@@ -64,39 +65,96 @@ def _fields(instance: object) -> dict[str, Any]:
 class Search:
     """What waits inside some values. After those are resolved, `add` finds what was behind them."""
 
-    def __init__(self, *, paths: bool) -> None:
+    def __init__(self, *, paths: bool, thorough: bool = True) -> None:
+        """Unless `thorough`, only so many objects inside other objects are looked into.
+
+        One node of a graph may lead to all the rest, and a script may hand each to a library.
+        """
         self.futures: list[Future] = []
         self.trapped: list[object] = []
         self.paths: list[Any] = []
         self.met_future = False
         self._skipped = _NUMBERS if paths else ATOMS
         self._wants_paths = paths
-        self._seen: dict[int, object] = {}
+        self._nested_left = sys.maxsize if thorough else _NESTED_OBJECTS
+        self._entered: dict[int, object] = {}
+        self._filled: dict[int, object] = {}
 
     def add(self, items: Iterable[Any]) -> None:
-        unvisited = [items]
-        skipped, seen = self._skipped, self._seen
+        unvisited = [(items, False)]
+        skipped, entered = self._skipped, self._entered
         while unvisited:
-            for item in unvisited.pop():
+            items, is_nested = unvisited.pop()
+            for item in items:
                 cls = type(item)
                 if cls in skipped:
                     continue
                 if cls is Future:
                     self.met_future = True
-                    if not is_settled(item):
+                    if item._tessel_version or (value := item._tessel_value) is PENDING:
                         self.futures.append(item)
-                    elif type(item._tessel_value) not in skipped:
-                        unvisited.append((item._tessel_value,))
+                    elif type(value) not in skipped:
+                        unvisited.append(((value,), is_nested))
                 elif cls in native.real_types:
                     self.trapped.append(item)
                 elif (kind := _kind[cls]) == _PATH:
                     if self._wants_paths:
                         self.paths.append(item)
-                elif kind and id(item) not in seen:
-                    seen[id(item)] = item
+                elif kind and id(item) not in entered:
+                    if is_nested and kind == _INSTANCE:
+                        self._nested_left -= 1
+                        if self._nested_left < 0:
+                            continue
+                    entered[id(item)] = item
                     inside = _contents(item, kind)
                     if not skipped.issuperset(map(type, inside)):
-                        unvisited.append(inside)
+                        unvisited.append((inside, is_nested or kind == _INSTANCE))
+
+    def fill(self, item: Any) -> Any:
+        """Return `item` with each future that was found replaced by its value, once it has one."""
+        while type(item) is Future:
+            item = item._tessel_value
+        if type(item) in ATOMS or id(item) not in self._entered:
+            return item
+        if id(item) in self._filled:
+            return self._filled[id(item)]
+        filled = self._filled[id(item)] = item
+        kind = _kind[type(item)]
+        if not ATOMS.issuperset(map(type, _contents(item, kind))):
+            filled = self._filled[id(item)] = self._fill_inside(item, kind)
+        return filled
+
+    def _fill_inside(self, item: Any, kind: int) -> Any:
+        if kind == _INSTANCE:
+            for name, old in _fields(item).items():
+                if (new := self.fill(old)) is not old:
+                    object.__setattr__(item, name, new)
+            return item
+        olds = list(_contents(item, kind))
+        news = list(map(self.fill, olds))
+        if kind == _VIEW or all(map(operator.is_, olds, news)):
+            return item
+        if kind == _TUPLE:
+            return tuple.__new__(type(item), news)
+        if kind == _DICT:
+            count = len(item)
+            if not all(map(operator.is_, olds[:count], news)):
+                olds_in_order = list(item)  # An OrderedDict's order is not its dict's.
+                pairs = dict(zip(news[:count], news[count:], strict=True))
+                item.clear()
+                item.update({key: pairs[key] for key in map(self.fill, olds_in_order)})
+            dict.update(item, zip(news[:count], news[count:], strict=True))
+        elif type(item) is list:
+            item[:] = news
+        elif kind == _LIST:
+            for index, new in enumerate(news):
+                item[index] = new
+        elif isinstance(item, set):
+            item.clear()
+            item.update(news)
+        else:
+            return type(item)(news)
+        return item
 
 
 def _contents(item: Any, kind: int) -> Iterable[Any]:
@@ -105,35 +163,3 @@ def _contents(item: Any, kind: int) -> Iterable[Any]:
     if kind == _VIEW:
         return gc.get_referents(item)
     return _fields(item).values() if kind == _INSTANCE else item
-
-
-def fill(item: Any, done: dict[int, Any]) -> Any:
-    """Return `item` with each future in it replaced by its value. All must have been synced."""
-    while type(item) is Future:
-        item = item._tessel_value
-    if type(item) in ATOMS or not (kind := _kind[type(item)]) or kind == _PATH:
-        return item
-    if id(item) in done:
-        return done[id(item)]
-    done[id(item)] = item
-    if ATOMS.issuperset(map(type, _contents(item, kind))):
-        return item
-    if kind == _TUPLE:
-        parts = [fill(part, done) for part in item]
-        if any(new is not old for new, old in zip(parts, item, strict=True)):
-            done[id(item)] = tuple.__new__(type(item), parts)
-    elif kind == _VIEW:
-        fill(_contents(item, kind), done)
-    elif kind == _LIST:
-        _fill_each(enumerate(item), item.__setitem__, done)
-    elif kind == _DICT:
-        _fill_each(dict.items(item), functools.partial(dict.__setitem__, item), done)
-    elif kind == _INSTANCE:
-        _fill_each(_fields(item).items(), functools.partial(object.__setattr__, item), done)
-    return done[id(item)]
-
-
-def _fill_each(pairs: Iterable[tuple[Any, Any]], store: Any, done: dict[int, Any]) -> None:
-    for key, old in list(pairs):
-        if (new := fill(old, done)) is not old:
-            store(key, new)

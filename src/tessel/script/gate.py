@@ -55,6 +55,9 @@ _ITERATORS = frozenset(
 _UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
 _LOOK_AHEAD = 65536
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
+#: Arguments whose futures, or rewritten code, only turn up later.
+_LATE = _ITERATORS | {types.GeneratorType, _FUNCTION, type}
+_all_atoms = ATOMS.issuperset
 _repeat, _partial, _trap_classes = itertools.repeat, functools.partial, native.real_types
 
 
@@ -87,7 +90,9 @@ def haystack(items: Any) -> Any:
 
 
 def deep(item: Any) -> Any:
-    return item if type(item) in ATOMS or _waiter is None else _waiter.sync(item, paths=False)
+    if type(item) in ATOMS or _waiter is None:
+        return item
+    return _waiter.sync(item, paths=False)
 
 
 def callee(function: Any) -> Any:
@@ -95,7 +100,7 @@ def callee(function: Any) -> Any:
     if cls is _FUNCTION:
         if NAME in function.__globals__:
             return function
-    elif _passes_futures(function, cls):
+    elif _passes_futures(function, cls) or not callable(function):
         return function
     return _partial(_prepare, function)
 
@@ -147,7 +152,8 @@ def _passes_futures(function: Any, cls: type) -> bool:
     if id(function) in _PASSES:
         return True
     if cls is _BUILTIN:
-        return type(function.__self__) in _CONTAINERS
+        owner = type(function.__self__)
+        return owner in _CONTAINERS or (owner is set and function.__name__ in ("add", "discard"))
     if cls is _FUNCTION:
         return NAME in function.__globals__
     if cls is _METHOD or cls is _partial:
@@ -174,24 +180,25 @@ def _keeps_futures(cls: type) -> bool:
 
 def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
     key = id(function)
-    if _waiter is None or (key in _APPLIERS and args and _passes_futures(args[0], type(args[0]))):
-        pass
-    elif key in _SHALLOW and args:
+    values = (*args, *kwargs.values()) if kwargs else args
+    if key in _SHALLOW and args:
         args = (known(args[0]), *args[1:])
     elif key in _SHALLOW_RELEASING:
         args = tuple(map(value, args))
-    else:
-        values = (*args, *kwargs.values()) if kwargs else args
-        assert _files is not None
-        paths = _files.active and _may_open_files(function)
-        if paths or not ATOMS.issuperset(map(type, values)):
-            values = tuple(_wrap(function, item) for item in _waiter.sync(values, paths=paths))
-            args, kwargs = values[: len(args)], dict(zip(kwargs, values[len(args) :], strict=True))
+    elif not (key in _APPLIERS and args and _passes_futures(args[0], type(args[0]))):
+        paths = _files is not None and _files.active and _may_open_files(function)
+        if paths or not _all_atoms(map(type, values)):
+            if _waiter is not None:
+                values = _waiter.sync(values, paths=paths)
+            if not _LATE.isdisjoint(map(type, values)):
+                values = tuple(_wrap(function, item) for item in values)
+            args = values[: len(args)]
+            if kwargs:
+                kwargs = dict(zip(kwargs, values[len(args) :], strict=True))
     return _PreparedCall(function, *args, **kwargs)
 
 
 def _wrap(function: Any, item: Any) -> Any:
-    """Deal with the arguments whose futures or rewritten code only turn up later."""
     cls = type(item)
     if cls is _FUNCTION or cls is type:
         return loader.restore(item) if _package_of(function) == "numba" else item

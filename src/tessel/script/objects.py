@@ -17,7 +17,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
-from tessel.script.cell import Cell, Held, Kept
+from tessel.script.cell import Cell, Held
 from tessel.script.census import Census, owner_of
 from tessel.script.escapes import can_guard
 from tessel.script.future import PENDING, Future, set_value, set_version
@@ -31,7 +31,7 @@ _FIRST_SWEEP = 8
 _SWEEP_UNIT_BYTES = 2**20
 #: Hashing this much takes about as long as making sure that an array can be trapped.
 _WORTH_TRAPPING_BYTES = 2**27
-_YOUNG, _MAX_COUNTED = 4, 4096
+_MAX_COUNTED = 4096
 
 
 class Objects:
@@ -45,8 +45,6 @@ class Objects:
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
         self._census: Census | None = None
-        self._kept: dict[int, Kept] = {}
-        self._young: collections.deque[Kept] = collections.deque()
         self._hashed: collections.Counter[int] = collections.Counter()  # Bytes, by checksum.
         self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
 
@@ -71,16 +69,8 @@ class Objects:
         if self._room < 0:
             self.sweep()
 
-    def keep(self, instance: object) -> Kept:
-        if (kept := self._kept.get(id(instance))) is None:
-            kept = self._kept[id(instance)] = Kept(instance)
-            self._young.append(kept)
-            if len(self._young) > _YOUNG:  # Most are temporaries, and some of those are large.
-                self._empty_if_unnamed(self._young.popleft())
-            self._room -= 1
-            if self._room < 0:
-                self.sweep()
-        return kept
+    def references_to(self, key: int) -> int:
+        return (key in self.held) + (key in self.blocks)
 
     def note_hashed(self, array: Any, mark: Any) -> None:
         """Trap a large read array that keeps being passed, so that later calls need not hash it."""
@@ -199,8 +189,6 @@ class Objects:
 
     def sweep(self) -> None:
         """Let go of what the script can no longer name."""
-        for kept in list(self._kept.values()):
-            self._empty_if_unnamed(kept)
         # Views come before their owners, which they keep alive.
         for held in sorted(self.held.values(), key=_is_owner):
             expected = 2 + _is_owner(held)  # Ours, and the argument of `getrefcount`.
@@ -220,20 +208,13 @@ class Objects:
                 del self.blocks[id(block.owner)]
             else:
                 weight += len(block.regions)
-        self._room = _FIRST_SWEEP + len(self.held) + len(self._kept) + weight
+        self._room = _FIRST_SWEEP + len(self.held) + weight
 
     def close(self) -> None:
         """Give every object its type back, so that the interpreter can free it."""
         for held in self.held.values():
             disarm(held.instance)
         self.held.clear()
-
-    def _empty_if_unnamed(self, kept: Kept) -> None:
-        key = id(kept.instance)
-        ours = 2 + (key in self.held) + (key in self.blocks)
-        if kept.instance is not None and sys.getrefcount(kept.instance) <= ours:
-            del self._kept[key]
-            kept.instance = None
 
     def _hold(self, instance: object) -> Held:
         held = self.held.get(id(instance))

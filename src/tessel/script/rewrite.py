@@ -58,6 +58,9 @@ def _is_literal(node: ast.expr) -> bool:
 def _gated_index(node: ast.expr) -> ast.expr:
     if isinstance(node, ast.Tuple | ast.List):
         node.elts = [_gated_index(item) for item in node.elts]
+    elif isinstance(node, ast.Slice):
+        node.lower = node.lower and _gated("known", node.lower)
+        node.upper = node.upper and _gated("known", node.upper)
     return _gated("known", node)
 
 

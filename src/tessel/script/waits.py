@@ -6,7 +6,7 @@ from typing import Any
 from tessel.script.aliases import Aliases
 from tessel.script.calls import Caller
 from tessel.script.cell import Cell
-from tessel.script.containers import Search, fill
+from tessel.script.containers import Search
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
@@ -42,7 +42,7 @@ class Waiter:
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
-        search = Search(paths=paths and self._files.active)
+        search = Search(paths=paths and self._files.active, thorough=explicit)
         search.add((value,))
         while waiting := [*search.futures, *search.trapped]:
             futures, trapped = search.futures, search.trapped
@@ -52,7 +52,7 @@ class Waiter:
         if search.paths:
             self._files.sync_many(search.paths)
             self._output.catch_up()
-        return fill(value, {}) if search.met_future else value
+        return search.fill(value) if search.met_future else value
 
     def resolve(self, futures: list[Future]) -> None:
         self.update(futures, [])

@@ -1,0 +1,53 @@
+"""References that let go, for objects such as lists and dicts that allow no weak ones."""
+
+import collections
+import sys
+from collections.abc import Callable
+
+_YOUNG, _FIRST_SWEEP = 4, 8
+
+
+class Kept:
+    """Call it to get the object, or None once nothing else refers to that."""
+
+    __slots__ = ("instance",)
+
+    def __init__(self, instance: object) -> None:
+        self.instance = instance
+
+    def __call__(self) -> object:
+        return self.instance
+
+
+class Keeper:
+    """It sweeps by counts alone: what it holds shows in reference counts, and so in calls."""
+
+    def __init__(self, own_references: Callable[[int], int]) -> None:
+        """`own_references` tells, by id, how often the rest of Tessel refers to an object."""
+        self._own_references = own_references
+        self._kept: dict[int, Kept] = {}
+        self._young: collections.deque[Kept] = collections.deque()
+        self._sweep_at = _FIRST_SWEEP
+
+    def keep(self, instance: object) -> Kept:
+        key = id(instance)
+        if (kept := self._kept.get(key)) is None:
+            kept = self._kept[key] = Kept(instance)
+            self._young.append(kept)
+            if len(self._young) > _YOUNG:  # Most are temporaries, and some of those are large.
+                self._empty_if_unnamed(self._young.popleft())
+            if len(self._kept) > self._sweep_at:
+                self.sweep()
+        return kept
+
+    def sweep(self) -> None:
+        for kept in list(self._kept.values()):
+            self._empty_if_unnamed(kept)
+        self._sweep_at = _FIRST_SWEEP + 2 * len(self._kept)
+
+    def _empty_if_unnamed(self, kept: Kept) -> None:
+        key = id(kept.instance)
+        expected = 2 + self._own_references(key)  # With `kept`'s own, and the argument.
+        if kept.instance is not None and sys.getrefcount(kept.instance) <= expected:
+            del self._kept[key]
+            kept.instance = None
