@@ -26,6 +26,11 @@ class Checker:
         self._run = self._expected = None
         self._erased = set()
 
+    @property
+    def _redoing(self):
+        """Whether done tasks have a reason to run again, and their old outputs to go."""
+        return self.edited or self.data_destroyed
+
     def opened(self, run):
         self._run, self._pieces = run, []
         run.expected_values = run.program.sequential()
@@ -125,9 +130,9 @@ class Checker:
             assert len(self._holders[extent]) >= 2, "a task is done with fewer than two copies"
             self.live[number] = self._by_pack[extent.pack][number] = extent
             self.data_destroyed |= not self.copies(extent) and self._world.has_damaged
-        assert not unit.redone or self.edited or self.data_destroyed, "a done task ran again"
+        assert not unit.redone or self._redoing, "a done task ran again"
         for _, fingerprint, ticket, _ in unit.tasks:
-            assert self.edited or ticket not in self._done, "a task is done twice"
+            assert self._redoing or ticket not in self._done, "a task is done twice"
             if fingerprint:
                 self._done[ticket] = fingerprint
             else:
@@ -157,7 +162,7 @@ class Checker:
         del self._by_pack[extent.pack][number]
         for version in [v for v, place in self._places.items() if place == number]:
             del self._places[version]
-            if self.edited or isinstance(run.expected_values[version], int):
+            if self._redoing or isinstance(run.expected_values[version], int):
                 continue
             assert version in run.dropped - run.synced, "the script can still name a freed version"
             for ticket, call in run.program.calls.items():

@@ -44,8 +44,8 @@ class NodeProcess(Process):
         self.pools.append(Workers(self, session))
         return self.pools[-1]
 
-    def low_on_space(self, stored_bytes):
-        return self.drive.full
+    def room(self, stored_bytes):
+        return -1 if self.drive.full else self.world.store_bytes - stored_bytes
 
 
 class Workers:
@@ -88,7 +88,8 @@ class Workers:
         for index, (_, ticket, _, _, versions) in enumerate(body.calls):
             call = self._program.calls[ticket]
             try:
-                read = [values.get(v) or bytes(inputs.read(v)) for v in versions]
+                values.update({v: bytes(inputs.read(v)) for v in versions if v not in values})
+                read = [values[version] for version in versions]
             except CorruptInput as error:
                 return Corrupt(error.extent)
             left = call.seconds

@@ -48,6 +48,7 @@ class World:
             self.random, length, self.random.choice([2, 8, 40]) + count
         )
         self.run = self.caretaker = None
+        self.store_bytes = self.random.choice([50_000, 10**9, 10**9])
         self.faults = Faults(self)
 
     def latency(self, process):

@@ -162,7 +162,7 @@ class MasterProcess:
                 master.graph.skipped,
                 master.dispatcher.estimates.total_seconds,
                 _peak_memory(),
-                master.roster.stored_peak_bytes,
+                master.dispatcher.space.stored_peak_bytes,
             )
         )
         if end.finished and not self._stopped:

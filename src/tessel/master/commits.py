@@ -38,6 +38,7 @@ class Unit:
     number: int = 0
     host: Host | None = None
     cores: int = 0
+    expected_bytes: int = 0
     sent_at: float = 0.0
     fetched: Collection[int] = ()  #: The extents that its node was told to get.
     stage: Stage = Stage.SENT
@@ -69,7 +70,6 @@ class Commits:
         self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
         self._makers: dict[int, Unit] = {}  # By extent, until the unit is in a ledger batch.
         self._open: dict[int, _Open] = {}  # By pack.
-        self._recorded_packs = set(copies.packs)
         self._unproven: dict[Unit, None] = {}
         copies.on_change = self._on_pack_change
         graph.extents.on_dead = self._on_dead
@@ -246,10 +246,6 @@ class Commits:
         if unit.failed:
             tasks[-1] = (tasks[-1][0], 0, *tasks[-1][2:])
         redone = [(t, lineage.unchecked_outputs(t)) for t in unit.tasks if revived and t in revived]
-        if unit.extents and (pack := unit.extents[0].pack) not in self._recorded_packs:
-            self._recorded_packs.add(pack)
-            holders = self._copies.packs[pack]
-            batch.packs[pack] = sorted({*holders.away, *(h.member.name for h in holders.copies)})
         batch.units.append(Done(tasks, redone, unit.numbers.start, unit.extents, unit.stored))
         self._ledger.then(partial(self._done, unit, [task for task, _ in redone]))
 

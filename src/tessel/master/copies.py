@@ -27,6 +27,7 @@ class Pack:
     number: int
     born: float
     sealed: bool = True
+    inherited: bool = False  #: From an earlier run.
     wanted: int = 2
     extents: "array[int]" = field(default_factory=lambda: array("i"))
     live: int = 0
@@ -53,6 +54,8 @@ class Copies:
         self.hosts: dict[str, Host] = {}
         self.packs: dict[int, Pack] = {}
         self.on_change: Callable[[Pack], None] = lambda pack: None
+        self.unseen: set[str] = set()  #: Nodes that earlier runs met, and this one has not.
+        self.live_bytes = 0  #: Of one copy.
         self.position = 0  #: The ledger's length.
         self.caretaker = origin is None  #: It erases nothing, except from a drained node.
         self._extents, self._origin = extents, origin
@@ -77,6 +80,7 @@ class Copies:
         pack = self.packs[extent.pack]
         pack.extents.append(number)
         pack.live += 1
+        self.live_bytes += extent.size
         return number
 
     def packs_of(self, host: Host) -> list[Pack]:
@@ -85,6 +89,7 @@ class Copies:
     def join(self, host: Host, has: list[int]) -> None:
         """A node has connected. Packs that the ledger doesn't know were never committed."""
         self.hosts[host.member.name] = host
+        self.unseen.discard(host.member.name)
         for number in has:
             if number in self.packs:
                 self.distrust(self.packs[number], host)
@@ -163,6 +168,7 @@ class Copies:
         pack = self.packs[self._extents.pack[extent]]
         self._extents.references[extent] = FREED
         pack.live -= 1
+        self.live_bytes -= self._extents.size[extent]
         described, hosts = self._extents[extent], pack.hosts()
         for host in hosts:
             self._to_free[host].extents.append(described)

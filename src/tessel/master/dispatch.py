@@ -14,6 +14,7 @@ from tessel.master.hosts import Host
 from tessel.master.lineage import Lineage
 from tessel.master.placement import Placement, describe_shortfall, weight
 from tessel.master.ready import ReadyQueue
+from tessel.master.space import Space
 from tessel.master.tables import SENT, WAITING
 from tessel.master.units import Plan, Planner
 from tessel.master.writers import Writers
@@ -38,7 +39,7 @@ class Dispatcher:
         self.placement = Placement()
         self.units: dict[int, Unit] = {}  #: Those that nodes have.
         self.notify: Callable[[str], None] = lambda text: None
-        self.tight = False  #: Every node is low on space.
+        self.space = Space(copies)
         self._planner = Planner(graph, self.ready, self.estimates)
         self._planner.stored_anyway = lineage.expected
         self._numbers = itertools.count(1)
@@ -61,11 +62,11 @@ class Dispatcher:
         while placement.takes(graph.ready_count):
             task = self.ready.first()
             allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
-            # Short of space, only what frees some may start beside the most urgent task.
-            if not allowed or (self.tight and self.units and not self.ready.frees(task)):
+            tight = self.space.tight
+            if not allowed or (tight and not self._may_use_reserve(task)):
                 return
             saturated = graph.ready_count + placement.load > placement.cores
-            plan = self._planner.plan(task, placement.cores, saturated=saturated, single=self.tight)
+            plan = self._planner.plan(task, placement.cores, saturated=saturated, single=tight)
             if all(map(self._copies.reachable, plan.fetched)):
                 self._send(plan, allowed, now, urgent or self.ready.awaited in plan.tasks)
             else:
@@ -94,6 +95,7 @@ class Dispatcher:
             unit = Unit([], stage=Stage.SQUASHED)
         kinds = self._graph.tasks.kind
         self.estimates.learn([kinds[task] for task in unit.tasks], outcome)
+        self.estimates.learn_sizes(self._graph, outcome)
         if outcome.failed and (self._lost_input(unit, outcome) or self._may_retry(unit.tasks[-1])):
             self._planner.alone.add(unit.tasks[-1])
             self._commits.squash(unit)
@@ -142,6 +144,15 @@ class Dispatcher:
         for unit in [unit for unit in self.units.values() if unit.host is host]:
             self._commits.squash(unit)
 
+    def _may_use_reserve(self, task: int) -> bool:
+        """Short of space, a task may start if it frees as much as it takes, or must go first."""
+        graph = self._graph
+        return (
+            self.ready.frees(task)[0] >= self.estimates.output_bytes[graph.tasks.kind[task]]
+            or task == graph.settled()
+            or not self.units
+        )
+
     def _lost_input(self, unit: Unit, outcome: Outcome) -> bool:
         """Whether the unit's last task read a version that wasn't stored, as its next try must."""
         producer, stored = self._graph.versions.producer, {entry[0] for entry in outcome.stored}
@@ -175,6 +186,8 @@ class Dispatcher:
         unit = Unit(plan.tasks, next(self._numbers), host, weight(graph.kinds[kind], host))
         self.units[unit.number], unit.sent_at, unit.fetched = unit, now, plan.fetched
         self.placement.charge(host, unit.cores)
+        unit.expected_bytes = plan.output_bytes
+        self.space.expected_bytes += unit.expected_bytes
         self._commits.sent(unit, plan.read)
         wants = [copies.want(extent, host) for extent in plan.fetched]
         host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent))
@@ -200,3 +213,4 @@ class Dispatcher:
         assert unit.host is not None
         del self.units[unit.number]
         self.placement.charge(unit.host, -unit.cores)
+        self.space.expected_bytes -= unit.expected_bytes

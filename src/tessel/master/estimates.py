@@ -1,6 +1,9 @@
 """How long each kind of task takes, learned as the job runs."""
 
-from tessel.wire.work import Outcome
+from collections import Counter
+
+from tessel.master.graph import Graph
+from tessel.wire.work import SMALL_BYTES, Outcome
 
 _UNKNOWN_SECONDS = 1.0  # Long enough that a kind's first tasks get units of their own.
 _CALL_SECONDS = 15e-6  # What a worker spends on a call besides the function.
@@ -11,12 +14,14 @@ class Estimates:
     def __init__(self) -> None:
         self.seconds: list[float] = []  #: A task's mean time, by kind.
         self.overhead: list[float] = []  #: A unit's time for loading and storing, by first kind.
+        self.output_bytes: list[int] = []  #: What a task stores, erring on the high side.
         self.total_seconds = 0.0
         self._samples: list[int] = []
 
     def add_kind(self) -> None:
         self.seconds.append(_UNKNOWN_SECONDS)
         self.overhead.append(0.0)
+        self.output_bytes.append(0)
         self._samples.append(0)
 
     def learn(self, kinds: list[int], outcome: Outcome) -> None:
@@ -34,3 +39,12 @@ class Estimates:
         if kinds:
             overhead = max(0.0, outcome.busy_seconds - total - _CALL_SECONDS * len(kinds))
             self.overhead[kinds[0]] += (overhead - self.overhead[kinds[0]]) / 2
+
+    def learn_sizes(self, graph: Graph, outcome: Outcome) -> None:
+        written: Counter[int] = Counter()
+        for version, _, _, size, _ in outcome.stored:
+            if size > SMALL_BYTES:
+                written[graph.versions.producer[version]] += size
+        for task, size in written.items():
+            kind = graph.tasks.kind[task]
+            self.output_bytes[kind] = max(size, (3 * self.output_bytes[kind] + size) // 4)

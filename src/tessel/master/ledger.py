@@ -34,7 +34,7 @@ class Done(msgspec.Struct, array_like=True, gc=False):
 class Batch(msgspec.Struct, omit_defaults=True):
     epoch: int
     digests: dict[str, int] = {}  #: Of each task function's code, by name.
-    packs: dict[int, list[str]] = {}  #: The nodes that first held each.
+    nodes: list[str] = []  #: Newly met. Any node that the job has met may hold its data.
     units: list[Done] = []
     freed: list[int] = []
     notes: dict[str, bytes] = {}

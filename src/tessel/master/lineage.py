@@ -113,11 +113,14 @@ class Lineage:
         waited = now - absence.since
         if pack.asked or pack.unchecked:
             return True
-        if pack.away and waited > _NOTICE_SECONDS and not absence.announced:
+        away = pack.away | self._copies.unseen if pack.inherited else pack.away
+        if away and waited > _NOTICE_SECONDS and not absence.announced:
             for other in self.absences.values():
                 other.announced = True
-            self._notify(f"waiting for {' or '.join(sorted(pack.away))}, to read what they hold")
-        return waited < ABSENCE_SECONDS and (bool(pack.away) or not all_connected)
+            self._notify(
+                f"waiting for nodes that may hold a needed value: {', '.join(sorted(away)[:8])}"
+            )
+        return waited < ABSENCE_SECONDS and (bool(away) or not all_connected)
 
     def _lose(self, version: int) -> None:
         graph = self._graph

@@ -71,6 +71,7 @@ class Master:
             load_packs(batch, extents, self.copies, now)
             resume.load(batch)
         self.notes = resume.notes
+        self._met = set(self.copies.unseen)
         self.lineage = Lineage(self.graph, self.copies, job.epoch, self._notify)
         self.commits = Commits(self.graph, self.copies, self.ledger, self.lineage)
         self._writers = Writers(job.epoch, self.copies)
@@ -122,6 +123,9 @@ class Master:
     def on_attached(self, host: Host, message: nodes.Attached) -> None:
         self.roster.join(host, message, self.ledger.length + self.ledger.busy, self.now)
         self._writers.join(host)
+        if host.member.name not in self._met:
+            self._met.add(host.member.name)
+            self.ledger.batch.nodes.append(host.member.name)
 
     def on_lost(self, host: Host) -> None:
         host.alive = False
@@ -137,7 +141,7 @@ class Master:
                 self.dispatcher.on_ran(host, message)
             case nodes.Stored(pack, count, stored_bytes):
                 host.strikes = 0
-                self.roster.set_stored_bytes(host, stored_bytes)
+                self.dispatcher.space.set_stored(host, stored_bytes)
                 self.commits.on_stored(pack, count)
             case nodes.Returned():
                 self.dispatcher.on_returned(host, message, self.now)
@@ -180,7 +184,7 @@ class Master:
         urgent = (
             sum(self.graph.unfinished) <= 2 * dispatcher.placement.cores
             or self.window_used > 0.5
-            or dispatcher.tight
+            or dispatcher.space.tight
         )
         dispatcher.dispatch(now, urgent=urgent)
         urgent |= not dispatcher.units and not self.graph.ready_count

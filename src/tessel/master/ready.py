@@ -53,17 +53,19 @@ class ReadyQueue:
         if self._graph.tasks.state[task] == READY:
             heapq.heappush(self._heap, _AWAITED << _TASK_BITS | task)
 
-    def frees(self, task: int) -> int:
-        """Return the earliest producer of a large version that only this task still needs, or 0."""
-        versions, earliest = self._graph.versions, 0
+    def frees(self, task: int) -> tuple[int, int]:
+        """Return the size of the large versions that only this task still needs, and the earliest
+        of it and their producers."""
+        versions, size, earliest = self._graph.versions, 0, task
         for version in self._graph.inputs(task):
             if (
                 version > 0
                 and versions.references[version] == 1
                 and versions.size[version] >= _WORTH_FREEING_BYTES
             ):
-                earliest = min(versions.producer[version], earliest or task)
-        return earliest
+                earliest = min(versions.producer[version], earliest)
+                size += versions.size[version]
+        return size, earliest
 
     def refresh(self, now: float, cores: int) -> None:
         """Find the chains that have become critical, as they grew or as other work ran out."""
@@ -82,7 +84,7 @@ class ReadyQueue:
         self._next_rescan = now + _RESCAN_SECONDS + _RESCAN_SECONDS_A_CHAIN * len(self._chains)
 
     def _push(self, task: int) -> None:
-        priority = self._urgency(task) or self.frees(task) or task
+        priority = self._urgency(task) or self.frees(task)[1]
         if self._graph.tasks.successor[task]:
             self._chains[task] = priority
         heapq.heappush(self._heap, priority << _TASK_BITS | task)

@@ -16,10 +16,11 @@ from tessel.master.ledger import Batch, Done
 
 def load_packs(batch: Batch, extents: Extents, copies: Copies, now: float) -> None:
     """Replay what a batch says of packs and extents."""
-    for number, holders in batch.packs.items():
-        copies.add_pack(Pack(number, now, away=set(holders)))
+    copies.unseen.update(batch.nodes)
     for unit in batch.units:
         for number, extent in enumerate(unit.extents, unit.first_extent):
+            if extent.pack not in copies.packs:
+                copies.add_pack(Pack(extent.pack, now, inherited=True))
             copies.add_extent(extent, number)
     for number in batch.freed:
         # The extents of squashed units are freed without ever having been recorded.

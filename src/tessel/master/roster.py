@@ -23,13 +23,11 @@ class Roster:
         now: float,
     ) -> None:
         self.all_connected = False
-        self.stored_peak_bytes = 0
         self._job, self._copies, self._dispatcher, self._notify = job, copies, dispatcher, notify
         self._hosts = copies.hosts
         self._members: set[str] = set()
         self._began = self._last_usable = now
-        self._gathered = self._surveyed = self._enough = False
-        self._stored_bytes = 0
+        self._gathered = self._surveyed = self._enough = self._all_low = False
 
     def on_members(self, members: list[Member], now: float) -> None:
         self._members = {member.name for member in members}
@@ -54,16 +52,16 @@ class Roster:
             self.refresh(host, now)
 
     def leave(self, host: Host, now: float) -> None:
-        self.set_stored_bytes(host, 0)
+        self._dispatcher.space.leave(host)
         self.refresh(host, now)
         self._copies.leave(host)
         self._review(now)
 
     def on_usage(self, host: Host, usage: Usage, now: float) -> None:
-        changed = host.low_on_space != usage.low_on_space
-        host.share, host.low_on_space = usage.share, usage.low_on_space
-        self.set_stored_bytes(host, usage.stored_bytes)
-        if changed:
+        host.share, was_low = usage.share, host.low_on_space
+        self._dispatcher.space.set_stored(host, usage.stored_bytes)
+        self._dispatcher.space.set_room(host, usage.room)
+        if host.low_on_space != was_low:
             self._review(now)
         self.refresh(host, now)
 
@@ -77,11 +75,6 @@ class Roster:
         self.refresh(host, now)
         self._dispatcher.abandon(host)
 
-    def set_stored_bytes(self, host: Host, stored_bytes: int) -> None:
-        self._stored_bytes += stored_bytes - host.stored_bytes
-        host.stored_bytes = stored_bytes
-        self.stored_peak_bytes = max(self.stored_peak_bytes, self._stored_bytes)
-
     def surveyed(self, now: float) -> bool:
         return now - self._began > _SURVEY_SECONDS or self._surveyed
 
@@ -90,7 +83,7 @@ class Roster:
             self._enough
             and host.alive
             and not (host.unfit or host.member.draining or now < host.benched_until)
-            and (self._dispatcher.tight or not host.low_on_space)
+            and (self._all_low or not host.low_on_space)
         )
         self._dispatcher.placement.update(host, usable)
 
@@ -117,10 +110,10 @@ class Roster:
         self._gathered |= self.all_connected or now - self._began > _GATHER_SECONDS
         staying = [host for host in hosts.values() if not host.member.draining]
         enough = self._gathered and len(staying) >= 2
-        tight = all(host.low_on_space or host.unfit for host in staying)
-        if (enough, tight) == (self._enough, self._dispatcher.tight):
+        all_low = all(host.low_on_space or host.unfit for host in staying)
+        if (enough, all_low) == (self._enough, self._all_low):
             return False
-        self._enough, self._dispatcher.tight = enough, tight
+        self._enough, self._all_low = enough, all_low
         for host in hosts.values():
             self.refresh(host, now)
         return True

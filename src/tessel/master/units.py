@@ -15,6 +15,7 @@ from tessel.wire.work import SMALL_BYTES, Body, Call
 
 _MAX_TASKS = 8192
 _MAX_ARGUMENT_BYTES = _MAX_INLINE_BYTES = 8 * 2**20
+_MAX_OUTPUT_BYTES = 2 * 2**20
 _BATCH_SECONDS = 0.01
 _NOT_WORTH_SPREADING_SECONDS = 0.001
 # A chain's unit is long enough to make loading and storing cheap, and short beside the whole job.
@@ -28,6 +29,7 @@ _MIN_PATIENCE_SECONDS = 0.1
 class Plan:
     tasks: list[int]
     seconds: float  #: Expected.
+    output_bytes: int  #: Expected.
     body: Body
     fetched: dict[int, int]  #: The extents that the node needs, each with its index.
     read: set[int]  #: Those, and the extents of inline inputs.
@@ -72,6 +74,7 @@ class Planner:
                 or classes[kinds[task]] != wanted
                 or spent + seconds[kinds[task]] > _BATCH_SECONDS
                 or task in self.alone
+                or heads * self._estimates.output_bytes[kinds[task]] > _MAX_OUTPUT_BYTES
                 or tasks.arguments[task + 1] - tasks.arguments[task] > _MAX_ARGUMENT_BYTES // 1024
             ):
                 break
@@ -88,7 +91,7 @@ class Planner:
         )
         affordable = self._ready.horizon / _HORIZON_OVER_CHAIN if saturated else _MAX_CHAIN_SECONDS
         budget = max(_BATCH_SECONDS, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
-        argument_bytes = 0
+        argument_bytes = output_bytes = 0
         while (link := tasks.successor[task]) and len(members) < _MAX_TASKS:
             kind = tasks.kind[link]
             argument_bytes += tasks.arguments[link + 1] - tasks.arguments[link]
@@ -97,6 +100,7 @@ class Planner:
                 or spent + estimates.seconds[kind] > budget
                 or self._classes[kind] != wanted
                 or argument_bytes > _MAX_ARGUMENT_BYTES
+                or output_bytes > _MAX_OUTPUT_BYTES
                 or tasks.cause[link]
                 or link in self.alone
             ):
@@ -108,10 +112,24 @@ class Planner:
             # With cores to spare, the task's other readers mustn't wait for the rest of the unit.
             if inside != tasks.waiting[link] or not (saturated or self._only_reader(task, link)):
                 break
+            if estimates.output_bytes[tasks.kind[task]]:
+                output_bytes += self._stored_bytes(task)
             tasks.state[link], members[link] = SENT, None
             spent += estimates.seconds[kind]
             task = link
         return spent
+
+    def _stored_bytes(self, task: int) -> int:
+        """Guess what a link stores: nothing, if only the next link needs its outputs."""
+        references = self._graph.versions.references
+        for version in self._graph.outputs(task):
+            if references[version] > self._in_chain(version, task):
+                return self._estimates.output_bytes[self._graph.tasks.kind[task]]
+        return 0
+
+    def _in_chain(self, version: int, task: int) -> bool:
+        edge = self._graph.versions.last_edge[version]
+        return bool(edge) and self._graph.edges.task[edge] == self._graph.tasks.successor[task]
 
     def _only_reader(self, task: int, reader: int) -> bool:
         edges, last_edge = self._graph.edges, self._graph.versions.last_edge
@@ -144,7 +162,12 @@ class Planner:
         checked = self.stored_anyway
         unstored = [v for v, count in outside.items() if not count and v not in checked]
         patience = max(_MIN_PATIENCE_SECONDS, 2 * seconds)
-        plan = Plan(members, seconds, Body(calls, unstored, {}, {}, patience), {}, set())
+        sizes, producer = self._estimates.output_bytes, graph.versions.producer
+        storing = {producer[v] for v, count in outside.items() if count} if any(sizes) else ()
+        output_bytes = sum([sizes[kind[task]] for task in storing])
+        plan = Plan(
+            members, seconds, output_bytes, Body(calls, unstored, {}, {}, patience), {}, set()
+        )
         inline_bytes = 0
         for version in needed:
             inline_bytes += self._locate(

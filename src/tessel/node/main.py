@@ -27,8 +27,8 @@ from tessel.wire.nodes import ToNode
 
 STORE_FORMAT = 1
 _TICK_SECONDS = 0.1
-_LOW_SPACE_FRACTION = 0.2
-_LOW_SPACE_MAX_BYTES = 4 * 2**30
+_RESERVE_PARTS = 4  # One of this many parts of the store.
+_MAX_RESERVE_BYTES = 4 * 2**30
 
 log = logging.getLogger(__name__)
 
@@ -68,11 +68,13 @@ class DataDirectory:
     def after(self, seconds: float, action: Callable[[], None]) -> object:
         return asyncio.get_running_loop().call_later(seconds, action)
 
-    def low_on_space(self, stored_bytes: int) -> bool:
+    def room(self, stored_bytes: int) -> int:
+        """The reserve is for each job's oldest task, for tasks that free space, and for repair."""
         disk = shutil.disk_usage(self._packs)
-        if self._limit and stored_bytes > self._limit * (1 - _LOW_SPACE_FRACTION):
-            return True
-        return disk.free < min(disk.total * _LOW_SPACE_FRACTION, _LOW_SPACE_MAX_BYTES)
+        room = disk.free - min(disk.total // _RESERVE_PARTS, _MAX_RESERVE_BYTES)
+        if self._limit:
+            return min(room, self._limit - self._limit // _RESERVE_PARTS - stored_bytes)
+        return room
 
 
 def run_node(

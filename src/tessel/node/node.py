@@ -1,6 +1,6 @@
 """A node's decisions, apart from its sockets, files and processes: who may do what to which job."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 
@@ -21,7 +21,7 @@ class Machine(Protocol):
     def open_disk(self, job: str) -> Disk: ...
     def make_workers(self, session: Session) -> Workers: ...
     def after(self, seconds: float, action: Callable[[], None]) -> object: ...
-    def low_on_space(self, stored_bytes: int) -> bool: ...
+    def room(self, stored_bytes: int) -> int: ...
 
 
 class Node:
@@ -75,9 +75,7 @@ class Node:
             data.transfers.tick(now)
             data.shelf.reclaim()
         if self._sessions:
-            low_on_space = self._machine.low_on_space(self._stored_bytes())
-            for session in self._sessions.values():
-                session.report(low_on_space)
+            self._report(self._sessions.values())
 
     def status(self) -> NodeStatus:
         sent = self._sent_bytes + sum(data.transfers.sent_bytes for data in self._jobs.values())
@@ -127,6 +125,12 @@ class Node:
                 self._machine.make_workers,
                 self._machine.after,
             )
+            self._report([self._sessions[line]])
+
+    def _report(self, sessions: Iterable[Session]) -> None:
+        room = self._machine.room(self._stored_bytes())
+        for session in sessions:
+            session.report(room)
 
     def _disconnect(self, data: JobData) -> None:
         lines = [line for line, session in self._sessions.items() if session.data is data]

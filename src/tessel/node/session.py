@@ -112,8 +112,10 @@ class Session:
             case Returned():
                 self.line.send(news)
 
-    def report(self, low_on_space: bool) -> None:
-        usage = Usage(self._cores.share(self._tenant), self.data.shelf.stored_bytes, low_on_space)
+    def report(self, room: int) -> None:
+        # Rounded down to its top five bits, so that others' use of the disk isn't constant news.
+        room &= -1 << max(0, room.bit_length() - 5)
+        usage = Usage(self._cores.share(self._tenant), self.data.shelf.stored_bytes, room)
         if usage != self._usage:
             self._usage = usage
             self.line.send(usage)

@@ -198,7 +198,7 @@ class Held(Message):
 class Usage(Message):
     share: int  #: Cores that the job can count on.
     stored_bytes: int
-    low_on_space: bool
+    room: int  #: Bytes that the node can take before it is into its reserve. May be negative.
 
 
 class Stderr(Message):

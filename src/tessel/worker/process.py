@@ -38,7 +38,7 @@ class Worker:
         self._channel = Channel(node, Define | Work)
         self._executor = Executor(folder)
         self._outbox = str(outbox)
-        self._verified: set[str] = set()
+        self._verified: set[tuple[str, int]] = set()
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()

@@ -1,6 +1,7 @@
 """A unit's view of the node's store: where its inputs are, and where its outputs go."""
 
 import math
+import os
 from collections.abc import Sequence
 
 from tessel.store.parts import Buffer, checksum, make_part, move_to_part, read_private, remove_files
@@ -20,7 +21,9 @@ class CorruptInput(BaseException):
 class Inputs:
     """The stored versions that a unit reads."""
 
-    def __init__(self, body: Body, extents: list[tuple[str, int]], verified: set[str]) -> None:
+    def __init__(
+        self, body: Body, extents: list[tuple[str, int]], verified: set[tuple[str, int]]
+    ) -> None:
         self._inline, self._places, self._extents = body.inline, body.places, extents
         self._verified = verified  # Large files that this process has checked already.
 
@@ -37,15 +40,16 @@ class Inputs:
         extent, start, size, expected = self._places[version]
         path, offset = self._extents[extent]
         try:
+            file = (path, os.stat(path).st_ctime_ns) if size >= LARGE_BYTES else None
             view = read_private(path, offset + start, size)
         except (FileNotFoundError, ValueError) as error:  # ValueError: the file is empty.
             raise CorruptInput(extent) from error
-        if len(view) != size or (path not in self._verified and checksum(view) != expected):
+        if len(view) != size or (file not in self._verified and checksum(view) != expected):
             raise CorruptInput(extent)
-        if size >= LARGE_BYTES:
+        if file:
             if len(self._verified) > _MAX_REMEMBERED:
                 self._verified.clear()
-            self._verified.add(path)
+            self._verified.add(file)
         return view if size > SMALL_BYTES else bytes(view)
 
 

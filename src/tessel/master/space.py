@@ -1,0 +1,41 @@
+"""Store space, the second window.
+
+The nodes report their room a few times a second, and a job can fill a disk between two reports. So
+the master keeps its own account: what is live, and what the tasks in flight are likely to write.
+"""
+
+from tessel.master.copies import Copies
+from tessel.master.hosts import Host
+
+_COPIES_IN_FLIGHT = 3  # Two, and one on the reader's node.
+
+
+class Space:
+    def __init__(self, copies: Copies) -> None:
+        self.stored_bytes = self.stored_peak_bytes = 0
+        self.expected_bytes = 0  #: Of the units that nodes have.
+        self._copies = copies
+        self._capacity: dict[Host, int] = {}  # What the job could have on each, reserves apart.
+        self._total = 0
+
+    @property
+    def tight(self) -> bool:
+        used = max(self.stored_bytes, 2 * self._copies.live_bytes)
+        return (
+            bool(self._capacity) and used + _COPIES_IN_FLIGHT * self.expected_bytes >= self._total
+        )
+
+    def set_stored(self, host: Host, stored_bytes: int) -> None:
+        self.stored_bytes += stored_bytes - host.stored_bytes
+        host.stored_bytes = stored_bytes
+        self.stored_peak_bytes = max(self.stored_peak_bytes, self.stored_bytes)
+
+    def set_room(self, host: Host, room: int) -> None:
+        host.low_on_space = room < 0
+        self._total -= self._capacity.get(host, 0)
+        self._capacity[host] = host.stored_bytes + max(room, 0)
+        self._total += self._capacity[host]
+
+    def leave(self, host: Host) -> None:
+        self.set_stored(host, 0)
+        self._total -= self._capacity.pop(host, 0)
