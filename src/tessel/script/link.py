@@ -26,6 +26,7 @@ DEFAULT_WINDOW_BYTES = 768 * 10**6
 MAX_ARGUMENT_BYTES = 64 * 2**20
 _BATCH_BYTES = 128 * 1024
 _LINGER_SECONDS = 0.0005
+_BURST_CALLS, _BURST_SECONDS = 8, 0.005
 _IDLE_FLUSH_SECONDS = 0.1
 _FIXED_COST = wire.window_cost(0, 0, 0)
 _OUTPUT_COST = wire.window_cost(0, 0, 1) - _FIXED_COST
@@ -258,7 +259,10 @@ class Link:
     def _flush_when_idle(self) -> None:
         while self._stopped is None:
             self._unsent.wait(0 if self._calls else _IDLE_FLUSH_SECONDS)
+            submitted = self.submitted
             time.sleep(_LINGER_SECONDS)
+            if self.submitted > submitted + _BURST_CALLS:
+                time.sleep(_BURST_SECONDS)  # Each batch costs both processes, so let this one grow.
             self._unsent.clear()
             self.flush()
 
