@@ -13,6 +13,7 @@ from tessel.launch import embedded, processes
 from tessel.launch.plans import launcher_of
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import CancelJob
+from tessel.wire.wording import harmless
 
 Job = Annotated[str, typer.Argument(metavar="JOB", help="Its name, or the start of its id.")]
 AnyUser = Annotated[bool, typer.Option("--any-user", help="Allow another user's job.")]
@@ -20,7 +21,7 @@ AnyUser = Annotated[bool, typer.Option("--any-user", help="Allow another user's 
 
 def jobs(directory: options.OptionalDirectory = None, json: options.Json = False) -> None:
     """List the unfinished jobs."""
-    found = [job for job, _ in _all_jobs(directory)]
+    found = [job for job, _ in all_jobs(directory)]
     if json:
         print(msgspec.json.format(msgspec.json.encode(found)).decode())
     else:
@@ -74,11 +75,11 @@ def logs(
     found = launcher_of(cluster).logs(names, lines, mention)
     for name in names:
         for line in found[name]:
-            print(f"{name}: {tables.harmless(line)}")
+            print(f"{name}: {harmless(line)}")
 
 
 def _own_job(text: str, directory: Path | None, any_user: bool) -> tuple[JobState, Cluster]:
-    known, user = _all_jobs(directory), getpass.getuser()
+    known, user = all_jobs(directory), getpass.getuser()
     matches = [(job, cluster) for job, cluster in known if job.name == text] or [
         (job, cluster) for job, cluster in known if text and job.id.startswith(text.lower())
     ]
@@ -92,7 +93,7 @@ def _own_job(text: str, directory: Path | None, any_user: bool) -> tuple[JobStat
     return matches[0]
 
 
-def _all_jobs(directory: Path | None) -> list[tuple[JobState, Cluster]]:
+def all_jobs(directory: Path | None) -> list[tuple[JobState, Cluster]]:
     if directory is None:
         return [(job, Cluster(path)) for path in embedded.folders() for job in _embedded(path)]
     cluster = Cluster(directory)

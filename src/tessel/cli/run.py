@@ -18,6 +18,8 @@ def run_script(words: list[str]) -> NoReturn:
         parser.error("name the script to run")
     if not os.path.exists(command[0]):
         parser.error(f"there is no script {command[0]}")
+    if given.trace and (given.sequential or given.check):
+        parser.error("--trace shows a parallel run, so it cannot go with --sequential or --check")
 
     from tessel.script.options import RunOptions
     from tessel.script.runner import run
@@ -33,6 +35,9 @@ def run_script(words: list[str]) -> NoReturn:
             report=given.report,
             sequential=given.sequential,
             check=given.check,
+            trace=given.trace,
+            graph=given.graph,
+            quiet=given.quiet,
         )
     )
 
@@ -54,6 +59,9 @@ def _parser() -> argparse.ArgumentParser:
     add("--fresh", action="store_true", help="discard an unfinished job of this name")
     add("--window", type=_size, metavar="SIZE", help="cap the graph's memory, such as 64MB")
     add("--report", type=Path, metavar="FILE", help="write the run's figures here, as JSON")
+    add("--trace", type=Path, metavar="FILE", help="write a timeline here, for Chrome or Perfetto")
+    add("--graph", type=Path, help=argparse.SUPPRESS)  # For `tessel graph`.
+    add("--quiet", action="store_true", help="show no progress (or set TESSEL_PROGRESS=off)")
     add("--sequential", action="store_true", help="run line by line in one process")
     add("--check", action="store_true", help="also report wrong declarations and missing syncs")
     return parser

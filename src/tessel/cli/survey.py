@@ -11,6 +11,7 @@ from tessel.launch import processes
 from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_client import HeadClient
+from tessel.wire.insight import Insight
 
 _ANSWER_SECONDS = 3.0
 
@@ -56,6 +57,7 @@ class JobState(msgspec.Struct):
     skipped: int = 0
     running: int = 0
     failed: int = 0
+    insight: Insight | None = None
 
 
 class ClusterState(msgspec.Struct):

@@ -9,6 +9,7 @@ from rich.text import Text
 
 from tessel.cli.survey import HeadState, JobState, NodeState
 from tessel.wire.sizes import format_size
+from tessel.wire.wording import harmless
 
 SHORT_ID = 8
 
@@ -58,8 +59,3 @@ def _show(headings: list[str], rows: Iterable[list[object]]) -> None:
     if not console.is_terminal:
         console.width = 10_000  # One line for each row, for grep.
     console.print(table)
-
-
-def harmless(text: str) -> str:
-    """Return text that may come from a user in a form that cannot steer the terminal."""
-    return text if text.isprintable() else repr(text)

@@ -14,3 +14,6 @@ class RunOptions(NamedTuple):
     report: Path | None = None
     sequential: bool = False
     check: bool = False
+    trace: Path | None = None
+    graph: Path | None = None
+    quiet: bool = False

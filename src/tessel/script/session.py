@@ -20,6 +20,7 @@ from tessel.script.future import Hooks
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.options import RunOptions
 from tessel.script.output import Output
+from tessel.script.progress import Progress
 from tessel.script.sites import Sites
 from tessel.values.report import read_report
 from tessel.values.setup import make_setup
@@ -51,6 +52,7 @@ class Session(engine.Engine):
             fresh=options.fresh,
             window=options.window or DEFAULT_WINDOW_BYTES,
         )
+        self._progress = Progress(link, options, started)
         self._sites = Sites(link)
         self._failures = Failures(self._sites, lambda ticket: self._files.caught(ticket))
         raise_error = self._failures.raise_error
@@ -101,6 +103,7 @@ class Session(engine.Engine):
             error = late
         finished = finished or not self.is_resumable
         with contextlib.ExitStack() as cleanup:
+            cleanup.callback(self._progress.close)
             if self._waiter is not None:
                 cleanup.callback(self._waiter.objects.close)
             if embedded := self._embedded:

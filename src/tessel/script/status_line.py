@@ -31,8 +31,8 @@ class StatusLine:
 
     def show(self, text: str) -> None:
         """`text` must be printable ASCII."""
-        if os.tcgetpgrp(self._descriptor) != os.getpgrp():
-            self.hide()  # The script is in the background, and the terminal is somebody else's.
+        if self._is_in_background():
+            self.hide()
             return
         if self._guard is None:
             # Its input ends when this process does, even by kill -9. It then mends the terminal.
@@ -54,3 +54,9 @@ class StatusLine:
                 self._guard.kill()
             self._guard = self._size = None
             os.write(self._descriptor, _RELEASE.encode())
+
+    def _is_in_background(self) -> bool:
+        try:
+            return os.tcgetpgrp(self._descriptor) != os.getpgrp()
+        except OSError:  # It is not our controlling terminal, so there is no job control.
+            return False

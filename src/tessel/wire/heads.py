@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from tessel.wire.framing import Address, Message, Record
+from tessel.wire.insight import Insight
 
 MAX_ENTRY_BYTES = 2**20
 MAX_NAME_CHARACTERS = 8192
@@ -50,6 +51,7 @@ class JobStatus(Record):
     skipped: int
     running: int
     failed: int
+    insight: Insight | None = None
 
 
 class Job(_Fixed, frozen=True):
@@ -216,6 +218,8 @@ class Standing(Message):
     #: While waiting or electing: the term and index at which its log ends, if it has a sound one.
     log_end: tuple[int, int] | None = None
     founded: bool = False  #: This head knows that the cluster's etcd has run before.
+    #: While serving: what the audit of its data found. etcd itself accepts many kinds of damage.
+    data: Literal["unchecked", "sound", "damaged"] = "unchecked"
 
 
 Answer = Done | Found | Opened | Page | Refused | Unavailable | Overview | Standing

@@ -1,11 +1,78 @@
-"""What a master tells people about a run."""
+"""What a master tells people about a run, and what it needs from the script for that."""
 
-from tessel.wire.framing import Message
+from typing import Literal
+
+import msgspec
+
+from tessel.wire.framing import Message, Record
+
+#: What the script is doing: running, or waiting for the window, for results, or at its end.
+Activity = Literal["running", "window", "results", "end"]
 
 
-class Observe(Message):
-    """Script to observer."""
+class Doing(Message):
+    """A sample of what the script does. It holds until the next."""
+
+    activity: Activity = "running"
+    site: str = ""  #: The `file:line` that waits.
+    repeats: int = 0  #: How often that line has waited before, with new calls in between.
+
+
+class Recording(Message):
+    """Asks for files that describe the run. An empty path asks for none."""
+
+    trace: str
+    graph: str
+
+
+Observe = Doing | Recording
+
+
+class Limit(msgspec.Struct):
+    """One reason why slots are not running the user's functions."""
+
+    cause: str
+    site: str  #: `file:line`, or empty if no line is to blame.
+    source: str  #: That line's text.
+    recent: float  #: The share of all slots' time that it cost in the last minute or so,
+    overall: float  #: and since the run began.
+    problem: str
+    remedy: str
+
+
+class Insight(msgspec.Struct):
+    """How a run is going, beyond its counts of tasks."""
+
+    seconds: float
+    slots: int  #: On the nodes in reach.
+    busy_slots: int
+    rate: float  #: Tasks done in a second, lately.
+    seconds_left: float | None  #: For the tasks submitted so far.
+    ideal_seconds: float  #: What the done tasks need if every slot runs one all the time.
+    activity: Activity
+    window_used: float
+    stored_bytes: int
+    packs: int
+    short_packs: int  #: Those with live data and fewer than two whole copies in reach.
+    limits: list[Limit]  #: The worst of late comes first.
+
+
+class Failed(Record):
+    """A task that has just failed for good."""
+
+    task: str  #: Its name and line.
+    ticket: int
 
 
 class Snapshot(Message):
-    """Observer to script."""
+    """Sent to the script twice a second, and at its end."""
+
+    submitted: int
+    done: int
+    skipped: int
+    running: int
+    waiting: int
+    failed: int
+    insight: Insight
+    failures: list[Failed]  #: Since the last snapshot; only each line's first few.
+    lost_nodes: list[str]  #: Since the last snapshot.

@@ -1,29 +1,139 @@
-"""Watching a run for the people who wait on it. Nothing here changes what the master does."""
+"""Watching a run for the people who wait on it. Nothing here changes what the master does.
 
+The work is per tick and per unit. Only a trace costs something for each task.
+"""
+
+from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 
+from tessel.master.commits import Unit
+from tessel.master.hosts import Halt
 from tessel.master.master import Master
+from tessel.master.observer import drawing
+from tessel.master.observer.losses import Losses
+from tessel.master.observer.pace import Pace
+from tessel.master.observer.spans import Spans
+from tessel.master.observer.trace import Trace
 from tessel.wire.framing import Message
 from tessel.wire.heads import JobStatus
-from tessel.wire.insight import Observe
+from tessel.wire.insight import Doing, Failed, Insight, Observe, Snapshot
+from tessel.wire.script import Notice
+
+_SNAPSHOT_SECONDS = 0.5
+_SECONDS_A_PACK = 1e-4  # Between counts of the packs, which then take under 1% of the time.
+_FAILURES_A_LINE = 3
 
 
 class Observer:
     def __init__(self, master: Master, to_script: Callable[[Message], None]) -> None:
-        self._master, self._to_script = master, to_script
+        self._master, self._to_script, self._began = master, to_script, master.now
+        self._spans, self._losses, self._pace = Spans(), Losses(master), Pace(master)
+        self._trace: Trace | None = None
+        self._graph_file = ""
+        self._failures: list[Failed] = []
+        self._failures_by_site: Counter[int] = Counter()
+        self._nodes: set[str] = set()
+        self._short_packs, self._next_pack_count = 0, 0.0
+        self._next_snapshot = master.now + _SNAPSHOT_SECONDS
+        self._latest = self._snapshot()
+        master.commits.on_done = self._on_done
 
     def on_message(self, message: Observe) -> None:
         """Take in a message from the script."""
+        if isinstance(message, Doing):
+            self._losses.doing = message
+            return
+        self._graph_file = message.graph
+        if message.trace:
+            self._trace = Trace(message.trace, self._master.graph, self._began)
 
     def tick(self) -> None:
-        """Called 50 times a second."""
+        """Call many times a second."""
+        self._losses.sample()
+        if self._graph_file and drawing.is_too_large(self._master.graph):
+            raise Halt(
+                f"the graph is too large to draw: the limits are {drawing.MAX_TASKS} tasks and"
+                f" {drawing.MAX_EDGES} edges. Draw a smaller case, or use `tessel run --trace`."
+            )
+        if self._master.now >= self._next_snapshot:
+            self._publish()
 
     def close(self) -> None:
         """The run is ending."""
+        self._publish()
+        if self._graph_file and not drawing.is_too_large(self._master.graph):
+            Path(self._graph_file).write_text(drawing.draw(self._master.graph), errors="replace")
 
     def status(self) -> JobStatus:
-        graph, dispatcher = self._master.graph, self._master.dispatcher
-        submitted = graph.count - 1
-        done = max(0, submitted - sum(graph.unfinished) - graph.failed)
-        running = min(len(dispatcher.units), dispatcher.placement.cores)
-        return JobStatus(submitted, done, graph.skipped, running, graph.failed)
+        last = self._latest
+        counts = last.submitted, last.done, last.skipped, last.running, last.failed
+        return JobStatus(*counts, last.insight)
+
+    def _publish(self) -> None:
+        self._next_snapshot = self._master.now + _SNAPSHOT_SECONDS
+        self._latest = self._snapshot()
+        self._to_script(self._latest)
+        for name in self._latest.lost_nodes:
+            self._record(Trace.mark, f"lost node {name}", self._master.now)
+        self._record(Trace.flush)
+
+    def _snapshot(self) -> Snapshot:
+        master, losses, pace = self._master, self._losses, self._pace
+        losses.review()
+        pace.update()
+        hosts, placement = master.copies.hosts, master.dispatcher.placement
+        lost, self._nodes = sorted(self._nodes - hosts.keys()), set(hosts)
+        failures, self._failures = self._failures, []
+        insight = Insight(
+            seconds=master.now - self._began,
+            slots=losses.slots,
+            busy_slots=min(placement.load, placement.cores),
+            rate=pace.rate,
+            seconds_left=pace.seconds_left,
+            ideal_seconds=losses.ideal_seconds,
+            activity=losses.doing.activity,
+            window_used=min(max(master.window_used, 0.0), 1.0),
+            stored_bytes=sum(host.stored_bytes for host in hosts.values()),
+            packs=len(master.copies.packs),
+            short_packs=self._count_short_packs(),
+            limits=losses.limits(),
+        )
+        counts = pace.submitted, pace.done, pace.skipped, pace.running, pace.waiting
+        return Snapshot(*counts, master.graph.failed, insight, failures, lost)
+
+    def _count_short_packs(self) -> int:
+        now, packs = self._master.now, self._master.copies.packs.values()
+        if now >= self._next_pack_count:
+            self._next_pack_count = now + _SECONDS_A_PACK * len(packs)
+            self._short_packs = sum(
+                sum(not lacking for lacking in pack.copies.values()) < 2
+                for pack in packs
+                if pack.live
+            )
+        return self._short_packs
+
+    def _on_done(self, unit: Unit) -> None:
+        span = self._spans.measure(unit, self._master.now)
+        if span is not None:
+            self._losses.on_span(span)
+            self._record(Trace.add, span)
+        if unit.failed:
+            self._on_failure(unit.tasks[-1])
+
+    def _on_failure(self, task: int) -> None:
+        graph = self._master.graph
+        if crash := graph.crashes.get(task):
+            self._record(Trace.mark, f"{graph.describe(task)} {crash}", self._master.now)
+        self._failures_by_site[graph.tasks.site[task]] += 1
+        if self._failures_by_site[graph.tasks.site[task]] <= _FAILURES_A_LINE:
+            self._failures.append(Failed(graph.describe(task), graph.tasks.ticket[task]))
+
+    def _record(self, method: Callable[..., None], *arguments: object) -> None:
+        """Call a method of the trace, if there is one. A run is worth more than its trace."""
+        if self._trace is not None:
+            try:
+                method(self._trace, *arguments)
+            except OSError as error:
+                self._trace = None
+                self._to_script(Notice(f"the trace ends here: {error}"))

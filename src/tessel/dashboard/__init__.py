@@ -1,0 +1,1 @@
+"""A read-only web page about a cluster, and its metrics for Prometheus."""

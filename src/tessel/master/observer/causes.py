@@ -1,0 +1,85 @@
+"""What can keep slots from running the user's functions, and what to tell the user about each."""
+
+from enum import Enum
+
+
+class Cause(Enum):
+    """Each has a problem and a remedy. `{task}` is a function's name."""
+
+    WRITE_CHAIN = (
+        "each call of {task} waits for the one before, whose written argument it reads",
+        "If the task only adds to that argument, declare it Accumulate: the calls then run in"
+        " parallel. If it overwrites all of it, declare it Write. Otherwise run more chains at"
+        " once, or give the task more cores.",
+    )
+    RESULT_CHAIN = (
+        "each call of {task} waits for the result of an earlier one",
+        "If the calls combine results, add them to an Accumulate argument instead. Otherwise run"
+        " more chains at once, or give the task more cores.",
+    )
+    REPLAY = (
+        "Accumulate updates are applied one after another, and that takes longer than making them",
+        "Add less in each task: reduce the data first, or use several accumulators.",
+    )
+    SYNC_IN_LOOP = (
+        "the script syncs here again and again, and submits nothing while it waits",
+        "Move the sync out of the loop: keep the futures in a list, and sync the list afterwards."
+        " Printing or testing a result is a sync too, and so is a `try` around a call.",
+    )
+    FEW_TASKS = (
+        "there are fewer tasks than slots while the script waits for {task}",
+        "Split long tasks, submit the longest first, give them more cores, or submit other work"
+        " before the sync.",
+    )
+    WINDOW = (
+        "the window is full of tasks that must wait, so later calls cannot be submitted",
+        "Raise --window, or order the loops so that independent calls come close together.",
+    )
+    SCRIPT = (
+        "the script's own code, at or after this line, is slow to reach the next call",
+        "Move that work into a task. Hand a large argument over once, with tessel.put.",
+    )
+    SHORT_TASKS = (
+        "calls of {task} are so short that handling them takes longer than running them",
+        "Do more in each call. A few milliseconds is enough.",
+    )
+    TRANSFER = (
+        "{task} waits for large inputs to be transferred from other nodes",
+        "Pass only the part that the task needs, or do more work in each call.",
+    )
+    STORING = (
+        "{task} spends its time on loading its inputs and storing its outputs",
+        "Pass and return less data, or do more work in each call.",
+    )
+    CLAIM = (
+        "{task} claims so many cores, or so much memory, that slots beside it stay empty",
+        "Lower its cores= or memory=, to a figure that divides a node's.",
+    )
+    MISSING_INPUT = (
+        "a missing input, made by {task}, is on nodes that are out of reach",
+        "Start those nodes again; `tessel status` lists them. Otherwise it is soon made again.",
+    )
+    REMAKING = (
+        "a missing input is being made again, by done calls of {task}",
+        "Nothing. The run speeds up once it is back.",
+    )
+    FAIR_SHARE = (
+        "other jobs are using the nodes, and this one has its fair share",
+        "Wait for them, or add nodes. `tessel jobs` lists them.",
+    )
+    DISKS = (
+        "nodes are low on disk space, so tasks are held back",
+        "Make room or add nodes. Use tessel.scratch for files that need not be kept, and let go of"
+        " results that the script no longer needs.",
+    )
+    NODES = (
+        "nodes are out of reach, draining, or unable to run this job's tasks",
+        "See `tessel status`. `tessel up` starts nodes that are down; a job needs two.",
+    )
+    START = (
+        "workers are starting, and importing what the tasks need",
+        "Nothing. It happens once on each node.",
+    )
+
+    def __init__(self, problem: str, remedy: str) -> None:
+        self.problem, self.remedy = problem, remedy

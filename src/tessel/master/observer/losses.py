@@ -1,0 +1,190 @@
+"""Where the slots' time goes when it doesn't go to the user's functions.
+
+Everything is counted in seconds of the whole cluster, so useful time and losses add up to about the
+time that has passed. Two measurements cover it. Slots that have *no unit* are sampled, and blamed
+on whatever keeps tasks from being ready just then. Slots that *have a unit* are accounted for when
+it commits: it waited for inputs, loaded and stored, or ran. Neither looks at each task.
+"""
+
+import linecache
+import math
+from collections import defaultdict
+
+from tessel.master.master import Master
+from tessel.master.observer.causes import Cause
+from tessel.master.observer.spans import Span
+from tessel.master.tables import DONE
+from tessel.wire.insight import Doing, Limit
+from tessel.wire.work import LARGE_BYTES
+
+HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
+MEMORY_SECONDS = 30.0  #: How fast "lately" forgets.
+_CHAIN_LINKS = 4
+_SHORT_SECONDS = 0.002
+_BUSY_CALLS_A_SECOND = 5000  # A script that submits this many does little else.
+_SLOWEST_BYTES_A_SECOND = 10e6  # A longer delay than this explains is not a transfer's.
+_FIRST_SECONDS = 3.0
+_LEAST_SHARE, _MOST_LIMITS = 0.02, 6
+
+#: A cause, the `file:line` that is to blame, and the name of the task.
+Blame = tuple[Cause, str, str]
+
+
+class Losses:
+    def __init__(self, master: Master) -> None:
+        self.doing = Doing()
+        self.slots = 0  #: On the nodes in reach.
+        self.ideal_seconds = 0.0
+        self._master, self._graph = master, master.graph
+        self._began = self._sampled_at = self._reviewed_at = master.now
+        self._overall: defaultdict[Blame, float] = defaultdict(float)
+        self._recent: defaultdict[Blame, float] = defaultdict(float)
+        self._recent_seconds = 0.0
+        self._unusable: tuple[Cause, int] = Cause.START, 0  # Why, and how many slots.
+        self._submitted, self._submits_fast = 1, False
+
+    def review(self) -> None:
+        """Look at all nodes, and let the recent past fade. Call about once a second."""
+        now, usable = self._master.now, self._master.dispatcher.placement.usable
+        hosts = self._master.copies.hosts.values()
+        self.slots = sum(host.member.cores for host in hosts)
+        unusable = [host for host in hosts if host not in usable]
+        cause = Cause.DISKS if any(host.low_on_space for host in unusable) else Cause.NODES
+        if now - self._began < _FIRST_SECONDS:
+            cause = Cause.START
+        self._unusable = cause, sum(host.member.cores for host in unusable)
+        seconds, self._reviewed_at = now - self._reviewed_at, now
+        calls, self._submitted = self._graph.count - self._submitted, self._graph.count
+        self._submits_fast = calls > _BUSY_CALLS_A_SECOND * seconds
+        fading = math.exp(-seconds / MEMORY_SECONDS)
+        self._recent_seconds *= fading
+        for blame in self._recent:
+            self._recent[blame] *= fading
+
+    def sample(self) -> None:
+        """Account for the slots that have no unit."""
+        now, placement = self._master.now, self._master.dispatcher.placement
+        seconds, self._sampled_at = now - self._sampled_at, now
+        self._recent_seconds += seconds
+        self.slots = max(self.slots, placement.cores)  # Nodes may have joined since the review.
+        cause, unusable = self._unusable
+        if not placement.cores:
+            self._charge((cause, "", ""), seconds)
+        elif placement.load < placement.cores:
+            # More nodes, or a larger share of them, would be idle too.
+            self._charge(self._blame_idleness(), seconds * (1 - placement.load / self.slots))
+        elif withheld := self.slots - placement.cores:
+            unusable = min(unusable, withheld)
+            self._charge((cause, "", ""), seconds * unusable / self.slots)
+            self._charge((Cause.FAIR_SHARE, "", ""), seconds * (withheld - unusable) / self.slots)
+
+    def on_span(self, span: Span) -> None:
+        """Account for the slots that a unit had."""
+        graph, unit, outcome = self._graph, span.unit, span.outcome
+        task, slots = unit.tasks[0], self.slots or unit.cores
+        share = unit.cores / slots
+        running = sum(outcome.seconds)
+        useful = running * min(graph.kinds[graph.tasks.kind[task]].cores, unit.cores) / slots
+        self.ideal_seconds += useful
+        fetched = sum(map(graph.extents.size.__getitem__, unit.fetched))
+        transfer = 0.0
+        if fetched >= LARGE_BYTES:
+            transfer = min(span.delay, fetched / _SLOWEST_BYTES_A_SECOND)
+            self._charge(self._blame(Cause.TRANSFER, task), transfer * share)
+        handling, delay = outcome.busy_seconds - running, span.delay - transfer
+        if span.is_first:
+            self._charge((Cause.START, "", ""), (handling + delay) * share)
+        elif fetched + sum([extent.size for extent in unit.extents]) >= LARGE_BYTES:
+            self._charge(self._blame(Cause.STORING, task), handling * share)
+        elif running < _SHORT_SECONDS * len(unit.tasks):
+            self._charge(self._blame(Cause.SHORT_TASKS, task), (handling + delay) * share)
+        if running * share - useful > 1e-9:
+            self._charge(self._blame(Cause.CLAIM, task), running * share - useful)
+
+    def limits(self) -> list[Limit]:
+        seconds = self._sampled_at - self._began
+        shares = {
+            blame: (self._recent[blame] / self._recent_seconds, lost / seconds)
+            for blame, lost in self._overall.items()
+        }
+        worst = sorted(shares, key=lambda blame: max(shares[blame]))[-_MOST_LIMITS:]
+        return [
+            _describe(blame, *shares[blame])
+            for blame in sorted(worst, key=shares.__getitem__, reverse=True)
+            if max(shares[blame]) >= _LEAST_SHARE
+        ]
+
+    def _charge(self, blame: Blame, seconds: float) -> None:
+        if seconds > 0:
+            self._overall[blame] += seconds
+            self._recent[blame] += seconds
+
+    def _blame(self, cause: Cause, task: int) -> Blame:
+        graph = self._graph
+        return cause, graph.sites[graph.tasks.site[task]], graph.kinds[graph.tasks.kind[task]].name
+
+    def _blame_idleness(self) -> Blame:
+        """Say why no task is ready for the slots that are free."""
+        graph, lineage = self._graph, self._master.lineage
+        for absence in lineage.absences.values():
+            version = next(iter(absence.versions))
+            if version < graph.next_ticket:
+                return self._blame(Cause.MISSING_INPUT, graph.versions.producer[version])
+        if lineage.revived:
+            return self._blame(Cause.REMAKING, next(iter(lineage.revived)))
+        if graph.count == 1:
+            return Cause.START, "", ""
+        oldest = next(iter(self._master.dispatcher.units.values()), None)
+        task = oldest.tasks[0] if oldest else min(graph.settled(), graph.count - 1)
+        if graph.ready_count:
+            if self._master.dispatcher.tight:
+                return Cause.DISKS, "", ""
+            kind = graph.kinds[graph.tasks.kind[task]]
+            if kind.cores > 1 or kind.memory:
+                return self._blame(Cause.CLAIM, task)
+        return self._blame_script(task)
+
+    def _blame_script(self, task: int) -> Blame:
+        """All that the script has submitted is running, like `task`, or waits for what is."""
+        graph, tasks, doing = self._graph, self._graph.tasks, self.doing
+        length, depth = tasks.reach[tasks.strand[task] or task], tasks.depth[task]
+        if doing.activity == "running":
+            if length - depth >= _CHAIN_LINKS and tasks.state[task] < DONE:
+                return self._blame_chain(task)
+            if self._submits_fast:
+                return self._blame(Cause.SHORT_TASKS, graph.count - 1)
+            return Cause.SCRIPT, graph.sites[tasks.site[graph.count - 1]], ""
+        if doing.activity == "window":
+            # If one chain has outlasted several windows, a larger one would only hold more of it.
+            if depth > 3 * (length - depth) > 0 and depth > sum(graph.unfinished):
+                return self._blame_chain(task)
+            return Cause.WINDOW, doing.site, ""
+        if doing.repeats:
+            return Cause.SYNC_IN_LOOP, doing.site, ""
+        if length >= _CHAIN_LINKS:
+            return self._blame_chain(task)
+        return self._blame(Cause.FEW_TASKS, task)
+
+    def _blame_chain(self, task: int) -> Blame:
+        graph = self._graph
+        link = graph.tasks.successor[task] or task
+        if graph.kinds[graph.tasks.kind[link]].name.startswith(HELPER_PREFIX):
+            return self._blame(Cause.REPLAY, link)
+        # A task's first output is its result, and the others are what it writes.
+        strand, producer = graph.tasks.strand[link], graph.versions.producer
+        is_written = any(
+            version > graph.tasks.ticket[producer[version]] + 1
+            and strand in (producer[version], graph.tasks.strand[producer[version]])
+            for version in graph.inputs(link)[:64]
+            if version > 0
+        )
+        return self._blame(Cause.WRITE_CHAIN if is_written else Cause.RESULT_CHAIN, link)
+
+
+def _describe(blame: Blame, recent: float, overall: float) -> Limit:
+    cause, site, task = blame
+    file, _, line = site.rpartition(":")
+    source = linecache.getline(file, int(line)).strip()[:200] if site else ""
+    shares = round(min(recent, 1.0), 3), round(min(overall, 1.0), 3)
+    problem = cause.problem.format(task=task)
+    return Limit(cause.name.lower(), site, source, *shares, problem, cause.remedy)

@@ -1,0 +1,48 @@
+"""When each unit ran, on the master's clock."""
+
+import time
+from dataclasses import dataclass, field
+
+from tessel.master.commits import Unit
+from tessel.wire.work import Outcome
+
+
+@dataclass(slots=True)
+class Span:
+    """A committed unit's time on its worker."""
+
+    unit: Unit
+    outcome: Outcome
+    node: str
+    began: float
+    delay: float  #: How long both the unit and its worker were waiting for something else.
+    is_first: bool  #: On its worker, which had to start.
+
+
+@dataclass
+class _Node:
+    offset: float  # The master's clock, less the node's.
+    free_since: dict[int, float] = field(default_factory=dict)  # By worker.
+
+
+class Spans:
+    """Nodes' clocks are trusted until one puts a unit before its sending or after its commit."""
+
+    def __init__(self) -> None:
+        self._nodes: dict[str, _Node] = {}
+
+    def measure(self, unit: Unit, now: float) -> Span | None:
+        """Return None for a unit whose worker died under it."""
+        outcome = unit.outcome
+        if outcome is None or unit.host is None:
+            return None
+        name = unit.host.member.name
+        node = self._nodes.get(name) or self._nodes.setdefault(name, _Node(now - time.time()))
+        began = outcome.ended - outcome.busy_seconds
+        node.offset = min(max(node.offset, unit.sent_at - began), now - outcome.ended)
+        began += node.offset
+        free_since = node.free_since.get(outcome.pid, 0.0)
+        node.free_since[outcome.pid] = max(free_since, began + outcome.busy_seconds)
+        # Tasks that were handed over ahead of the rest of their unit have no time of sending.
+        delay = max(0.0, began - max(unit.sent_at, free_since)) if unit.sent_at else 0.0
+        return Span(unit, outcome, name, began, delay, is_first=not free_since)

@@ -1,0 +1,24 @@
+"""Figures and users' text, for people to read."""
+
+
+def format_duration(seconds: float) -> str:
+    """Return a time such as "4.2 s", "3 min 20 s" or "5 h 7 min"."""
+    if seconds < 10:
+        return f"{seconds:.1f} s"
+    minutes, rest = divmod(round(seconds), 60)
+    if minutes >= 60:
+        return f"{minutes // 60} h {minutes % 60} min"
+    return f"{minutes} min {rest} s" if minutes else f"{rest} s"
+
+
+def format_rate(per_second: float) -> str:
+    """Return a rate such as "1,200/s", "3.5/min" or "12/h"."""
+    for unit, factor in ("s", 1), ("min", 60), ("h", 3600):  # noqa: B007 (the last one stands)
+        if (rate := per_second * factor) >= 1:
+            break
+    return f"{rate:,.0f}/{unit}" if rate >= 10 else f"{rate:.1f}/{unit}"
+
+
+def harmless(text: str) -> str:
+    """Return text that may come from a user in a form that cannot steer the terminal."""
+    return text if text.isprintable() else repr(text)
