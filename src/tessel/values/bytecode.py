@@ -3,6 +3,7 @@
 import dis
 import functools
 import marshal
+import re
 from collections.abc import Iterator
 from types import CodeType
 from typing import Any, NamedTuple
@@ -28,6 +29,7 @@ class Summary(NamedTuple):
     words: frozenset[str]
     #: Globals and attributes that are used other than by calling them, and so could be returned.
     passed: frozenset[str]
+    compared: frozenset[str]  #: Globals and attributes that are an operand of `is` or `==`.
     imports: list[tuple[str, int, tuple[str, ...]]]  #: Module, level and `from` names.
     inner_functions: list[CodeType]
 
@@ -44,12 +46,15 @@ def summarize(code: CodeType) -> Summary:
         if step.opname == "IMPORT_NAME"
     ]
     loaded = tuple(step.argval for step in steps if step.opcode in dis.hasconst)
+    if {"query", "eval"}.intersection(code.co_names):  # For pandas, `@name` is a variable.
+        used += re.findall(r"@(\w+)", " ".join(_strings(loaded)))
     functions = [constant for constant in inner if constant.co_name not in _COMPREHENSIONS]
     return Summary(
         _digest(code, steps),
         list(dict.fromkeys(used + [name for part in parts for name in part.globals])),
         frozenset(code.co_names).union(_strings(loaded), *(part.words for part in parts)),
         frozenset(_passed(steps)).union(*(part.passed for part in parts)),
+        frozenset(_compared(steps)).union(*(part.compared for part in parts)),
         imports + [statement for part in parts for statement in part.imports],
         functions + [function for part in parts for function in part.inner_functions],
     )
@@ -121,9 +126,17 @@ def _canonical(constant: Any) -> Any:
 def _strings(constant: Any) -> Iterator[str]:
     if isinstance(constant, str):
         yield constant
+        if "{" in constant:  # A format, such as "{0.name}".
+            yield from re.findall(r"\.(\w+)", constant)
     elif isinstance(constant, tuple | frozenset):
         for item in constant:
             yield from _strings(item)
+
+
+def _compared(steps: list[dis.Instruction]) -> Iterator[str]:
+    for at, step in enumerate(steps):
+        if step.opname in ("IS_OP", "COMPARE_OP"):
+            yield from (s.argval for s in steps[max(0, at - 3) : at] if s.opcode in dis.hasname)
 
 
 def _passed(steps: list[dis.Instruction]) -> Iterator[str]:

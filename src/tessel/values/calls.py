@@ -139,8 +139,6 @@ class Program:
 
     def select(self, state: process.State) -> bool:
         """Make `kind` right for a process state. Return False if calls must bring the state."""
-        if not self.reach.covered.issuperset(state.definitions):
-            self.rescan(state.definitions)
         if state.data not in self._kinds and len(self._kinds) >= _MAX_STATES:
             self.kind = next(iter(self._kinds.values()))
             self.state = None
@@ -161,6 +159,7 @@ class Program:
             found.static,
             list(found.dynamic),
             compiled,
+            [at for at, (_, name) in enumerate(found.dynamic) if name in found.compared],
             sorted(found.libraries),
             found.sources,
             found.files,
@@ -197,15 +196,18 @@ class PackedTask:
         program = self._program
         if not program.holds():
             program.rescan()
+        state = process.current()
         if (
             not (writes or files or kwargs or program.reach.dynamic)
             and self._function is None
             and _all_atoms(map(type, args))
-            and process.current() is program.state
+            and state is program.state
         ):
             data = marshal.dumps(tuple(args), MARSHAL_VERSION)
             if len(data) <= _MAX_INLINE_BYTES:
                 return self._send(program.kind, site, data, [], self._results)
+        if state.definitions and not program.reach.covered.issuperset(state.definitions):
+            program.rescan(state.definitions)
         try:
             while not (encoded := self._encode(args, kwargs, writes)):
                 pass
@@ -213,7 +215,6 @@ class PackedTask:
             raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
         encoder, call, written_objects, written_inputs = encoded
         description, inputs, file_outputs = files or (None, (), 0)
-        state = process.current()
         known = state is program.state or program.select(state)
         file_inputs = len(inputs)
         inputs = [*inputs, *encoder.positions]

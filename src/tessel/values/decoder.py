@@ -11,8 +11,9 @@ import numpy as np
 
 from tessel.values import arrays, nodes, reducers
 from tessel.values.catalog import catalog
-from tessel.values.encoder import ArrayTable
-from tessel.values.errors import TaskMisuse
+from tessel.values.encoder import ArrayTable, Encoder
+from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, Node
 
 _NO_TARGETS: dict[int, Any] = {}
@@ -125,17 +126,19 @@ class Decoder:
         else:
             value = object.__new__(cls)
         self.objects[number] = value
-        keys, items = node[2]
-        pairs = zip(map(sys.intern, keys), self.each(items), strict=True)
         names = object.__getattribute__(value, "__dict__")
         names.clear()
-        names.update(pairs)
+        # One by one, since a later attribute may hold a set that needs this object's hash.
+        for key, item in zip(*node[2], strict=True):
+            names[sys.intern(key)] = item if type(item) in ATOMS else self.value(item)
         return value
 
     def _object(self, node: Node) -> Any:
         number = self._reserve()
         value = self.value(node[1])(*self.each(node[2]))
+        before = None
         if number in self.targets and value is not self.targets[number]:
+            before = reducers.attributes(self.targets[number])
             reducers.reset(self.targets[number], value)
             value = self.targets[number]
         self.objects[number] = value
@@ -146,6 +149,8 @@ class Decoder:
             value[key] = item
         if state is not None:
             (setter or reducers.set_state)(value, state)
+        if before and is_user_class(type(value)):
+            _restore_local_attributes(value, before)
         return value
 
     def _apply(self, node: Node) -> Any:
@@ -158,6 +163,17 @@ class Decoder:
         ):
             self.borrowed.append(value)
         return value
+
+
+def _restore_local_attributes(value: Any, before: dict[str, Any]) -> None:
+    """Put back the locks and open files that a class leaves out when it is pickled."""
+    now = reducers.attributes(value)
+    for name in before.keys() - now.keys():
+        try:
+            Encoder().node(before[name])
+        except CannotTravel:
+            now[name] = before[name]
+    reducers.set_attributes(value, now)
 
 
 def overwrite(target: np.ndarray, source: np.ndarray) -> np.ndarray:

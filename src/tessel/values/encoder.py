@@ -38,7 +38,7 @@ CONSTANT_TYPES = (
 )
 _METHOD_TYPES = (types.MethodType, types.BuiltinFunctionType, types.MethodWrapperType)
 _UNDER_CONSTRUCTION = -1
-_all_atoms = ATOMS.issuperset
+_all_atoms, _all_strings = ATOMS.issuperset, {str}.issuperset
 
 
 class Encoder:
@@ -196,7 +196,7 @@ class Encoder:
 
     def _user_instance(self, value: Any, key: int) -> Node:
         names = object.__getattribute__(value, "__dict__")
-        if not _all_atoms(map(type, names)):
+        if not _all_strings(map(type, names)):
             return self._object(value, key)
         self._number(value, key)
         return nodes.INSTANCE, self.node(type(value)), self._attributes(names)

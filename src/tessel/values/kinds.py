@@ -16,6 +16,7 @@ class Code(NamedTuple):
     static: dict[tuple[str, str], bytes | None]
     dynamic: list[tuple[str, str]]
     compiled: list[str]  #: Keys of Numba functions.
+    compared: list[int]  #: Positions in `dynamic` of what the code tests with `is` or `==`.
     libraries: list[str]
     sources: dict[str, list[str]]  #: For tracebacks, as the files were when the script read them.
     files: dict[str, tuple[str, bytes]]  #: Modules to import from a file, by name.

@@ -77,6 +77,7 @@ class Reach:
         self.dynamic: dict[PlaceKey, places.Place] = {}
         self.sources: dict[str, list[str]] = {}
         self.words: set[str] = set()
+        self.compared: set[str] = set()
         self.libraries: set[str] = set()
         self.files: imports.ModuleFiles = {}
         self._refer = refer
@@ -157,6 +158,7 @@ class Reach:
             return  # A library's own function: the library supplies its globals.
         self.words |= summary.words
         self._passed |= summary.passed
+        self.compared |= summary.compared
         self.sources[body.code.co_filename] = linecache.getlines(body.code.co_filename)
         names = summary.globals
         if _ANY_GLOBAL.intersection(names) - namespace.names.keys() or (

@@ -12,9 +12,11 @@ import numpy as np
 from tessel.values import codec, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
+from tessel.values.errors import TaskMisuse
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
 from tessel.values.members import mutable_objects
+from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.snapshot import Mapped, Snapshot, changed_read
 from tessel.wire.work import Call
@@ -77,6 +79,8 @@ class Arguments(Decoder):
 
     def watch(self) -> None:
         """Remember what the task may only read."""
+        if self._program.compared and self._groups:
+            self._refuse_copies()
         own = self.objects[self._own :]
         self._snapshot = self._before = None
         if own and self.flat == len(own):
@@ -173,6 +177,21 @@ class Arguments(Decoder):
             self._groups[position] = group
         return group
 
+    def _refuse_copies(self) -> None:
+        """Raise if the code tests for a global's identity, and an input may hold a copy of it."""
+        tested = [(self._program.dynamic[at], self.bound[at]) for at in self._program.compared]
+        tested = [(place, value) for place, value in tested if _equals_only_itself(type(value))]
+        originals = set(map(id, self.bound))
+        for found in mutable_objects(list(self._groups.values())) if tested else ():
+            for place, value in tested:
+                alike = type(found) is type(value) and id(found) not in originals
+                if alike and difference(found, value) is None:
+                    raise TaskMisuse(
+                        f"the task compares {places.describe(*place)} by identity, but an object"
+                        " that comes from another task can only be a copy of it. Make it an Enum"
+                        " member, or give its class an __eq__ and use =="
+                    )
+
     def _values(self) -> list[Any]:
         values = [*self.args, *self.kwargs.values(), *self.bound, self.function]
         return [value for value in values if type(value) not in ATOMS]
@@ -217,3 +236,7 @@ class Arguments(Decoder):
             if not known.isdisjoint(map(id, objects + bases)):
                 return changed_read(name, "", is_argument=is_argument)
         return changed_read("?", path, is_argument=True)
+
+
+def _equals_only_itself(cls: Any) -> bool:
+    return cls.__eq__ is object.__eq__ and is_user_class(cls)

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from tessel.values import blanks, codec, errors, generators, hooks, process, recorder, setup
-from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.errors import CannotTravel
 from tessel.values.generators import GENERATORS
 from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
@@ -235,7 +235,7 @@ class Executor:
         values = list(result) if hasattr(result, "__iter__") else None
         if values is None or len(values) != program.results:
             got = f"a {type(result).__name__}" if values is None else f"{len(values)} values"
-            raise TaskMisuse(f"the task declares returns={program.results}, but returned {got}")
+            raise ValueError(f"the task declares returns={program.results}, but returned {got}")
         return [[value] for value in values]
 
     def _written(self, group: list[Any]) -> list[Any]:

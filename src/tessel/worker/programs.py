@@ -29,6 +29,7 @@ class Program:
         self._code = code = load_code(kind.code)
         self.name, self.cores, self._digest = kind.name, kind.cores, kind.digest
         self.results, self.split, self.state = code.results, code.split, code.state
+        self.compared = code.compared
         self.ready = False
         self.function: Any = None
         #: A fast test that every static place holds its value, and that there are no new ones.
