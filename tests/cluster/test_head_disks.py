@@ -88,13 +88,14 @@ def test_a_whole_restart_survives_an_empty_disk_and_then_a_corrupt_one(three):
     assert "etcd cannot load" in three.commands[1].stderr
 
 
-@pytest.mark.parametrize("part", [b"/owner/", b"tessel/"])
+@pytest.mark.parametrize("part", [b"/owner/", b"tessel/", b"/ledger/", None])
 def test_changed_bytes_that_etcd_accepts_are_found_and_replaced(three, part):
     ledger = Ledger(three)
     ledger.append()
     database = three.disk(2) / "etcd/member/snap/db"
     wait_until(lambda: ledger.entries[-1] in database.read_bytes(), "etcd to write its database")
     three.kill()
+    part = part or ledger.entries[1]
     overwrite(database, part, part.upper())
     three.start()  # With equal logs, heads 1 and 2 start first.
     ledger.check()

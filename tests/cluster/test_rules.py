@@ -5,7 +5,14 @@ import itertools
 import pytest
 
 from tessel.head import caretakers
-from tessel.head.return_rules import Start, Wait, decide, should_stand_down
+from tessel.head.return_rules import (
+    Start,
+    Wait,
+    decide,
+    should_drop_out,
+    should_stand_down,
+    sponsors,
+)
 from tessel.launch.hosts import Machine, read_hosts
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import Member, Members, Presence, Standing
@@ -44,6 +51,22 @@ def test_a_member_stands_down_only_when_both_others_are_there_and_stopped():
     for others in itertools.product([None, serving, waiting], repeat=2):
         heads = dict(zip("abc", (serving, *others), strict=True))
         assert should_stand_down("a", heads, None) == (others == (waiting, waiting))
+
+
+def test_a_head_keeps_its_disk_until_both_others_have_passed_their_audit():
+    sound, spare = Standing("serving", data="sound"), Standing("waiting", (2, 5))
+    for doubtful in None, Standing("serving"), Standing("serving", data="damaged"):
+        assert not sponsors("c", {"a": sound, "b": doubtful, "c": spare})
+        assert sponsors("c", {"a": sound, "b": doubtful, "c": Standing("waiting")}) == ["a"]
+    assert sponsors("c", {"a": sound, "b": sound, "c": spare}) == ["a", "b"]
+
+
+def test_damaged_members_drop_out_one_at_a_time_and_only_if_others_can_go_on():
+    sound, damaged = (Standing("serving", data=data) for data in ("sound", "damaged"))
+    able, unable = [sound, Standing("waiting", (2, 5))], [damaged, Standing("waiting"), None]
+    for third in able + unable:
+        heads = {"a": damaged, "b": damaged, "c": third}
+        assert [name for name in heads if should_drop_out(name, heads)] == ["a"] * (third in able)
 
 
 def presence(name, started=1.0):

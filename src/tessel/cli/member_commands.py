@@ -110,7 +110,7 @@ def node(
 def _plan_head(name: str, text: str, with_etcd: bool) -> HeadPlan:
     match = _HEAD.fullmatch(text.strip())
     if match is None:
-        raise ClusterError(f"{text!r} is not a head's address, such as node1:7700")
+        raise ClusterError(f"{text!r} is not a head's address, such as alpha:7700")
     port = int(match[2])
     ports = [port, int(match[3] or port + 1), int(match[4] or port + 2)] if with_etcd else [port]
     if not all(0 < one < 2**16 for one in ports):

@@ -11,8 +11,9 @@ import time
 from pathlib import Path
 from typing import Any
 
+from tessel.head import return_rules as rules
 from tessel.head.etcd_member import EtcdMember
-from tessel.head.return_rules import Start, Wait, decide, should_stand_down
+from tessel.head.return_rules import Start, Wait
 from tessel.head.upkeep import Upkeep
 from tessel.launch.etcd import client_url, peer_url
 from tessel.records.checked import CheckedStore
@@ -44,9 +45,10 @@ class Keeper:
         self._peers = HeadClient(cluster)
         self._founded_mark = cluster.path / "founded"
         self._order: tuple[Recover, float] | None = None
-        self._failed_starts = 0  # From our own disk, in a row.
-        self.store = EtcdStore(self._own, settings.id)
-        self._upkeep = Upkeep(self._own, self.store, settings.etcd_quota)
+        self._failed_starts = 0  # In a row: etcd exited before its data had been audited.
+        self._store = EtcdStore(self._own, settings.id)
+        self.records = CheckedStore(self._store)
+        self._upkeep = Upkeep(self._own, self._store, settings.etcd_quota)
         self.standing = Standing("busy")
         self.trusted = False  #: The member votes, and its data has passed an audit.
         self.problem = "etcd is starting"  #: Empty while all is well.
@@ -55,17 +57,17 @@ class Keeper:
         log.warning("told to recover without the heads that are out of reach")
         self._order = order, time.monotonic() + _ORDER_SECONDS
 
-    async def run_forever(self, records: CheckedStore) -> None:
+    async def run_forever(self) -> None:
         try:
             while True:
                 try:
                     await self._start_when_safe()
-                    await self._watch(records)
+                    await self._watch()
                 except StoreUnavailable as error:
                     self._note(f"could not join etcd: {error}")
                 self.standing = Standing("busy")
                 self._member.stop()
-                self.trusted, records.damage = False, ""
+                self.trusted, self.records.damage = False, ""
                 await asyncio.sleep(5 * _POLL_SECONDS)
         finally:
             self._member.stop()
@@ -76,16 +78,15 @@ class Keeper:
     async def _start_when_safe(self) -> None:
         while True:
             heads = await self._standings()
-            for name, standing in heads.items():
-                serving = standing is not None and standing.phase == "serving"
-                if serving and await self._gateways[name].has_quorum(_ANSWER_SECONDS):
+            for name in rules.sponsors(self._plan.name, heads):
+                if await self._gateways[name].has_quorum(_ANSWER_SECONDS):
                     return await self._join_afresh(self._gateways[name])
             if self.standing.phase == "busy":
                 sound = self._failed_starts < _MOST_FAILED_STARTS
                 log_end = await self._member.read_log_end() if sound else None
                 self.standing = Standing("waiting", log_end, self._founded_mark.exists())
                 continue
-            decision = decide(self._plan.name, heads, self._current_order())
+            decision = rules.decide(self._plan.name, heads, self._current_order())
             if not isinstance(decision, Wait):
                 return self._start(decision)
             self._note(decision.reason)
@@ -113,6 +114,7 @@ class Keeper:
         added = await other.call("cluster/member/add", {"peerURLs": ours, "isLearner": True})
         # The disk is given up only now that the others have committed without it.
         self._member.wipe()
+        self._failed_starts = 0
         urls = [member["peerURLs"] for member in added["members"]]
         self._member.start([head for head in self._heads if [peer_url(head)] in urls])
         await self._become_voter(other, added["member"]["ID"])
@@ -137,54 +139,64 @@ class Keeper:
                 supported = time.monotonic()
         raise StoreUnavailable("the new member stopped, or the others lost their majority")
 
-    async def _watch(self, records: CheckedStore) -> None:
+    async def _watch(self) -> None:
         """Return when the member has died, or should stop."""
         supported = time.monotonic()
         while self._member.running:
             if await self._own.has_quorum(_ANSWER_SECONDS):
-                await self._serve(records)
-                if records.damage and await self._all_serving():
+                heads = await self._standings()
+                if rules.should_drop_out(self._plan.name, heads):
+                    self._failed_starts = _MOST_FAILED_STARTS
                     return
+                await self._serve(heads)
                 await asyncio.sleep(_SERVING_POLL_SECONDS)
                 supported = time.monotonic()
             elif time.monotonic() - supported > _PATIENCE_SECONDS:
                 heads = await self._standings()
                 absent = [name for name, standing in heads.items() if standing is None]
                 self._note(f"etcd has no majority; out of reach: {', '.join(absent) or 'none'}")
-                if should_stand_down(self._plan.name, heads, self._current_order()):
+                if rules.should_stand_down(self._plan.name, heads, self._current_order()):
                     return
             await asyncio.sleep(_POLL_SECONDS)
-        self._failed_starts += self.standing.phase == "electing"
+        self._failed_starts += not self.trusted
         self._note("etcd has exited; see this head's log")
 
-    async def _serve(self, records: CheckedStore) -> None:
+    async def _serve(self, heads: dict[str, Standing | None]) -> None:
         if not self._founded_mark.exists():
             write_durably(self._founded_mark, b"")
-        self.standing, self._order, self._failed_starts = Standing("serving"), None, 0
+        self._order = None
+        if self.standing.phase != "serving":
+            self.standing = Standing("serving")
+        if not self.trusted and not self.records.damage:
+            self._note("etcd's data is being checked")
         try:
-            if records.damage:
-                self.trusted = False
-                await self._upkeep.give_up_leading()  # Members that join copy the leader's data.
-            elif self.trusted:
-                await self._upkeep.run_once()
-            else:
-                if await self.store.count_foreign_keys():
-                    raise records.damaged("it has keys that Tessel did not write")
-                await Jobs(records).audit()
-                self.trusted = True
+            if self.records.damage:
+                # If no copy is better, the jobs that the damage does not touch must carry on.
+                self.trusted = len(rules.damaged_heads(heads)) == len(heads)
+                if not self.trusted:
+                    await self._upkeep.give_up_leading()  # New members copy the leader's data.
+            elif not self.trusted or rules.damaged_heads(heads):  # Those may have copied from us.
+                await self._audit()
+            await self._upkeep.run_once()
         except StoreUnavailable as error:
             log.info("etcd's upkeep is put off: %s", error)
-        waiting = "" if self.trusted else "etcd's data is being checked"
-        self._note(records.damage or waiting or self.store.nearly_full)
+        if self.records.damage:
+            self.standing = Standing("serving", data="damaged")
+            self._note(self.records.damage)
+        elif self.trusted:
+            self.standing = Standing("serving", data="sound")
+            self._note(self._store.nearly_full)
+
+    async def _audit(self) -> None:
+        if await self._store.count_foreign_keys():
+            raise self.records.damaged("it has keys that Tessel did not write")
+        await Jobs(self.records).audit()
+        self.trusted, self._failed_starts = True, 0
 
     async def _standings(self) -> dict[str, Standing | None]:
         answers = await self._peers.ask_all(AskStanding(), _ANSWER_SECONDS)
         heads = {name: one if isinstance(one, Standing) else None for name, one in answers.items()}
         return heads | {self._plan.name: self.standing}
-
-    async def _all_serving(self) -> bool:
-        heads = await self._standings()
-        return all(one is not None and one.phase == "serving" for one in heads.values())
 
     def _current_order(self) -> Recover | None:
         return self._order[0] if self._order and time.monotonic() < self._order[1] else None

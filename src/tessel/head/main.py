@@ -15,7 +15,6 @@ from tessel.launch.processes import lock
 from tessel.records.checked import CheckedStore
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
-from tessel.records.store import Store
 from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, SiteEtcd, sync_folder
 from tessel.wire.connection import listen
@@ -35,15 +34,14 @@ def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
 
 
 async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
-    store, keeper = _open_store(cluster, plan, data_dir)
-    records = CheckedStore(store)
+    records, keeper = _open_records(cluster, plan, data_dir)
     head = Head(cluster, plan.name, data_dir, Jobs(records), keeper)
     duties: list[asyncio.Task[object]] = []
     try:
         await _listen(cluster, plan, head)
         duties += map(asyncio.create_task, (_until_signalled(), head.sweep_forever()))
         if keeper is not None:
-            duties.append(asyncio.create_task(keeper.run_forever(records)))
+            duties.append(asyncio.create_task(keeper.run_forever()))
         ended, _ = await asyncio.wait(duties, return_when=asyncio.FIRST_COMPLETED)
         ended.pop().result()
     finally:
@@ -51,24 +49,26 @@ async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
         for duty in duties:
             duty.cancel()
         await asyncio.gather(*duties, return_exceptions=True)
-        await store.close()
+        await records.unchecked.close()
 
 
-def _open_store(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> tuple[Store, "Keeper | None"]:
+def _open_records(
+    cluster: Cluster, plan: HeadPlan, data_dir: Path
+) -> tuple[CheckedStore, "Keeper | None"]:
     # What etcd needs is imported late: it would double the start-up time of an embedded cluster.
     settings = cluster.settings()
     if settings.runs_etcd:
         from tessel.head.keeper import Keeper
 
         keeper = Keeper(cluster, plan, data_dir)
-        return keeper.store, keeper
+        return keeper.records, keeper
     if settings.site_etcd is not None:
         from tessel.records.etcd import EtcdStore
         from tessel.records.gateway import Gateway
 
         gateway = Gateway(settings.site_etcd.urls, _site_context(settings.site_etcd))
-        return EtcdStore(gateway, settings.id), None
-    return SqliteStore(data_dir / "records.sqlite"), None
+        return CheckedStore(EtcdStore(gateway, settings.id)), None
+    return CheckedStore(SqliteStore(data_dir / "records.sqlite")), None
 
 
 def _site_context(site: SiteEtcd) -> ssl.SSLContext:

@@ -9,8 +9,9 @@ cannot tell from its own disk that it is old. So a member never simply restarts:
   latest start, and the third then joins as above. Each commit was on two disks, so with at most one
   bad disk the latest log holds them all; and of two voters, no leader can be behind either.
 
-A head caught half-way through joining has no log, and counts as the one bad disk.
-This module decides the second case. `tessel.head.keeper` acts.
+A head caught half-way through joining has no log, and counts as the one bad disk. So does one whose
+data fails the audit that follows every start; until both others have passed, a head keeps its disk.
+This module decides, and `tessel.head.keeper` acts.
 """
 
 from collections.abc import Mapping
@@ -73,3 +74,23 @@ def should_stand_down(me: str, heads: Mapping[str, Standing | None], order: Reco
     if any(one is not None and one.phase in ("electing", "serving") for one in others):
         return False  # The two of us are a majority as soon as we can hear each other.
     return order is not None or None not in others
+
+
+def sponsors(me: str, heads: Mapping[str, Standing | None]) -> list[str]:
+    """Return the heads through which a stopped member may join, giving up its own disk."""
+    others = {name: one for name, one in heads.items() if name != me and one is not None}
+    sound = [name for name, one in others.items() if one.data == "sound"]
+    own = heads[me]
+    nothing_to_lose = own is not None and own.phase == "waiting" and own.log_end is None
+    return sound if len(sound) == len(heads) - 1 or nothing_to_lose else []
+
+
+def damaged_heads(heads: Mapping[str, Standing | None]) -> list[str]:
+    return sorted(name for name, one in heads.items() if one is not None and one.data == "damaged")
+
+
+def should_drop_out(me: str, heads: Mapping[str, Standing | None]) -> bool:
+    """Say whether a running member should stop for damage: one at a time, if others can go on."""
+    damaged = damaged_heads(heads)
+    able = (one and (one.phase == "serving" or one.log_end) for one in heads.values())
+    return damaged[:1] == [me] and len(damaged) < len(heads) and all(able)

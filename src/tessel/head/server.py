@@ -131,7 +131,7 @@ class Head:
 
     async def _records(self) -> Jobs:
         if self._keeper is not None and not self._keeper.trusted:
-            raise StoreUnavailable(self._keeper.problem)
+            raise StoreUnavailable(self._keeper.problem or "etcd is restarting")
         if not self._format_checked:
             await self._jobs.check_format()
             self._format_checked = True

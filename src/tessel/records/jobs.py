@@ -11,6 +11,7 @@ Every change is one conditional write whose condition, once false, stays false. 
 repeated, through any head, and a copy of it that arrives late changes nothing.
 """
 
+import contextlib
 import hashlib
 import os
 import time
@@ -60,9 +61,17 @@ class Jobs:
             raise ClusterError(f"the records have format {stamp}; this Tessel reads {FORMAT}")
 
     async def audit(self) -> None:
-        """Check every record that a write can be conditional on. Ledgers are checked when read."""
+        """Check every record, and that they agree with each other. Others may write meanwhile."""
         for span in ("", "format"), (only("format")[1], "ledger/"), (under("ledger")[1], "\x7f"):
             await self._store.scan(span)
+        jobs = {_name_key(job.name, job.user): job.id for job in await self.unfinished()}
+        claims = await self._store.scan(under("name"))
+        claimed = {key: decode(value, type=_Claim).job_id for key, value in claims.items()}
+        ended = await self._store.scan(under("ended"))
+        for name_key, job_id in {*jobs.items(), *claimed.items()}:
+            if f"ended/{job_id}" not in ended:
+                with contextlib.suppress(Fenced):  # It has ended since.
+                    await self._audit_job(name_key, job_id)
 
     async def unfinished(self) -> list[Job]:
         found = await self._store.scan(under("job"))
@@ -142,6 +151,23 @@ class Jobs:
                 return
             if await self._store.commit({key: found, ended: None}, put, delete):
                 return
+
+    async def _audit_job(self, name_key: str, job_id: str) -> None:
+        keys = (f"{kind}/{job_id}" for kind in ("job", "owner", "length", "ended"))
+        claimed, found, owner, length, ended = await self._store.get(name_key, *keys)
+        if ended is not None:
+            return
+        if claimed is None or found is None or length is None:
+            raise self._store.damaged(f"records of job {job_id} are missing")
+        claim, job = decode(claimed, type=_Claim), decode(found, type=Job)
+        rightful = None if job.cancelled else _number(job.epoch)
+        beyond, later = await self._store.get(_entry_key(job_id, int(length)), f"length/{job_id}")
+        if (claim.job_id, claim.epoch, owner) != (job_id, job.epoch, rightful) or (
+            beyond is not None and later == length
+        ):
+            raise self._store.damaged(f"the records of job {job_id} disagree")
+        for first in range(0, int(length), _PAGE_ENTRIES):
+            await self.read(job_id, first)
 
     async def _claim(self, request: OpenJob, previous: _Claim | None) -> None:
         name_key = _name_key(request.name, request.user)

@@ -1,0 +1,37 @@
+"""The audit notices records that are lost or out of date, though each passes its checksum."""
+
+import asyncio
+
+import pytest
+
+from tessel.records.checked import CheckedStore
+from tessel.records.jobs import Jobs
+from tessel.records.sqlite import SqliteStore
+from tessel.records.store import StoreUnavailable, only
+from tessel.wire.heads import OpenJob
+
+
+def test_any_record_of_a_live_job_that_is_lost_or_stale_is_noticed(tmp_path):
+    async def run(jobs, token):
+        seen = await jobs.find("job", "ann")
+        job = await jobs.open(OpenJob("job", "ann", False, token, seen))
+        await jobs.append(job, job.length, token)
+
+    async def scenario():
+        store = SqliteStore(tmp_path / "records")
+        jobs = Jobs(CheckedStore(store))
+        await run(jobs, b"first")
+        earlier = await store.scan(("", "~"))
+        await run(jobs, b"second")
+        current = await store.scan(("", "~"))
+        assert len(current) == 6
+        for key, value in current.items():
+            for stale in {None, earlier.get(key)} - {value}:
+                await store.commit({}, {key: stale} if stale else {}, [only(key)])
+                with pytest.raises(StoreUnavailable, match="corrupt"):
+                    await jobs.audit()
+            await store.commit({}, {key: value})
+            await jobs.audit()
+        await store.close()
+
+    asyncio.run(scenario())
