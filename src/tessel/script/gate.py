@@ -39,6 +39,8 @@ _PLUMBING += [types.SimpleNamespace, heapq.heappush, heapq.heappop, bisect.bisec
 _PLUMBING += [bisect.bisect_right, bisect.insort, random.choice, random.shuffle, random.sample]
 _PLUMBING += [itertools.chain, itertools.product, itertools.islice, itertools.zip_longest]
 _PLUMBING += [itertools.pairwise, itertools.combinations, itertools.repeat, itertools.cycle]
+# These ask a single number for its value, which a future answers. Loops call them most.
+_PLUMBING += [abs, float, round, math.sqrt, math.exp, math.log, math.sin, math.cos, math.floor]
 _PASSES = frozenset(map(id, _PLUMBING))
 #: These look at their first argument, and at nothing inside it.
 _SHALLOW = frozenset(map(id, (isinstance, hasattr, getattr, setattr, callable, id)))

@@ -1,8 +1,8 @@
 """The script's side of `Accumulate`.
 
 Such a task gets a recorder, and its log of updates is an ordinary output. Built-in tasks replay the
-logs on the accumulator, in batches and in program order. Batches end by counts, never by time or
-size, so that every run of a script submits the same tasks.
+logs on the accumulator, in batches and in program order. Batches never end by time or by the
+size of the logs, so that every run of a script submits the same tasks.
 """
 
 import array
@@ -16,7 +16,8 @@ from tessel.values.catalog import catalog
 from tessel.values.marks import Ref
 
 #: An accumulator's logs are replayed when it has this many, and everyone's after this many in all.
-_PER_REPLAY, _IN_ALL = 64, 2048
+_PER_REPLAY, _IN_ALL = 32, 2048
+_BATCH_BYTES = 4 * 2**20
 
 
 class Replays:
@@ -60,4 +61,7 @@ class Replays:
 def _is_due(cell: Cell) -> bool:
     # An `add` method of the user's must see the globals as they are now.
     may_run_users_code = bool(catalog.portable) and not cell.is_plain
-    return may_run_users_code or len(cell.logs) >= _PER_REPLAY
+    if may_run_users_code or len(cell.logs) >= _PER_REPLAY:
+        return True
+    # Logs wait in the store, and each may be as large as the accumulator.
+    return cell.is_plain and len(cell.logs) * cell.regions[0].window.nbytes >= _BATCH_BYTES
