@@ -309,6 +309,12 @@ FILE_OPERATIONS = """
             file.write(text)
 
     @task
+    def write(path: WriteFile, text):
+        ran("write")
+        with open(path, "w") as file:
+            file.write(text)
+
+    @task
     def advance(folder: ReadWriteDir):
         ran("advance")
         with open(os.path.join(folder, str(len(os.listdir(folder)))), "w") as file:
@@ -337,6 +343,16 @@ BEFORE_THE_STOP = {
         'append("state.txt", "a"); open("state.txt", "a").write("b"); print(read("state.txt"))'
     ),
     "read-write-directory": 'advance("run"); advance("run"); print(sorted(os.listdir("run")))',
+    "new-output-is-tested-for": 'print(os.path.exists("new")); write("new", "a"); barrier()',
+    "script-reads-then-task-overwrites": (
+        'print(open("state.txt").read()); write("state.txt", "a"); barrier()'
+    ),
+    "restart-file-is-rotated": (
+        'write("next", read("state.txt") + "+"); os.replace("next", "state.txt"); barrier()'
+    ),
+    "outputs-land-in-a-listed-directory": (
+        'print(os.listdir("run")); write("run/output", "a"); barrier()'
+    ),
     "output-is-tested-for": (
         'print(os.path.exists("new.txt")); append("new.txt", "a"); print(open("new.txt").read())'
     ),
@@ -401,3 +417,101 @@ def test_kill_in_full_flight(cluster, tmp_path):
     job = Job(tmp_path, cluster.runner, {SCRIPT: script})
     job.stop_part_way()
     assert job.finish()[1]["step"] <= 6 * 69
+
+
+HIDDEN_INPUTS = """
+    import enum, functools, os
+    from control import pause
+    from tessel import *
+
+    class Scheme(enum.Enum):
+        UPWIND = "enum-1"
+
+    class Base:
+        depth = "attribute-1"
+
+        @property
+        def rate(self):
+            return "property-1"
+
+    class Model(Base):
+        pass
+
+    def logged(function):
+        @functools.wraps(function)
+        def wrapper(*arguments):
+            return function(*arguments), "decorator-1"
+        return wrapper
+
+    def closure(kept):
+        return lambda: kept
+
+    @functools.cache
+    def cached():
+        return "cached-1"
+
+    def helper():
+        "docstring-1"
+
+    HELPERS = {"closure": closure("closure-1"), "cached": cached}
+
+    @task
+    def make():
+        return Model()
+
+    @task
+    @logged
+    def run(model, scheme, folder: ReadDir):
+        import lazy
+        inputs = {name: open(os.path.join(folder, name)).read() for name in os.listdir(folder)}
+        helped = [function() for function in HELPERS.values()], helper.__doc__
+        return model.depth, model.rate, scheme.value, lazy.VALUE, inputs, helped
+
+    @task
+    def scenario():
+        return os.environ["SCENARIO"]
+
+    os.environ["SCENARIO"] = "environment-1"
+    print(sync([run(make(), Scheme.UPWIND, "inputs"), scenario()]))
+    pause()
+"""
+HIDING_PLACES = "enum attribute property decorator closure cached docstring environment"
+
+
+@pytest.mark.parametrize("place", [*HIDING_PLACES.split(), "lazy.py", "inputs/a.txt"])
+def test_change_is_noticed_wherever_it_hides(place, cluster, tmp_path):
+    files = {
+        SCRIPT: HIDDEN_INPUTS,
+        "lazy.py": "VALUE = 'lazy.py-1'",
+        "inputs/a.txt": "inputs/a.txt-1",
+    }
+    job = Job(tmp_path, cluster.runner, files)
+    job.stop_part_way()
+    job.edit(place if place in files else SCRIPT, f"{place}-1", f"{place}-22")
+    assert f"{place}-22" in job.finish()[0].stdout
+
+
+def test_variable_that_a_task_reads_is_changed_in_the_shell(cluster, tmp_path):
+    script = """
+        import os
+        from control import pause
+        from tessel import *
+        print(sync(task(lambda: os.environ["SCENARIO"])()))
+        pause()
+    """
+    job = Job(tmp_path, cluster.runner, {SCRIPT: script})
+    job.stop_part_way(env={"SCENARIO": "low"})
+    assert job.run(env={"SCENARIO": "high"})[0].stdout == "high\n"
+
+
+def test_variable_that_no_task_reads_keeps_results(job):
+    job.stop_part_way(env={"SLURM_JOB_ID": "1", "WINDOW": "1"})
+    assert not job.finish(env={"SLURM_JOB_ID": "2", "WINDOW": "2"})[1]
+
+
+def test_file_that_the_user_edits_after_the_stop_is_not_lost(cluster, tmp_path):
+    script = FILE_OPERATIONS.format('append("state.txt", "a"); barrier()')
+    job = Job(tmp_path, cluster.runner, {SCRIPT: script, "state.txt": "start"})
+    job.stop_part_way()
+    job.write({"state.txt": "corrected by hand"})
+    job.finish()
