@@ -25,6 +25,7 @@ from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
 from tessel.values.kinds import Code, parameter_name
 from tessel.values.marks import Blob, Unchanged
+from tessel.values.modules import library_folders
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
 from tessel.values.reach import Reach
 from tessel.values.reducers import is_compiled_function
@@ -161,6 +162,7 @@ class Program:
             compiled,
             [at for at, (_, name) in enumerate(found.dynamic) if name in found.compared],
             sorted(found.libraries),
+            library_folders(),
             found.sources,
             found.files,
             state.data,

@@ -14,7 +14,7 @@ from tessel.values.catalog import catalog
 from tessel.values.encoder import ArrayTable, Encoder
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.modules import is_user_class
-from tessel.values.nodes import ATOMS, Node
+from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
 
 _NO_TARGETS: dict[int, Any] = {}
 
@@ -135,7 +135,7 @@ class Decoder:
 
     def _object(self, node: Node) -> Any:
         number = self._reserve()
-        value = self.value(node[1])(*self.each(node[2]))
+        value = self.value(node[1])(*(arguments := self.each(node[2])))
         before = None
         if number in self.targets and value is not self.targets[number]:
             before = reducers.attributes(self.targets[number])
@@ -149,6 +149,8 @@ class Decoder:
             value[key] = item
         if state is not None:
             (setter or reducers.set_state)(value, state)
+        if before is not None and reducers.hides_its_state(type(value)):
+            _require_made_from(value, arguments)
         if before and is_user_class(type(value)):
             _restore_local_attributes(value, before)
         return value
@@ -163,6 +165,16 @@ class Decoder:
         ):
             self.borrowed.append(value)
         return value
+
+
+def _require_made_from(value: Any, arguments: list[Any]) -> None:
+    """Check that a compiled object, which was filled in place, took on all of its new state."""
+    trees = [Encoder().each(parts) for parts in (reducers.reduce(value)[1], arguments)]
+    if marshal.dumps(trees[0], MARSHAL_VERSION) != marshal.dumps(trees[1], MARSHAL_VERSION):
+        raise TaskMisuse(
+            f"a task changed a {type(value).__qualname__}, which cannot be brought up to date in"
+            " place. Have the task return a new one"
+        )
 
 
 def _restore_local_attributes(value: Any, before: dict[str, Any]) -> None:

@@ -20,6 +20,7 @@ from typing import Any
 
 from tessel.values import hooks, reducers
 from tessel.values.catalog import Body, Namespace, catalog
+from tessel.values.errors import CannotTravel
 from tessel.values.marks import Apply
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import MARSHAL_VERSION
@@ -198,6 +199,8 @@ def _make_function(
 
 
 def _class_skeleton(cls: type) -> Recipe:
+    if cls.__flags__ & reducers.IMMUTABLE_TYPE:
+        raise CannotTravel(f"it is {cls.__qualname__}, a compiled class that cannot be imported")
     names = {name: vars(cls)[name] for name in _IN_SKELETON if name in vars(cls)}
     names |= {"__module__": cls.__module__, "__qualname__": cls.__qualname__}
     virtual = _virtual_subclasses(cls) if isinstance(cls, abc.ABCMeta) else []

@@ -51,7 +51,7 @@ class GlobalGenerator:
         self.mark()
 
     def rewind(self) -> None:
-        """Go back to an unrepeatable stream at the last `mark`, which is quicker than `scramble`."""
+        """Go back to the unrepeatable stream of the last `mark`. It is quicker than `scramble`."""
         self._seed(0)  # It also drops a spare Gaussian, which lies outside the state.
         self._state[:] = self._marked
         self._set_seeded(False)

@@ -64,7 +64,7 @@ def with_packages(files: ModuleFiles) -> ModuleFiles:
 
 
 def unloaded_files() -> ModuleFiles:
-    """Return the modules beside the script, and in the user's packages, that it has not imported."""
+    """Return the modules beside the script and in the user's packages that are not loaded."""
     folders = [("", entry or ".") for entry in sys.path[:1]]
     folders += [
         (f"{m.__name__}.", f) for m in loaded_modules() for f in vars(m).get("__path__", ())

@@ -18,6 +18,7 @@ class Code(NamedTuple):
     compiled: list[str]  #: Keys of Numba functions.
     compared: list[int]  #: Positions in `dynamic` of what the code tests with `is` or `==`.
     libraries: list[str]
+    library_folders: list[str]
     sources: dict[str, list[str]]  #: For tracebacks, as the files were when the script read them.
     files: dict[str, tuple[str, bytes]]  #: Modules to import from a file, by name.
     state: bytes  #: Of the process, unless the call brings its own.

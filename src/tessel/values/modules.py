@@ -25,11 +25,50 @@ def is_user_file(path: str) -> bool:
     if path.startswith("<"):
         return not path.startswith("<frozen")
     path = os.path.realpath(path)
-    return not (
-        path.startswith((_STANDARD_LIBRARY, _TESSEL))
-        or "/site-packages/" in path
-        or "/dist-packages/" in path
+    if path.startswith(_TESSEL) or _is_in_library_folder(path):
+        return False
+    # `pip install --target` can put packages in any folder, even beside the script.
+    for folder in map(_real_folder, sys.path):
+        if path.startswith(folder) and path[len(folder) :].partition("/")[0] in _installed_in(
+            folder
+        ):
+            return False
+    return True
+
+
+def library_folders() -> list[str]:
+    """Return the entries of `sys.path` that hold installed packages."""
+    folders = [_real_folder(entry) for entry in sys.path if os.path.isdir(entry or ".")]
+    return [f.rstrip("/") for f in folders if _is_in_library_folder(f) or _installed_in(f)]
+
+
+def add_library_folders(folders: list[str]) -> None:
+    known = library_folders()
+    sys.path += [folder for folder in folders if folder not in known]
+
+
+def _is_in_library_folder(path: str) -> bool:
+    return (
+        path.startswith(_STANDARD_LIBRARY) or "/site-packages/" in path or "/dist-packages/" in path
     )
+
+
+@functools.cache
+def _real_folder(entry: str) -> str:
+    return os.path.join(os.path.realpath(entry), "")
+
+
+@functools.cache
+def _installed_in(folder: str) -> set[str]:
+    """Return the files and folders in `folder` that an installer put there."""
+    names: set[str] = set()
+    if _is_in_library_folder(folder) or not os.path.isdir(folder) or not os.access(folder, os.R_OK):
+        return names
+    for name in os.listdir(folder):
+        if name.endswith(".dist-info") and os.path.isfile(record := f"{folder}{name}/RECORD"):
+            with open(record, encoding="utf-8") as file:
+                names.update(line.partition(",")[0].partition("/")[0] for line in file)
+    return names
 
 
 def is_tessel_file(path: str) -> bool:
@@ -45,7 +84,7 @@ def is_user_module(module: ModuleType) -> bool:
         return file.endswith((".py", ".pyc")) and is_user_file(file)
     if "__path__" in names:
         return any(map(is_user_file, names["__path__"]))
-    return sys.modules.get(names.get("__name__", "")) is not module
+    return not names.get("__spec__") and sys.modules.get(names.get("__name__", "")) is not module
 
 
 def is_user_class(cls: type) -> bool:

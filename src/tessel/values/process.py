@@ -19,7 +19,7 @@ from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,un
 
 from tessel.values import codec, generators, origin
 from tessel.values.errors import CannotTravel
-from tessel.values.modules import is_user_class, is_user_file
+from tessel.values.modules import is_user_class
 
 
 class Meaning(NamedTuple):
@@ -39,7 +39,6 @@ class Manner(NamedTuple):
 
     start: str
     arguments: list[str]
-    search_path: list[str]  #: For installed packages.
     filters: list[Any]
     loggers: dict[str, Any]
     recursion_limit: int
@@ -104,7 +103,6 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     context = decimal.getcontext()
     context.prec, context.rounding = meaning.precision
     sys.argv[:] = manner.arguments
-    sys.path += [entry for entry in manner.search_path if entry not in sys.path]
     libraries_own = [entry for entry in warnings.filters if not _is_everywhere(entry[2])]
     warnings.resetwarnings()
     warnings.filters.extend(libraries_own + manner.filters)  # type: ignore[attr-defined]
@@ -144,12 +142,7 @@ def _capture() -> State:
     )
     umask = os.umask(0o077)
     os.umask(umask)
-    path = [
-        os.path.abspath(entry) for entry in sys.path if not is_user_file(os.path.join(entry, "x"))
-    ]
-    manner = Manner(
-        origin.directory, sys.argv, path, filters, _loggers(), sys.getrecursionlimit(), umask
-    )
+    manner = Manner(origin.directory, sys.argv, filters, _loggers(), sys.getrecursionlimit(), umask)
     try:
         encoding = codec.Encoding([meaning, manner])
     except CannotTravel as error:

@@ -212,8 +212,10 @@ class Reach:
 
     def _visit_attributes(self) -> None:
         if "__subclasses__" in self.words:
-            classes = [c for c in map(catalog.objects.get, self.recipes) if isinstance(c, type)]
-            children = [catalog.add_class(sub) for c in classes for sub in type.__subclasses__(c)]
+            classes: list[Any] = [
+                c for c in map(catalog.objects.get, self.recipes) if isinstance(c, type)
+            ]
+            children = [catalog.add_class(sub) for c in classes for sub in _subclasses(c)]
             self._queue += [key for key in children if key not in self.recipes]
         for key, whole in list(self._modules.items()):
             namespace = self._namespace_of(catalog.objects[key])
@@ -329,6 +331,10 @@ def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
 def _encode(value: Any) -> tuple[bytes, list[str]]:
     encoding = codec.Encoding([value])
     return b"".join(encoding.pieces()), encoding.encoder.found
+
+
+def _subclasses(cls: type) -> list[type]:
+    return type.__subclasses__(cls)
 
 
 def _public_names(names: dict[str, Any]) -> list[str]:

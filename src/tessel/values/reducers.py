@@ -35,7 +35,7 @@ _SEQUENCES = (collections.deque, list, bytearray, array.array)
 _VALUES = (tuple, frozenset, int, float, complex, str, bytes)
 #: Subclasses of these are rebuilt without their constructors, whose parameters may be anything.
 _BASES = {object, set, collections.defaultdict, collections.deque, list, *_MAPPINGS, *_VALUES}
-_HEAP_TYPE, _IMMUTABLE_TYPE = 1 << 9, 1 << 8
+_HEAP_TYPE, IMMUTABLE_TYPE = 1 << 9, 1 << 8
 
 
 def reduce(value: Any) -> Any:
@@ -55,6 +55,13 @@ def is_plain(cls: type) -> bool:
     """Return whether an instance of `cls` is nothing but its `__dict__`."""
     simple = _reducer(cls) is _reduce_instance and _compiled_base(cls) is object
     return simple and cls.__dictoffset__ != 0 and not _slots(cls)
+
+
+def hides_its_state(cls: type) -> bool:
+    """Return whether `reset` may be unable to reach what an instance was made from."""
+    return _compiled_base(cls) is not object and not issubclass(
+        cls, (*_MAPPINGS, *_SEQUENCES, set, np.ndarray, BaseException)
+    )
 
 
 def is_compiled_class(cls: type) -> bool:
@@ -152,7 +159,7 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
 @by_class
 def _compiled_base(cls: type) -> Any:
     """Return the nearest ancestor that was not made by a `class` statement."""
-    while cls.__flags__ & _HEAP_TYPE and not cls.__flags__ & _IMMUTABLE_TYPE:
+    while cls.__flags__ & _HEAP_TYPE and not cls.__flags__ & IMMUTABLE_TYPE:
         assert cls.__base__ is not None
         if "__new__" in vars(cls) and isinstance(cls.__new__, types.BuiltinFunctionType):
             break
@@ -289,7 +296,7 @@ def _reduce_path(path: pathlib.PurePath) -> Reduction:
 
 
 def _is_librarys_row(cls: type) -> bool:
-    """Return whether a library made this named tuple on the spot, as `itertuples` does each time."""
+    """Return whether a library made this named tuple on the spot, as `itertuples` does."""
     return "_fields" in vars(cls) and not is_user_class(cls) and find_import(cls) is None
 
 

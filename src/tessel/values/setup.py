@@ -14,7 +14,7 @@ from pathlib import Path
 from types import ModuleType
 
 from tessel.values import generators, origin  # noqa: F401  (It must see the script seed.)
-from tessel.values.modules import is_user_file, is_user_module
+from tessel.values.modules import add_library_folders, is_user_file, is_user_module, library_folders
 from tessel.values.nodes import MARSHAL_VERSION
 from tessel.wire.work import Setup
 
@@ -32,7 +32,14 @@ _script_versions: dict[str, str] = {}
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
     inherited = {k: v for k, v in origin.environment.items() if not _NODES_OWN.fullmatch(k)}
-    payload = _FORMAT, _python(), _installed(), sorted(set(_libraries())), inherited
+    payload = (
+        _FORMAT,
+        _python(),
+        _installed(),
+        sorted(set(_libraries())),
+        library_folders(),
+        inherited,
+    )
     environment = dict.fromkeys(origin.THREAD_VARIABLES, "1")
     environment["PYTHONHASHSEED"] = os.environ.get("PYTHONHASHSEED", "0")
     return Setup(environment, marshal.dumps(payload, MARSHAL_VERSION))
@@ -43,13 +50,14 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, inherited = payload
+    python, versions, libraries, folders, inherited = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
     own = {k: v for k, v in os.environ.items() if _NODES_OWN.fullmatch(k)}
     os.environ.clear()
     os.environ.update(inherited | own | setup.environment)
     origin.environment = dict(os.environ)
+    add_library_folders(folders)
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):
@@ -96,8 +104,7 @@ def _installed() -> dict[str, str]:
     """Return package versions from the names of their folders: reading metadata takes too long."""
     return {
         _normal(match[1]): match[2]
-        for entry in reversed(sys.path)
-        if os.path.isdir(entry) and not is_user_file(os.path.join(entry, "x"))
+        for entry in reversed(library_folders())
         for match in map(_INSTALLED.fullmatch, os.listdir(entry))
         if match
     }

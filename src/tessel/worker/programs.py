@@ -15,6 +15,7 @@ from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.imports import Finder
 from tessel.values.kinds import load_code
+from tessel.values.modules import add_library_folders
 from tessel.values.snapshot import changed_read
 from tessel.wire.work import Kind
 
@@ -40,6 +41,7 @@ class Program:
         finder.files |= code.files
         for file, lines in code.sources.items():
             linecache.cache[file] = 0, None, lines, file
+        add_library_folders(code.library_folders)
         for library in code.libraries:
             setup.import_quietly(library)
         catalog.recipes |= {k: functools.partial(_build, data) for k, data in code.recipes.items()}
