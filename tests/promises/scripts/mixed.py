@@ -135,8 +135,12 @@ class Program:
     def size(self):
         return self.random.choice(SIZES)
 
+    def pick(self, items):
+        # Passing the list to `random.choice` would sync all that is in it.
+        return items[self.random.randrange(len(items))]
+
     def take(self):
-        return self.random.choice(self.values)
+        return self.pick(self.values)
 
     def keep(self, value):
         self.values[self.random.randrange(len(self.values))] = value
@@ -150,7 +154,7 @@ class Program:
             self.keep(half)
 
     def chain(self):
-        state = self.random.choice(self.states)
+        state = self.pick(self.states)
         for _ in range(self.random.randrange(1, 20)):
             self.options["round"] = self.calls
             step(self.call(), state, self.options)
@@ -174,11 +178,11 @@ class Program:
         path = f"out{self.random.randrange(4)}.bin"
         save(*self.timed(), self.size(), path, self.take())
         self.written = sorted({*self.written, path})
-        self.keep(load(*self.timed(), self.random.choice(self.written)))
+        self.keep(load(*self.timed(), self.pick(self.written)))
         extend(*self.timed(), "journal.txt", self.take())
 
     def scratch(self):
-        path, folder = tessel.scratch("part.bin"), self.random.choice([tessel.scratch(), "folder"])
+        path, folder = tessel.scratch("part.bin"), self.pick([tessel.scratch(), "folder"])
         save(*self.timed(), self.size(), path, self.take())
         save_folder(*self.timed(), self.size(), folder, load(*self.timed(), path))
         self.keep(load_folder(*self.timed(), folder))
@@ -192,20 +196,21 @@ class Program:
             case 0:
                 self.show("value", unpack(tessel.sync(self.take())))
             case 1:
-                state = tessel.sync(self.random.choice(self.states))
+                state = tessel.sync(self.pick(self.states))
                 self.show("state", f"{unpack(state['data'])} {state['steps']}")
             case 2:
                 tessel.sync([self.total, self.seen])
                 self.show("total", f"{self.total['sum']!r} {len(self.seen)} {self.seen[-5:]}")
             case 3:
-                path = tessel.sync(self.random.choice(self.written))
+                path = tessel.sync(self.pick(self.written))
                 self.show(path, unpack(Path(path).read_bytes()))
             case 4:
                 lines = Path(tessel.sync("journal.txt")).read_text().splitlines()
                 self.show("journal", f"{len(lines)} {lines[-1]}")
             case 5:
+                doomed = refuse(self.take())
                 try:
-                    tessel.sync(refuse(self.take()))
+                    tessel.sync(doomed)
                 except ValueError as error:
                     self.show("refused", error.args[0])
 
@@ -213,7 +218,7 @@ class Program:
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
         moves += [self.files, self.scratch, self.supply, self.look]
         while self.calls < calls:
-            self.random.choices(moves, [16, 3, 4, 1, 4, 5, 2, 1, 1.5])[0]()
+            moves[self.random.choices(range(len(moves)), [16, 3, 4, 1, 4, 5, 2, 1, 1.5])[0]]()
         tessel.barrier()
         self.show("values", [unpack(value) for value in tessel.sync(self.values)])
         self.show("states", [(unpack(state["data"]), state["steps"]) for state in self.states])
