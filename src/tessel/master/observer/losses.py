@@ -137,7 +137,7 @@ class Losses:
         oldest = next(iter(self._master.dispatcher.units.values()), None)
         task = oldest.tasks[0] if oldest else min(graph.settled(), graph.count - 1)
         if graph.ready_count:
-            if self._master.dispatcher.tight:
+            if self._master.dispatcher.space.tight:
                 return Cause.DISKS, "", ""
             kind = graph.kinds[graph.tasks.kind[task]]
             if kind.cores > 1 or kind.memory:
