@@ -44,14 +44,16 @@ class Census:
         self._births: dict[type, native.Births] = {}
         self._filed: dict[int, tuple[native.Births, int]] = {}  # Address: its list, its owner's id.
         self._views: dict[int, set[int]] = {}  # An owner's id: addresses, some of them dead.
-        self._tidy_at = _SLACK
+        self._tidy_at, self._subclasses = _SLACK, -1
         threading.Thread(target=self._tidy_forever, name="tessel", daemon=True).start()
         os.register_at_fork(after_in_child=self._stop)
 
     def take_views(self, owner: object) -> list[Any]:
         """Return the live views of `owner`'s memory that are new or were given back."""
         with self._lock:
-            self._watch_new_classes()
+            if self._count_subclasses() != self._subclasses:
+                self._watch_new_classes()
+                self._subclasses = self._count_subclasses()
             for births in self._births.values():
                 if births.addresses:
                     self._file(births)
@@ -82,6 +84,9 @@ class Census:
             else:
                 living.append(address)
         return living
+
+    def _count_subclasses(self) -> int:
+        return sum(map(len, map(type.__subclasses__, self._births)))
 
     def _watch_new_classes(self) -> None:
         new = {cls for cls in _family(np.ndarray) if cls not in self._births}

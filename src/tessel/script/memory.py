@@ -7,6 +7,7 @@ A *block* is the memory of one owning array, shared by all its views. Each writt
 
 import bisect
 import itertools
+import math
 import operator
 from typing import Any
 
@@ -21,7 +22,8 @@ from tessel.values.marks import Apply, Ref
 
 Array = np.ndarray[Any, Any]
 _OVERLAP_EFFORT: Any = 100_000
-_low = operator.attrgetter("low")
+_THIN = 8
+_start, _stamp = operator.attrgetter("start"), operator.attrgetter("stamp")
 _stamps = itertools.count()
 # These look past a subclass's properties.
 _shape, _strides, _dtype = (
@@ -53,20 +55,46 @@ class _Pointer:
 
 
 class Region:
-    """The memory of one array. It does not keep the array alive."""
+    """The memory of one array. It does not keep the array alive.
 
+    Most are found by their addresses. Those of a column span nearly the whole block, so it is found
+    by its place in a row: by addresses modulo its `period`.
+    """
+
+    __slots__ = (
+        "_window",
+        "block",
+        "cell",
+        "high",
+        "index",
+        "is_plain",
+        "layout",
+        "low",
+        "owner",
+        "period",
+        "stamp",
+        "start",
+        "width",
+        "writeable",
+    )
     block: "Block"
     cell: Cell
     index: int  #: The array's place in the cell.
     stamp: int
 
     def __init__(self, array: Any) -> None:
-        self.layout = layout_of(array)
-        self.is_plain = native.real_type(array) is np.ndarray and not self.layout.dtype.hasobject
+        self.layout = layout = layout_of(array)
+        self.is_plain = native.real_type(array) is np.ndarray and not layout.dtype.hasobject
         self.writeable = native.is_writeable(array)
         self.owner = id(owner_of(array))
-        self.low, self.high = self.layout.bounds() if all(self.layout.shape) else (0, 0)
+        self.low, self.high = layout.bounds() if all(layout.shape) else (0, 0)
+        self.period, self.start, self.width = 0, self.low, self.high - self.low
         self._window: Array | None = None
+        if self.width > _THIN * self.nbytes:
+            axes = zip(map(abs, layout.strides), layout.shape, strict=True)
+            period, length = max(axis for axis in axes if axis[1] > 1)
+            if _THIN * (width := self.width - period * (length - 1)) <= period:
+                self.period, self.start, self.width = period, self.low % period, width
 
     @property
     def window(self) -> Array:
@@ -82,12 +110,18 @@ class Region:
         return self._window
 
     @property
+    def nbytes(self) -> int:
+        return self.layout.dtype.itemsize * math.prod(self.layout.shape)
+
+    @property
     def is_packed(self) -> bool:
         return self.window.flags.forc
 
     def overlaps(self, other: "Region") -> bool:
         if self.owner != other.owner or self.low >= other.high or other.low >= self.high:
             return False
+        if self.layout == other.layout:
+            return True
         try:
             return np.shares_memory(self.window, other.window, _OVERLAP_EFFORT)
         except np.exceptions.TooHardError:
@@ -98,32 +132,62 @@ class Region:
         return inside and (self.layout == other.layout or self.is_packed)
 
 
+class _Intervals:
+    """Regions, sorted by `start`."""
+
+    __slots__ = ("_widths", "regions")
+
+    def __init__(self) -> None:
+        self.regions: list[Region] = []
+        self._widths: dict[int, int] = {}  # How many regions have each width.
+
+    def add(self, region: Region) -> None:
+        bisect.insort(self.regions, region, key=_start)
+        self._widths[region.width] = self._widths.get(region.width, 0) + 1
+
+    def remove(self, region: Region) -> None:
+        first = bisect.bisect_left(self.regions, region.start, key=_start)
+        del self.regions[self.regions.index(region, first)]
+        self._widths[region.width] -= 1
+        if not self._widths[region.width]:
+            del self._widths[region.width]
+
+    def near(self, start: int, end: int) -> list[Region]:
+        first = bisect.bisect_right(self.regions, start - max(self._widths), key=_start)
+        return self.regions[first : bisect.bisect_left(self.regions, end, key=_start)]
+
+
 class Block:
+    __slots__ = ("_by_layout", "_by_period", "owner", "trapped", "unchanged")
+
     def __init__(self, owner: object) -> None:
         self.owner = owner
         self.trapped: dict[int, Held] = {}
-        self.regions: list[Region] = []  # By their lowest address.
         #: Arrays that were snapshotted and not touched since: what stands for each in a call.
         self.unchanged: dict[Layout, Any] = {}
         self._by_layout: dict[Layout, Region] = {}
-        self._longest = 0
+        self._by_period: dict[int, _Intervals] = {}
+
+    @property
+    def is_written(self) -> bool:
+        return bool(self._by_period)
+
+    def regions(self) -> list[Region]:
+        return [region for index in self._by_period.values() for region in index.regions]
 
     def add(self, region: Region) -> None:
         region.block, region.stamp = self, next(_stamps)
-        bisect.insort(self.regions, region, key=_low)
+        if region.period not in self._by_period:
+            self._by_period[region.period] = _Intervals()
+        self._by_period[region.period].add(region)
         self._by_layout[region.layout] = region
-        self._longest = max(self._longest, region.high - region.low)
 
     def remove(self, region: Region) -> None:
-        start = bisect.bisect_left(self.regions, region.low, key=_low)
-        del self.regions[self.regions.index(region, start)]
+        self._by_period[region.period].remove(region)
+        if not self._by_period[region.period].regions:
+            del self._by_period[region.period]
         if self._by_layout.get(region.layout) is region:
             del self._by_layout[region.layout]
-        if region.high - region.low == self._longest > self._span_of_first():
-            self._longest = max((other.high - other.low for other in self.regions), default=0)
-
-    def _span_of_first(self) -> int:
-        return self.regions[0].high - self.regions[0].low if self.regions else 0
 
     def exactly(self, layout: Layout) -> Cell | None:
         """Return the cell whose version is, as it stands, the ordinary array with this layout."""
@@ -132,10 +196,16 @@ class Block:
 
     def overlapping(self, wanted: Region) -> list[Region]:
         """Return the regions that share memory with `wanted`, oldest first."""
-        first = bisect.bisect_right(self.regions, wanted.low - self._longest, key=_low)
-        last = bisect.bisect_left(self.regions, wanted.high, key=_low)
-        found = [region for region in self.regions[first:last] if region.overlaps(wanted)]
-        return sorted(found, key=operator.attrgetter("stamp"))
+        near: list[Region] = []
+        for period, index in self._by_period.items():
+            if not period:
+                near += index.near(wanted.low, wanted.high)
+            elif period == wanted.period:
+                for start in wanted.start - period, wanted.start, wanted.start + period:
+                    near += index.near(start, start + wanted.width)
+            else:
+                near += index.regions
+        return sorted(filter(wanted.overlaps, near), key=_stamp)
 
 
 def assembled(wanted: Region, regions: list[Region]) -> Apply:
@@ -156,6 +226,4 @@ def _is_covered(wanted: Region, regions: list[Region]) -> bool:
     if any(region.contains(wanted) for region in regions):
         return True
     tiles = [region for region in regions if region.cell.is_plain and not region.cell.covered]
-    return (
-        sum(tile.window.nbytes for tile in tiles if wanted.contains(tile)) == wanted.window.nbytes
-    )
+    return sum(tile.nbytes for tile in tiles if wanted.contains(tile)) == wanted.nbytes

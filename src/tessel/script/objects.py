@@ -91,7 +91,7 @@ class Objects:
 
     def is_current(self, array: object) -> bool:
         held = self.held.get(id(array))
-        return held is not None and held.block is not None and not held.block.regions
+        return held is not None and held.block is not None and not held.block.is_written
 
     def watch(self, array: object) -> Block:
         """Trap every array that shares an owner with this one."""
@@ -99,7 +99,7 @@ class Objects:
         owner = owner_of(array)
         block = self.blocks.get(id(owner)) or self.blocks.setdefault(id(owner), Block(owner))
         for view in array, owner, *self._census.take_views(owner):
-            if is_array(view):
+            if id(view) not in block.trapped and is_array(view):
                 held = block.trapped[id(view)] = self._hold(view)
                 held.block = block
         return block
@@ -131,7 +131,9 @@ class Objects:
                 continue
             if held.cell is not None:
                 cells[held.cell] = None
-            if held.block is not None:
+            if held.cell is not None and not held.cell.covered:
+                unvisited += held.cell.regions
+            elif held.block is not None:
                 unvisited += held.block.overlapping(Region(instance))
         seen = set(unvisited)
         while unvisited:
@@ -200,14 +202,15 @@ class Objects:
                     self._retire_if_unnamed(cell)
         weight = 0
         for block in list(self.blocks.values()):
-            if sys.getrefcount(block.owner) <= 2 and not any(r.cell.logs for r in block.regions):
-                for region in block.regions[::-1]:
-                    block.remove(region)
-                    region.cell.regions.remove(region)
-                    self._retire_if_unnamed(region.cell)
-                del self.blocks[id(block.owner)]
-            else:
-                weight += len(block.regions)
+            regions = block.regions()
+            if sys.getrefcount(block.owner) > 2 or any(region.cell.logs for region in regions):
+                weight += len(regions)
+                continue
+            for region in reversed(regions):
+                block.remove(region)
+                region.cell.regions.remove(region)
+                self._retire_if_unnamed(region.cell)
+            del self.blocks[id(block.owner)]
         self._room = _FIRST_SWEEP + len(self.held) + weight
 
     def close(self) -> None:
@@ -252,7 +255,7 @@ class Objects:
             self._retire(cell)
 
     def _close_if_idle(self, block: Block) -> None:
-        if not block.regions and not block.unchanged:
+        if not block.is_written and not block.unchanged:
             for held in list(block.trapped.values()):
                 if held.cell is None:
                     self._let_go(held)

@@ -64,4 +64,4 @@ def _is_due(cell: Cell) -> bool:
     if may_run_users_code or len(cell.logs) >= _PER_REPLAY:
         return True
     # Logs wait in the store, and each may be as large as the accumulator.
-    return cell.is_plain and len(cell.logs) * cell.regions[0].window.nbytes >= _BATCH_BYTES
+    return cell.is_plain and len(cell.logs) * cell.regions[0].nbytes >= _BATCH_BYTES
