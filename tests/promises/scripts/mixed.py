@@ -208,9 +208,8 @@ class Program:
                 lines = Path(tessel.sync("journal.txt")).read_text().splitlines()
                 self.show("journal", f"{len(lines)} {lines[-1]}")
             case 5:
-                doomed = refuse(self.take())
                 try:
-                    tessel.sync(doomed)
+                    tessel.sync(refuse(self.take()))
                 except ValueError as error:
                     self.show("refused", error.args[0])
 
