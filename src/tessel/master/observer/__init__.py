@@ -3,8 +3,10 @@
 The work is per tick and per unit. Only a trace costs something for each task.
 """
 
+import traceback
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from tessel.master.commits import Unit
@@ -31,13 +33,14 @@ class Observer:
         self._spans, self._losses, self._pace = Spans(), Losses(master), Pace(master)
         self._trace: Trace | None = None
         self._graph_file = ""
+        self._is_broken = False
         self._failures: list[Failed] = []
         self._failures_by_site: Counter[int] = Counter()
         self._nodes: set[str] = set()
         self._short_packs, self._next_pack_count = 0, 0.0
         self._next_snapshot = master.now + _SNAPSHOT_SECONDS
         self._latest = self._snapshot()
-        master.commits.on_done = self._on_done
+        master.commits.on_done = partial(self._guarded, self._on_done)
 
     def on_message(self, message: Observe) -> None:
         """Take in a message from the script."""
@@ -50,18 +53,18 @@ class Observer:
 
     def tick(self) -> None:
         """Call many times a second."""
-        self._losses.sample()
+        self._guarded(self._losses.sample)
         if self._graph_file and drawing.is_too_large(self._master.graph):
             raise Halt(
                 f"the graph is too large to draw: the limits are {drawing.MAX_TASKS} tasks and"
                 f" {drawing.MAX_EDGES} edges. Draw a smaller case, or use `tessel run --trace`."
             )
         if self._master.now >= self._next_snapshot:
-            self._publish()
+            self._guarded(self._publish)
 
     def close(self) -> None:
         """The run is ending."""
-        self._publish()
+        self._guarded(self._publish)
         if self._graph_file and not drawing.is_too_large(self._master.graph):
             Path(self._graph_file).write_text(drawing.draw(self._master.graph), errors="replace")
 
@@ -69,6 +72,16 @@ class Observer:
         last = self._latest
         counts = last.submitted, last.done, last.skipped, last.running, last.failed
         return JobStatus(*counts, last.insight)
+
+    def _guarded(self, method: Callable[..., None], *arguments: object) -> None:
+        """A fault in the watching must not end a run that has taken hours."""
+        if not self._is_broken:
+            try:
+                method(*arguments)
+            except Exception:
+                self._is_broken = True
+                text = "the run goes on with no progress or trace, after this fault in Tessel"
+                self._to_script(Notice(f"{text}:\n{traceback.format_exc()}"))
 
     def _publish(self) -> None:
         self._next_snapshot = self._master.now + _SNAPSHOT_SECONDS

@@ -48,7 +48,7 @@ class Cause(Enum):
         "Pass only the part that the task needs, or do more work in each call.",
     )
     STORING = (
-        "{task} spends its time on loading its inputs and storing its outputs",
+        "the time goes on loading the inputs of {task}, and on storing its outputs on two disks",
         "Pass and return less data, or do more work in each call.",
     )
     CLAIM = (

@@ -13,7 +13,7 @@ from collections import defaultdict
 from tessel.master.master import Master
 from tessel.master.observer.causes import Cause
 from tessel.master.observer.spans import Span
-from tessel.master.tables import DONE
+from tessel.master.tables import DONE, RAN
 from tessel.wire.insight import Doing, Limit
 from tessel.wire.work import LARGE_BYTES
 
@@ -142,7 +142,17 @@ class Losses:
             kind = graph.kinds[graph.tasks.kind[task]]
             if kind.cores > 1 or kind.memory:
                 return self._blame(Cause.CLAIM, task)
+        if self.doing.activity != "running" and self._is_being_copied(first := graph.settled()):
+            return self._blame(Cause.STORING, first)
         return self._blame_script(task)
+
+    def _is_being_copied(self, task: int) -> bool:
+        """Say whether a task has run, and its large outputs are not yet on two disks."""
+        graph = self._graph
+        if graph.tasks.state[task] != RAN:
+            return False
+        outputs = graph.outputs(task)
+        return sum(graph.versions.size[outputs.start : outputs.stop]) >= LARGE_BYTES
 
     def _blame_script(self, task: int) -> Blame:
         """All that the script has submitted is running, like `task`, or waits for what is."""

@@ -1,0 +1,160 @@
+"""Progress in a batch log, and on a terminal, which an emulator stands in for."""
+
+import contextlib
+import fcntl
+import os
+import re
+import select
+import signal
+import struct
+import subprocess
+import termios
+
+import pyte
+import pytest
+
+from tests.support.commands import TESSEL, wait_until
+from tests.support.scripts import EMBEDDED, PYTHON, write_files
+
+ROWS, COLUMNS = 12, 100
+SCRIPT = """
+    import os, subprocess, sys, time
+    import tessel
+    from tessel import Accumulate, task
+
+    def await_file(name):
+        while not os.path.exists(name):
+            time.sleep(0.02)
+
+    @task
+    def held(folder):
+        await_file(os.path.join(folder, "release"))
+
+    @task
+    def add(total: Accumulate[list], number):
+        print("task", number)
+        total.append(number)
+
+    @task
+    def bad():
+        raise ValueError("no \\x1b[2J good")
+
+    total = []
+    for number in range(3):
+        add(total, number)
+    tessel.sync(total)
+"""
+ONE_HELD = SCRIPT + "    held(os.getcwd())\n"
+
+
+def test_a_batch_log_gets_plain_lines_failures_as_they_happen_and_a_summary(tmp_path):
+    write_files(tmp_path, {"script.py": ONE_HELD + "    bad()\n"})
+    with PYTHON.start(tmp_path) as running:
+        # The failure comes later in the program than a task that is still running.
+        running.wait_for(lambda: "raised ValueError: no" in running.stderr, "the failure")
+        state = "3/5 done, 1 failed, 1 running, 0 waiting"
+        running.wait_for(lambda: state in running.stderr, "a line of progress")
+        assert "script.py:27" in running.stderr
+        assert "\x1b" not in running.stderr
+        (tmp_path / "release").touch()
+        outcome = running.finish()
+    assert outcome.stdout == "task 0\ntask 1\ntask 2\n"
+    assert re.search(
+        r"4 of 5 tasks done, 1 failed, in .*% of ideal speed on 4 slots", outcome.stderr
+    )
+
+
+def test_a_full_window_is_shown(tmp_path):
+    write_files(tmp_path, {"script.py": SCRIPT + "    [held(os.getcwd()) for _ in range(999)]\n"})
+    with EMBEDDED.start(tmp_path, options=["--window", "10kB"]) as running:
+        running.wait_for(lambda: "window full, 4 running" in running.stderr, "the window")
+
+
+def test_a_script_is_quiet_if_it_is_short_or_told_to_be(tmp_path):
+    write_files(tmp_path, {"script.py": SCRIPT})
+    outcome = EMBEDDED.run(tmp_path)
+    assert outcome.stderr == "" or outcome.report["seconds"] > 5
+    write_files(tmp_path, {"script.py": ONE_HELD})
+    with (
+        EMBEDDED.start(tmp_path, args=["1"], options=["--quiet"]) as by_option,
+        PYTHON.start(tmp_path, args=["2"], env={"TESSEL_PROGRESS": "Off"}) as by_variable,
+    ):
+        wait_until(lambda: by_option.stdout and by_variable.stdout, "both to start")
+        with PYTHON.start(tmp_path) as loud:
+            loud.wait_for(lambda: "3/4 done" in loud.stderr, "a later run's progress")
+        (tmp_path / "release").touch()
+        assert by_option.finish().stderr == by_variable.finish().stderr == ""
+
+
+def test_an_unknown_style_is_refused(tmp_path):
+    write_files(tmp_path, {"script.py": SCRIPT})
+    outcome = PYTHON.run(tmp_path, env={"TESSEL_PROGRESS": "loud"})
+    assert outcome.status == 1
+    assert outcome.stderr == "tessel: TESSEL_PROGRESS must be auto, plain or off, not 'loud'\n"
+
+
+class Terminal:
+    def __init__(self, descriptor):
+        self.screen = pyte.HistoryScreen(COLUMNS, ROWS, history=1000)
+        self._stream, self._descriptor = pyte.ByteStream(self.screen), descriptor
+
+    def lines(self):
+        """All that has been shown, with what has scrolled away."""
+        while select.select([self._descriptor], [], [], 0)[0]:
+            self._stream.feed(os.read(self._descriptor, 65536))
+        gone = ("".join(row[x].data for x in range(COLUMNS)) for row in self.screen.history.top)
+        return [line.rstrip() for line in (*gone, *self.screen.display)]
+
+    def scrolls_whole(self):
+        self.lines()
+        return self.screen.margins in (None, (0, ROWS - 1))
+
+
+@contextlib.contextmanager
+def on_terminal(folder):
+    ours, theirs = os.openpty()
+    fcntl.ioctl(theirs, termios.TIOCSWINSZ, struct.pack("4H", ROWS, COLUMNS, 0, 0))
+    streams = dict.fromkeys(("stdin", "stdout", "stderr"), theirs)
+    env = os.environ | {"TERM": "xterm"}
+    with subprocess.Popen([TESSEL, "run", "script.py"], cwd=folder, env=env, **streams) as process:
+        try:
+            yield Terminal(ours), process
+        finally:
+            process.kill()
+            os.close(ours)
+            os.close(theirs)
+
+
+def test_the_live_line_garbles_nothing(tmp_path):
+    ending = """
+    await_file("release")
+    for number in range(3, 23):
+        print("half", end=" ", flush=True)
+        time.sleep(0.06)
+        print("a line")
+        add(total, number)
+    subprocess.run(["echo", "child"])
+    print("error", file=sys.stderr)
+    """
+    write_files(tmp_path, {"script.py": SCRIPT + ending})
+    with on_terminal(tmp_path) as (terminal, process):
+        wait_until(lambda: terminal.lines()[-1].startswith("tessel: 3/3 done"), "the live line")
+        (tmp_path / "release").touch()
+        wait_until(lambda: terminal.lines() and process.poll() is not None, "the end")
+        lines = terminal.lines()
+        assert terminal.scrolls_whole()
+    expected = ["task 0", "task 1", "task 2"]
+    expected += [line for number in range(3, 23) for line in ("half a line", f"task {number}")]
+    assert lines[:45] == [*expected, "child", "error"]
+    assert lines[45].startswith("tessel: 23 of 23 tasks done in ")
+    assert not any("running" in line for line in lines)
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+def test_a_killed_script_gives_the_terminal_back(tmp_path, number):
+    write_files(tmp_path, {"script.py": ONE_HELD})
+    with on_terminal(tmp_path) as (terminal, process):
+        wait_until(lambda: "1 running" in terminal.lines()[-1], "the live line")
+        assert not terminal.scrolls_whole()
+        process.send_signal(number)
+        wait_until(lambda: terminal.scrolls_whole() and not terminal.lines()[-1], "a whole screen")

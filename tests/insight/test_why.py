@@ -1,0 +1,247 @@
+"""Each finding of `tessel why`, from a real script that has that problem and runs until killed."""
+
+import json
+import os
+import signal
+import textwrap
+
+import pytest
+
+from tests.support.clusters import running_cluster
+from tests.support.commands import TESSEL, Command, tessel
+from tests.support.scripts import EMBEDDED, write_files
+
+PRELUDE = """\
+import itertools, os, time
+import numpy as np
+import tessel
+from tessel import Accumulate, ReadWrite, task
+
+@task
+def work(seconds, *inputs):
+    time.sleep(seconds)
+    return 1.0
+
+@task
+def add(total: ReadWrite[np.ndarray], value):
+    time.sleep(0.05)
+    total += value
+
+"""
+BUSY = "results = [work(0.1) for _ in range(20_000)]"
+
+CASES = {
+    "write_chain": """
+        total = np.zeros(3)
+        for _ in range(5000):
+            add(total, work(0.001))  # here
+    """,
+    "result_chain": """
+        x = 0
+        for _ in range(5000):
+            x = work(0.05, x)  # here
+    """,
+    "sync_in_loop": """
+        while True:
+            x = work(0.05)
+            tessel.sync(x)  # here
+    """,
+    "few_tasks": """
+        quick = [work(0.01) for _ in range(10)]
+        slow = work(600)  # here
+        tessel.barrier()
+    """,
+    "window": """
+        for member in itertools.count():
+            state = np.zeros(3)
+            for year in range(60):
+                add(state, 1.0)  # here
+    """,
+    "script": """
+        while True:
+            work(0.01)  # here
+            time.sleep(0.3)
+    """,
+    "short_tasks": """
+        @task
+        def double(x):
+            return 2 * x
+
+        for x in itertools.count():
+            double(x)  # here
+    """,
+    "claim": """
+        @task(memory="60TB")
+        def greedy():
+            time.sleep(0.1)
+
+        for _ in range(5000):
+            greedy()  # here
+    """,
+    "storing": """
+        @task
+        def blank():
+            return np.zeros(250_000)
+
+        kept = []
+        for _ in range(100_000):
+            kept = [*kept[-50:], blank()]  # here
+    """,
+    "replay": """
+        class Slow:
+            def __init__(self):
+                self.total = 0
+
+            def __iadd__(self, value):
+                time.sleep(0.02)
+                self.total += value
+                return self
+
+        @task
+        def count(into: Accumulate[dict]):
+            into["slow"] += 1
+
+        totals = {"slow": Slow()}
+        for _ in range(10_000):
+            count(totals)  # here
+    """,
+}
+OPTIONS = {
+    "storing": ["--window", "5kB"],
+    "window": ["--window", "10kB"],
+    "short_tasks": ["--window", "8MB"],
+}
+
+
+def start(runner, folder, body, options=()):
+    write_files(folder, {"script.py": PRELUDE + textwrap.dedent(body)})
+    return runner.start(folder, options=options)
+
+
+def await_limits(running, wanted, *words):
+    """Ask until `wanted(limits)` holds, and return the job."""
+    seen = {}
+
+    def holds():
+        with Command([TESSEL, "why", "--json", *words]) as why:
+            seen.update(json.loads(why.stdout) if why.wait() == 0 else {})
+        return seen.get("insight") and wanted(seen["insight"]["limits"])
+
+    try:
+        running.wait_for(holds, "the finding")
+    except AssertionError as error:
+        error.add_note(json.dumps(seen, indent=2))
+        raise
+    return seen
+
+
+def is_worst(cause):
+    return lambda limits: limits and limits[0]["cause"] == cause and limits[0]["recent"] > 0.3
+
+
+@pytest.mark.parametrize("cause", CASES)
+def test_the_worst_limit_is_named_with_its_line(cause, tmp_path):
+    with start(EMBEDDED, tmp_path, CASES[cause], OPTIONS.get(cause, ())) as running:
+        limit = await_limits(running, is_worst(cause))["insight"]["limits"][0]
+    lines = (tmp_path / "script.py").read_text().splitlines()
+    (number,) = [number for number, line in enumerate(lines, 1) if line.endswith("# here")]
+    assert limit["site"] == f"{tmp_path / 'script.py'}:{number}"
+    assert limit["source"] == lines[number - 1].strip()
+
+
+def test_the_text_has_the_line_and_the_remedy(tmp_path):
+    with start(EMBEDDED, tmp_path, CASES["write_chain"]) as running:
+        job = await_limits(running, is_worst("write_chain"))
+        for name in "./script.py", job["name"], job["id"][:6].upper():
+            text = tessel("why", name)
+            assert "add(total, work(0.001))" in text
+            assert "declare it Accumulate" in text
+        with Command([TESSEL, "why", "other.py"]) as why:
+            assert why.wait() == 1
+            assert "no unfinished job matches 'other.py'" in why.stderr
+        running.interrupt()
+        running.wait()
+    assert "The job is stopped" in tessel("why", "script.py")
+
+
+def test_a_busy_job_is_held_back_only_once_another_shares_the_nodes(tmp_path):
+    with (
+        running_cluster(tmp_path / "cluster") as cluster,
+        start(cluster.runner, tmp_path / "first", BUSY) as first,
+    ):
+        words = "first/script.py", "--cluster", cluster.folder
+        job = await_limits(first, lambda limits: [x["cause"] for x in limits] == ["start"], *words)
+        assert job["insight"]["slots"] == 4
+        with start(cluster.runner, tmp_path / "second", BUSY):
+            await_limits(first, is_worst("fair_share"), *words)
+
+
+def test_a_transfer_is_named(tmp_path):
+    body = """
+        @task
+        def field():
+            return np.ones(2_000_000)
+
+        while True:
+            fields = [field() for _ in range(8)]
+            tessel.sync([work(0, *fields) for _ in range(4)])  # here
+    """
+    with (
+        running_cluster(tmp_path / "cluster", nodes=4, slots=1) as cluster,
+        start(cluster.runner, tmp_path, body) as running,
+    ):
+        await_limits(
+            running,
+            lambda limits: any(
+                x["cause"] == "transfer" and "# here" in x["source"] for x in limits
+            ),
+            "--cluster",
+            cluster.folder,
+        )
+
+
+def test_full_disks_are_named(tmp_path):
+    body = """
+        @task
+        def field():
+            time.sleep(0.05)
+            return np.ones(250_000)
+
+        fields = [field() for _ in range(1000)]
+    """
+    with (
+        running_cluster(tmp_path / "cluster", options=["--store-size", "20MB"]) as cluster,
+        start(cluster.runner, tmp_path, body) as running,
+    ):
+        await_limits(running, is_worst("disks"), "--cluster", cluster.folder)
+
+
+def test_a_missing_input_is_named_and_then_the_lack_of_nodes(tmp_path):
+    body = """
+        @task
+        def field():
+            return np.ones(1_000_000)
+
+        data = field()  # here
+        tessel.barrier()
+        open("stored", "w").close()
+        while not os.path.exists("go"):
+            time.sleep(0.05)
+        work(0, data)
+    """
+    with (
+        running_cluster(tmp_path / "cluster", nodes=4, slots=1) as cluster,
+        start(cluster.runner, tmp_path, body) as running,
+    ):
+        running.wait_for((tmp_path / "stored").exists, "the field")
+        nodes = sorted(cluster.status()["nodes"], key=lambda node: -node["stored_bytes"])
+        for signal_number in signal.SIGSTOP, signal.SIGKILL:  # Neither can be copied meanwhile.
+            for node in nodes[:2]:
+                os.kill(node["pid"], signal_number)
+        (tmp_path / "go").touch()
+        job = await_limits(running, is_worst("missing_input"), "--cluster", cluster.folder)
+        assert "# here" in job["insight"]["limits"][0]["source"]
+        assert job["insight"]["short_packs"] == 1
+        assert f"lost node {nodes[0]['name']}" in running.stderr
+        os.kill(nodes[2]["pid"], signal.SIGKILL)
+        await_limits(running, is_worst("nodes"), "--cluster", cluster.folder)
