@@ -93,7 +93,7 @@ class Census:
         if new:
             for cls in new:
                 self._births[cls] = native.Births(cls)
-            for array in _search_heap(new):
+            for array in search_heap(new):
                 listed = self._births[native.real_type(array)].addresses
                 listed.append(id(array))
             for cls in new:  # Another thread may have made some meanwhile.
@@ -133,8 +133,8 @@ def _family(cls: type) -> Iterator[type]:
         yield from _family(child)
 
 
-def _search_heap(classes: set[type]) -> list[Any]:
-    """Return the instances of array classes that anything in the process refers to."""
+def search_heap(classes: set[type]) -> list[Any]:
+    """Return the instances of these classes that anything in the process refers to."""
     classes = classes | {trap for trap, real in native.real_types.items() if real in classes}
     found: dict[int, Any] = {}
     holders = [_running_locals(), *gc.get_objects()]
@@ -145,8 +145,11 @@ def _search_heap(classes: set[type]) -> list[Any]:
         for item in inside:
             cls = type(item)
             if cls in classes:
-                while item is not None and type(item) in classes:
-                    found[id(item)], item = item, native.array_base(item)
+                found[id(item)] = item
+                while issubclass(native.real_type(item), np.ndarray):
+                    item = native.array_base(item)
+                    if type(item) in classes:
+                        found[id(item)] = item
             elif (cls is dict or cls is tuple) and not gc.is_tracked(item) and id(item) not in seen:
                 seen.add(id(item))
                 holders.append(item)

@@ -5,31 +5,42 @@ search of the heap finds them, so each site searches once, and again whenever it
 with more references than it has seen before.
 """
 
+import contextlib
 import gc
 import mmap
+import re
 import sys
 import types
+from collections.abc import Container
 from typing import Any
 
 import numpy as np
 
-from tessel.script import native
+from tessel.script import native, sources
+from tessel.script.census import owner_of, search_heap
 from tessel.script.containers import is_users_class
-from tessel.script.memory import is_array
+from tessel.script.memory import is_array, layout_of
 from tessel.script.sites import Site
 
 _POINTER_NAMES = ("iterator", "_keys", "_values", "_items", "mappingproxy", "managedbuffer")
+_BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
+_ITERATOR_WORDS = re.compile(r"\.flat\b|nditer|ndenumerate")
 _COMPILED_MODULES = ("builtins", "collections", "_collections", "array", "itertools")
 
 
-def has_escapes(site: Site, members: list[object]) -> bool:
-    if any(map(_is_backed_by_file, members)) or any(map(_has_lent_its_dict, members)):
+def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bool:
+    """`blocks` has the ids of the owners of memory that is being written already."""
+    if any(_has_lent_its_dict(item) or _has_foreign_memory(item, blocks) for item in members):
         return True
     references = max(map(sys.getrefcount, members), default=0)
     # Doubling bounds the searches when one shared object gains a reference at each call.
     if references > site.most_references + site.most_references // 32 * 16:
         site.most_references = references
-        site.has_escapes = site.has_escapes or any(map(_is_pointer, gc.get_referrers(*members)))
+        site.has_escapes = (
+            site.has_escapes
+            or any(map(_is_pointer, gc.get_referrers(*members)))
+            or _has_array_pointers(list(filter(is_array, members)))
+        )
     return site.has_escapes
 
 
@@ -73,14 +84,39 @@ def _is_pointer(holder: object) -> bool:
     )
 
 
+def _has_array_pointers(arrays: list[Any]) -> bool:
+    """Look for NumPy's own iterators and records, which the collector does not know.
+
+    That takes a slower search, so it is made only if there could be any.
+    """
+    has_records = any(layout_of(array).dtype.names for array in arrays)
+    if not (has_records or (arrays and any(map(_ITERATOR_WORDS.search, sources.texts.values())))):
+        return False
+    owners = {id(owner_of(array)) for array in arrays}
+    for pointer in search_heap({np.void, np.record, np.flatiter, np.nditer}):
+        with contextlib.suppress(ValueError):  # It is closed.
+            bases = pointer.operands if type(pointer) is np.nditer else [pointer.base]
+            if any(id(owner_of(base)) in owners for base in bases):
+                return True
+    return False
+
+
 def _has_lent_its_dict(member: object) -> bool:
     if type(member) in native.real_types or not type(member).__dictoffset__:
         return False
     return sys.getrefcount(object.__getattribute__(member, "__dict__")) > 2
 
 
-def _is_backed_by_file(member: object) -> bool:
-    """Say whether this is an `np.memmap` or a view of one: its file would be out of date."""
+def _has_foreign_memory(member: object, blocks: Container[int]) -> bool:
+    """Say whether an array's memory is a file, or a buffer that the script also has by itself."""
+    if not is_array(member):
+        return False
+    owner = [owner_of(member)]
+    if (
+        not (is_array(owner[0]) or id(owner[0]) in blocks)
+        and sys.getrefcount(owner[0]) > _BUFFER_REFERENCES
+    ):
+        return True
     while is_array(member):
         if issubclass(native.real_type(member), np.memmap):
             return True

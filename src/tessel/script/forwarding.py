@@ -7,7 +7,7 @@ import os
 from collections.abc import Callable
 from typing import Any
 
-_ARITHMETIC = "add sub mul matmul truediv floordiv mod lshift rshift and xor or"
+ARITHMETIC = "add sub mul matmul truediv floordiv mod pow lshift rshift and xor or".split()  # noqa: SIM905
 
 
 def _method(name: str) -> Callable[..., Any]:
@@ -25,7 +25,7 @@ def _operations() -> dict[str, Callable[..., Any]]:
     found = {f"__{function.__name__}__": function for function in plain}
     for name in "lt le eq ne gt ge neg pos invert index contains getitem setitem delitem".split():  # noqa: SIM905
         found[f"__{name}__"] = getattr(operator, name)
-    for name in [*_ARITHMETIC.split(), "pow"]:
+    for name in ARITHMETIC:
         found.setdefault(f"__{name}__", getattr(operator, f"__{name}__"))
         found[f"__r{name}__"] = _swapped(getattr(operator, f"__{name}__"))
         found[f"__i{name}__"] = getattr(operator, f"__i{name}__")

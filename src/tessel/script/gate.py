@@ -12,6 +12,7 @@ import functools
 import heapq
 import itertools
 import math
+import operator
 import random
 import sys
 import types
@@ -21,6 +22,7 @@ from typing import TYPE_CHECKING, Any
 from tessel.script import loader, native
 from tessel.script.by_class import ByClass
 from tessel.script.containers import ATOMS, is_users_class
+from tessel.script.forwarding import ARITHMETIC
 from tessel.script.future import Future, is_settled, value_of
 from tessel.script.rewrite import NAME
 
@@ -36,7 +38,8 @@ _CONTAINERS = frozenset(
 )
 _PLUMBING: list[object] = [*_CONTAINERS, tuple, zip, enumerate, reversed, len, iter, next, range]
 _PLUMBING += [types.SimpleNamespace, heapq.heappush, heapq.heappop, bisect.bisect_left]
-_PLUMBING += [bisect.bisect_right, bisect.insort, random.choice, random.shuffle, random.sample]
+_PLUMBING += [bisect.bisect_right, bisect.insort, random.Random.choice]
+_PLUMBING += [random.Random.shuffle, random.Random.sample, random.Random.choices]
 _PLUMBING += [itertools.chain, itertools.product, itertools.islice, itertools.zip_longest]
 _PLUMBING += [itertools.pairwise, itertools.combinations, itertools.repeat, itertools.cycle]
 # These ask a single number for its value, which a future answers. Loops call them most.
@@ -55,6 +58,23 @@ _ITERATORS = frozenset(
 )
 #: Parts of the standard library that open files without raising an audit event.
 _UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
+_MAY_HOLD_FUTURES = frozenset({Future, list, tuple, dict})
+#: Special methods whose result must have an exact type.
+_CONVERSIONS = frozenset(
+    f"__{name}__"
+    for name in (
+        "bool",
+        "bytes",
+        "complex",
+        "float",
+        "format",
+        "hash",
+        "index",
+        "int",
+        "repr",
+        "str",
+    )
+) | {"__array__", "__fspath__"}
 _LOOK_AHEAD = 65536
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
 #: Arguments whose futures, or rewritten code, only turn up later.
@@ -115,6 +135,35 @@ def decorator(function: Any) -> Any:
     if _package_of(function) == "numba":
         return lambda decorated: function(loader.restore(decorated))
     return function
+
+
+def returned(item: Any) -> Any:
+    """Sync what a function returns if it goes to a library, or to Python itself."""
+    if type(item) in _MAY_HOLD_FUTURES:
+        frame = sys._getframe(1)
+        is_callback = frame.f_back is not None and NAME not in frame.f_back.f_globals
+        if is_callback or (type(item) is Future and frame.f_code.co_name in _CONVERSIONS):
+            return deep(item)
+    return item
+
+
+def operand(left: Any) -> Any:
+    """Return the left operand of a list display, whose items a library must get as values."""
+    left = known(left)
+    return left if type(left) in (list, tuple, str, int) else _Operand(left)
+
+
+class _Operand:
+    def __init__(self, left: Any) -> None:
+        self.left = left
+
+
+def _synced(operation: Any) -> Any:
+    return lambda self, right: operation(self.left, deep(right))
+
+
+for _name in ARITHMETIC:
+    setattr(_Operand, f"__{_name}__", _synced(getattr(operator, f"__{_name}__")))
 
 
 def target(container: Any) -> Any:

@@ -78,7 +78,7 @@ def users_modules() -> list[types.ModuleType]:
         for module in list(sys.modules.values())
         if type(module) is types.ModuleType
         and (file := vars(module).get("__file__"))
-        and file.endswith(".py")
+        and (file.endswith(".py") or module.__name__ == "__main__")
         and sources.is_users(file)
     ]
 

@@ -155,15 +155,19 @@ class Objects:
         into = [_receiver(held) for held in cell.members]
         blocks = {region.block for region in cell.regions}
         # Decoding may look at the base of a view, which must not set off its trap.
-        traps = [(item, type(item)) for item in (*into, *(block.owner for block in blocks))]
-        for instance, _ in traps:
+        owners = [(block.owner, type(block.owner)) for block in blocks]
+        for instance in *into, *(block.owner for block in blocks):
             disarm(instance)
         try:
             group = decode(data, into=into)  # type: ignore[arg-type]
             _overwrite_unnamed(cell, group)
+        except BaseException:
+            for held in from_cell:
+                self._hold(held.instance)
+            raise
         finally:
-            for instance, trap in traps:
-                native.set_type(instance, trap)
+            for owner, trap in owners:
+                native.set_type(owner, trap)
         for held in from_cell:
             if type(held.instance) is Future:
                 set_value(held.instance, group[held.index])

@@ -6,6 +6,7 @@ Each change is a call to `tessel.script.gate`, which the code knows as `__tessel
     a is b, x[b]       known(a) is known(b), x[known(b)]
     a + b, a in b      a + value(b), known(a) in haystack(value(b))
     x[i] = a           target(x)[i] = a
+    a + [b], return a  operand(a) + [b], return returned(a)
     match a:           match deep(a):
 
 A future on the left of an operator needs nothing, since its own method runs first.
@@ -49,6 +50,11 @@ def _through(function: str, node: ast.expr) -> ast.expr:
 
 def _gated(function: str, node: ast.expr) -> ast.expr:
     return node if isinstance(node, _NEVER_FUTURES) else _through(function, node)
+
+
+def _gated_result(node: ast.expr) -> ast.expr:
+    is_computed = isinstance(node, ast.Constant | ast.BinOp | ast.Compare | ast.JoinedStr)
+    return node if is_computed else _through("returned", node)
 
 
 def _is_literal(node: ast.expr) -> bool:
@@ -107,6 +113,8 @@ class Rewriter(ast.NodeTransformer):
     def visit_BinOp(self, node: ast.BinOp) -> ast.AST:
         self.generic_visit(node)
         node.right = _gated("value", node.right)
+        if isinstance(node.right, ast.List | ast.ListComp | ast.Tuple):
+            node.left = _through("operand", node.left)
         return node
 
     def visit_AugAssign(self, node: ast.AugAssign) -> ast.AST:
@@ -128,6 +136,16 @@ class Rewriter(ast.NodeTransformer):
         self.generic_visit(node)
         if isinstance(node.ctx, ast.Store):
             node.value = _through("target", node.value)
+        return node
+
+    def visit_Return(self, node: ast.Return) -> ast.AST:
+        self.generic_visit(node)
+        node.value = node.value and _gated_result(node.value)
+        return node
+
+    def visit_Lambda(self, node: ast.Lambda) -> ast.AST:
+        self.generic_visit(node)
+        node.body = _gated_result(node.body)
         return node
 
     def visit_Match(self, node: ast.Match) -> ast.AST:

@@ -208,7 +208,7 @@ class Submitter:
                 cell, members = output
                 if members is not None:
                     cell.version = version
-                    must_wait = has_escapes(site, members) or must_wait
+                    must_wait = has_escapes(site, members, self._objects.blocks) or must_wait
                     self._objects.add(cell, members)
                 elif self.replays.add(cell, version, site):
                     due.append(cell)
