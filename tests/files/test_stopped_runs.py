@@ -85,12 +85,13 @@ def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
     assert finish(cluster, work, options=options).files["state"][1] == b"01"
 
 
-def test_old_file_survives_the_loss_of_unsynced_log_lines(cluster, work, tmp_path):
+@pytest.mark.parametrize("remains", [b"", b"\0" * 50 + b"\n"])
+def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work, tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     with start_paused(cluster, work, 'append("state", "1"); pause()', env=home) as running:
         kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
-    log.write_text("")
+    log.write_bytes(remains)
     assert finish(cluster, work, env=home).files["state"][1] == b"01"
 
 

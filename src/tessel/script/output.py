@@ -83,6 +83,7 @@ class Output:
         self._stream: Any = None  # Where tasks' `sys.stdout` leads, if not to descriptor 1.
         self._error: OSError | None = None
         self._closed = False
+        self._abandoned = 0  # Tasks below this ticket were left running by an interrupt.
         self._process = os.getpid()
         self._handlers: dict[str, hooks.Handler] = {
             **dict.fromkeys(hooks.SPAWNS, self._before_child),
@@ -114,6 +115,16 @@ class Output:
             self._released.add(ticket)
             self._advance()
 
+    def release_all(self) -> None:
+        """The script goes on after every failure so far."""
+        with self._lock:
+            self._released.update(self._failed)
+            self._advance()
+
+    def abandon(self) -> None:
+        """An interrupt has left tasks running. Until they settle, nothing waits for its turn."""
+        self._abandoned = self._link.next_ticket
+
     def catch_up(self) -> None:
         """Show all that can be shown, and give descriptor 1 back if no task is unfinished."""
         if self._diverted and self._idle():
@@ -127,6 +138,8 @@ class Output:
 
     def drain(self) -> None:
         """Wait for every task, and show everything."""
+        if self._settled < self._abandoned:
+            return
         if not self._closed and self._spool >= 0 and os.getpid() == self._process:
             self._link.wait()
             self.catch_up()
@@ -134,7 +147,7 @@ class Output:
     def write_in_turn(self, stream: Any, text: str) -> None:
         with self._lock:
             idle = self._closed or (self._idle() and not self._queue)
-            if idle or stream is not self._stream:
+            if idle or self._settled < self._abandoned or stream is not self._stream:
                 stream.write(text)
                 return
         self._enqueue(text)

@@ -23,6 +23,7 @@ from tessel.script.files.journal import (
     is_placeholder,
     locked,
     sync_path,
+    sync_tree,
 )
 from tessel.script.files.merge import (
     changed_meanwhile,
@@ -56,6 +57,7 @@ class Disk:
         #: calls must not know of them, or they would differ from that run's and be run again.
         self.made_earlier: set[str] = set()
         self._first_use: dict[int, int] = {}  # By the hash of a path.
+        self._looks: set[int] = set()
         self._unguarded: dict[str, tree.Signature] = {}  # As they were when they became pending.
         self._unsynced: set[str] = set()
         self._devices: dict[int, str] = {}
@@ -102,6 +104,10 @@ class Disk:
     def saw_read(self, path: str, *, by_task: bool) -> None:
         if self._first_use.setdefault(key := hash(path), _READ_BY_SCRIPT) and by_task:
             self._first_use[key] = _READ_BY_TASK
+
+    def saw_look(self, path: str) -> None:
+        """The script has asked about a path itself, or (with a final slash) listed a folder."""
+        self._looks.add(hash(path))
 
     def saw_write(self, path: str) -> None:
         self._first_use.setdefault(hash(path), _REPLACED)
@@ -156,10 +162,13 @@ class Disk:
         with locked(self._home):
             self._link.fence()
             originals = self.journal.originals
-            self._keep([path for path in paths if path not in originals and self._use(path)])
+            self._keep([path for path in paths if path not in originals and self._was_seen(path)])
             yield
             if replaced := [path for path in paths if path in originals]:
                 self.journal.sync()
+                for folder in {os.path.dirname(path) for path in replaced}:
+                    with suppress(FileNotFoundError):
+                        sync_path(folder)
                 self._receipts.update(replaced)
 
     def publish(self, path: str, layers: list[tuple[str, tree.Tree]], guarded: bool) -> None:
@@ -215,6 +224,13 @@ class Disk:
                         self.made_earlier.add(path)
                         self.journal.record("made", path)
                         self.journal.note_state(path)
+                    if earlier.originals:
+                        print(
+                            f"tessel: resuming, so {len(earlier.originals)} path(s) that this job "
+                            f"used and then overwrote go back to how it found them, such as "
+                            f"{next(iter(earlier.originals))}",
+                            file=sys.stderr,
+                        )
                     for path in earlier.originals:
                         with suppress(FileNotFoundError):
                             sync_path(os.path.dirname(path))
@@ -224,6 +240,15 @@ class Disk:
         """Return how the content at `path` was first used, alone or as part of a folder."""
         uses = (self._first_use.get(hash(each)) for each in (path, *parents(path)))
         return next((use for use in uses if use is not None), _REPLACED)
+
+    def _was_seen(self, path: str) -> bool:
+        """Whether the run would go differently if it found the new content of `path` at once."""
+        if self._use(path):
+            return True
+        if hash(path) in self._first_use:
+            return False
+        listed = hash(os.path.dirname(path) + "/") in self._looks
+        return hash(path) in self._looks or (listed and not exists(self.old_content(path)))
 
     def _keep(self, paths: list[str], *, leaving: bool = False) -> None:
         if paths:
@@ -239,6 +264,11 @@ class Disk:
             journal.record("made", path)
         self._first_use[hash(path)] = _REPLACED
         self.made_earlier.discard(path)
+        if path in journal.originals:
+            # After a power cut, the next run must be able to tell this content from a user's edit.
+            sync_tree(staged)
+            journal.note_state(path, staged)
+            journal.sync()
         if guarded:
             if old != path and (is_folder(staged) or not exists(staged)):
                 os.unlink(path)
@@ -252,7 +282,7 @@ class Disk:
             journal.record("settled", path)
             if journal.originals.get(path) != old:
                 tree.remove(old)
-        if path in journal.originals or path in journal.made:
+        if path in journal.made or (path in journal.originals and not guarded):
             journal.note_state(path)
 
     def _make_folders(self, folder: str) -> None:

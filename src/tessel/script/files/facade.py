@@ -2,6 +2,7 @@
 
 import heapq
 import marshal
+import os
 import sys
 import threading
 from collections import OrderedDict
@@ -102,6 +103,19 @@ class Files:
         """Wait for what tasks write at or under these paths, and put it there."""
         with unwatched:
             self._watcher.sync(paths)
+
+    def explain(self, error: BaseException) -> None:
+        """Add the fix to an error about a missing file that tasks are writing."""
+        path = error.filename if isinstance(error, FileNotFoundError) else None
+        if isinstance(path, str | bytes):
+            with unwatched:
+                real = os.path.realpath(os.path.dirname(path := os.fsdecode(path)))
+            if self._table.covers(os.path.join(real, os.path.basename(path))):
+                error.add_note(
+                    f"A task writes {path}, so it is on the cluster and not on disk. A task that "
+                    "reads it must take it as a ReadFile, and load what it returns from it (in "
+                    "xarray, `.load()`). In the script, call tessel.sync on the path first."
+                )
 
     def caught(self, ticket: int) -> None:
         """The script has seen this task's exception, so its files are as it left them."""

@@ -42,10 +42,13 @@ class _Unwatched(threading.local):
 unwatched = _Unwatched()
 
 
-def _audit(event: str, arguments: tuple[Any, ...]) -> None:
-    if event in _handlers and not unwatched.depth:
+def _audit(
+    event: str, arguments: tuple[Any, ...], handlers: dict[str, list[Handler]] = _handlers
+) -> None:
+    # The hook outlives this module's globals, at the interpreter's exit.
+    if event in handlers and not unwatched.depth:
         with unwatched:
-            for handler in _handlers[event]:
+            for handler in handlers[event]:
                 handler(arguments)
 
 
@@ -56,10 +59,10 @@ class _Wrapped:
         self.__wrapped__ = function = getattr(os, name)
         self.__name__ = self.__qualname__ = name
         self.__module__, self.__doc__ = "os", function.__doc__
-        self._event = f"tessel.{name}"
+        self._report, self._event = _audit, f"tessel.{name}"
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        _audit(self._event, (args[0] if args else kwargs.get("path"), kwargs.get("dir_fd")))
+        self._report(self._event, (args[0] if args else kwargs.get("path"), kwargs.get("dir_fd")))
         return self.__wrapped__(*args, **kwargs)
 
     def __reduce__(self) -> str:
@@ -97,3 +100,5 @@ def stop_listening(handlers: dict[str, Handler]) -> None:
     for event, handler in handlers.items():
         if handler in _handlers.get(event, ()):
             _handlers[event].remove(handler)
+            if not _handlers[event]:
+                del _handlers[event]

@@ -100,7 +100,8 @@ class Journal:
         self.aside: dict[str, str] = {}  #: Path, and where its old content is.
         self.originals: dict[str, str] = {}  #: The same, with "" if there was nothing.
         self.made: set[str] = set()  #: Folders and files with unusual permissions that it created.
-        self.states: dict[str, str] = {}  #: Of those two kinds, as this job left them.
+        #: Of those two kinds, as this job left them: the last two, as a rename may have been lost.
+        self.states: dict[str, list[str]] = {}
         self._stashes: list[str] = []
         self._litter: set[str] = set()
         self._sealed = self._died = False
@@ -116,8 +117,8 @@ class Journal:
         with open(file, "rb") as lines:
             written_ns = os.fstat(lines.fileno()).st_mtime_ns
             for line in lines:
-                with suppress(json.JSONDecodeError):  # The last line may have been cut short.
-                    journal._apply(*json.loads(line))
+                with suppress(ValueError):  # A power cut leaves half lines, and runs of zeros.
+                    journal._apply(*json.loads(line.rpartition(b"\0")[2].decode()))
         journal._ended_ns = written_ns if journal._died else 0
         journal._log = os.open(file, os.O_WRONLY | os.O_APPEND)
         os.write(journal._log, b"\n")
@@ -134,8 +135,9 @@ class Journal:
         if self._log is not None:
             os.fdatasync(self._log)
 
-    def note_state(self, path: str) -> None:
-        self.record("state", path, _state(path))
+    def note_state(self, path: str, content: str | None = None) -> None:
+        """Record what is at `path`, or what is at `content` and about to be moved there."""
+        self.record("state", path, _state(content or path))
 
     def temporary(self, folder: str) -> str:
         """Return a free path in `folder`, which is removed if the run dies."""
@@ -216,7 +218,7 @@ class Journal:
 
     def restore(self) -> set[str]:
         """Put the originals back. Return the paths that this job made and nobody has changed."""
-        same = {path for path in self.states if self.states[path] == _state(path)}
+        same = {path for path in self.states if _state(path) in self.states[path]}
         for path, item in self.originals.items():
             if self._sealed or path in same or not (exists(item) and exists(path)):
                 continue
@@ -293,15 +295,15 @@ class Journal:
             case "aside":
                 self.aside[path] = detail
             case "settled":
-                del self.aside[path]
+                self.aside.pop(path, None)
             case "original":
                 self.originals[path] = detail
             case "returned":
-                del self.originals[path]
+                self.originals.pop(path, None)
             case "made":
                 self.made.add(path)
             case "state":
-                self.states[path] = detail
+                self.states[path] = [*self.states.get(path, [])[-1:], detail]
             case "stash":
                 self._stashes.append(path)
             case "litter":
@@ -329,6 +331,12 @@ def _link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) ->
         os.link(source, target, follow_symlinks=False)
     except OSError:
         shutil.copy2(source, target, follow_symlinks=False)
+
+
+def sync_tree(path: str) -> None:
+    for name, status in tree.walk(path):
+        if not S_ISLNK(status.st_mode) and access(path + name, os.R_OK):
+            sync_path(path + name)
 
 
 def sync_path(path: str) -> None:

@@ -1,5 +1,6 @@
 """Which pending paths each operation of the standard library has to find on disk."""
 
+import importlib
 import mmap
 import os
 import re
@@ -36,6 +37,19 @@ def _plain_part(path: Any) -> object:
     if "*" in path and ("/" in path or "*." in path):
         return os.path.dirname(path.partition("*")[0]) or "."
     return path
+
+
+def _asked_by_tooling() -> bool:
+    """Whether an event comes from the import system or from code shipping, not from the script."""
+    frame: Any = sys._getframe(4)
+    while frame:
+        module = frame.f_globals.get("__name__", "")
+        if module.startswith(("importlib", "_frozen_importlib", "tessel.values", "tessel.launch")):
+            return True
+        if module.partition(".")[0] not in sys.stdlib_module_names:
+            break
+        frame = frame.f_back
+    return False
 
 
 class Watcher:
@@ -81,10 +95,9 @@ class Watcher:
             "mmap.__new__": on(self._map, 0, 2),
             "tessel.umask": lambda arguments: setattr(self._disk, "umask", arguments[0] & 0o777),
             **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
-            **{
-                f"tessel.{name}": on(look, 0, 1)
-                for name in ("stat", "lstat", "access", "readlink", "open")
-            },
+            **{f"tessel.{name}": on(self._ask, 0, 1) for name in ("stat", "lstat", "access")},
+            **{f"tessel.{name}": on(look, 0, 1) for name in ("readlink", "open")},
+            "import": on(self._import, 0),
             **dict.fromkeys(SPAWNS, self._spawn),
         }
 
@@ -160,17 +173,26 @@ class Watcher:
             if flags & _WRITING:
                 self._changing(name.real, leaving=False)
 
-    def _list(self, path: object) -> None:
-        if isinstance(path, int):
-            self._look(CHILDREN, ".", path)
-        # An import lists the script's folder, and must not wait for the results that go there.
-        importing = sys._getframe(3).f_code.co_filename == "<frozen importlib._bootstrap_external>"
-        if not importing or any(each.endswith(".py") for each in self._children(path)):
-            self._look(CHILDREN, "." if path is None else path)
+    def _ask(self, path: object, folder: int | None) -> None:
+        name = self._look(ITSELF, path, folder)
+        if name and not name.real.startswith(self._scratch.root):
+            self._disk.saw_look(name.real)
 
-    def _children(self, path: object) -> list[str]:
-        name = self._name(path)
-        return list(self._table.below.get(name.real, ())) if name else []
+    def _list(self, path: object) -> None:
+        # An import lists the script's folder, and must not wait for the results that go there.
+        if _asked_by_tooling():
+            return
+        where = (".", path) if isinstance(path, int) else ("." if path is None else path, None)
+        if (name := self._look(CHILDREN, *where)) and not name.real.startswith(self._scratch.root):
+            self._disk.saw_look(name.real + "/")
+
+    def _import(self, module: str) -> None:
+        """A task may be writing the module."""
+        if self._table.entries:
+            stems = [f"{folder or '.'}/{module.partition('.')[0]}" for folder in sys.path]
+            names = [name for stem in stems if (name := self._name(stem + ".py"))]
+            if self._bring(names, ITSELF):
+                importlib.invalidate_caches()
 
     def _make_folder(self, path: object, folder: int) -> None:
         if name := self._look(ITSELF, path, folder):
