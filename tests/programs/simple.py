@@ -104,7 +104,13 @@ class SimpleProgram:
 
     def statements(self):
         """Map each kind of statement to how often it appears."""
-        return {self.assignment: 30, self.call: 50, self.synced_print: 8, self.barrier: 1}
+        return {
+            self.assignment: 30,
+            self.call: 50,
+            self.synced_print: 8,
+            self.barrier: 1,
+            self.loop: 2,
+        }
 
     def pick(self, *pools):
         return self.random.choice([name for pool in pools for name in pool])
@@ -144,6 +150,11 @@ class SimpleProgram:
 
     def synced_print(self):
         return f"print(digest(sync({self.pick(self.objects, self.files, self.directories)})))"
+
+    def loop(self):
+        """Repeated calls, which the runtime may group into chains and batches."""
+        body = (self.pick([self.call, self.assignment])() for _ in range(self.pick([1, 2, 3])))
+        return "for _ in range(15):\n    " + "\n    ".join(body)
 
     def barrier(self):
         return "barrier()"

@@ -11,7 +11,9 @@ import signal
 import pytest
 
 from tests.programs.rich import RichProgram
+from tests.programs.sharing import sharing_program
 from tests.programs.simple import SimpleProgram
+from tests.support.cases import lines_named
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_TEST_SEEDS", "0:6").split(":")))
@@ -26,6 +28,16 @@ def test_random_program_matches_the_oracle(program, seed, cluster, tmp_path):
     expected, actual = run_with_oracle(cluster.runner, tmp_path, files, options=options)
     assert expected.status == 0, f"Broken program: {expected}"
     assert_same(expected, actual)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_shared_objects_give_the_right_answer_or_an_error(seed, cluster, tmp_path):
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: sharing_program(seed)})
+    assert expected.status == 0, f"Broken program: {expected}"
+    if actual.status != 0 and "TaskMisuse" in actual.stderr:
+        assert SCRIPT in dict(lines_named(actual.stderr)), str(actual)
+    else:
+        assert_same(expected, actual)
 
 
 class DyingProgram(RichProgram):
