@@ -120,9 +120,7 @@ class Decoder:
         number = self._reserve()
         cls = self.value(node[1])
         if number in self.targets:
-            value = self.targets[number]
-            if type(value) is not cls:
-                object.__setattr__(value, "__class__", cls)
+            value = _require_class(self.targets[number], cls)
         else:
             value = object.__new__(cls)
         self.objects[number] = value
@@ -139,7 +137,7 @@ class Decoder:
         before = None
         if number in self.targets and value is not self.targets[number]:
             before = reducers.attributes(self.targets[number])
-            reducers.reset(self.targets[number], value)
+            reducers.reset(_require_class(self.targets[number], type(value)), value)
             value = self.targets[number]
         self.objects[number] = value
         state, items, pairs, setter = self.each(node[3:])
@@ -165,6 +163,16 @@ class Decoder:
         ):
             self.borrowed.append(value)
         return value
+
+
+def _require_class(target: Any, cls: type) -> Any:
+    # By name, since a class that a task defined is made anew each time that it is decoded.
+    if type(target).__qualname__ != cls.__qualname__:
+        raise TaskMisuse(
+            f"a task changed the class of a {type(target).__qualname__} to {cls.__qualname__}."
+            " Have the task return a new object"
+        )
+    return target
 
 
 def _require_made_from(value: Any, arguments: list[Any]) -> None:

@@ -13,26 +13,32 @@ Place = tuple[Any, str]  #: Owner and name.
 
 
 def make_guard(places: Iterable[Place], tables: Iterable[Sized]) -> Callable[[], bool]:
-    """Return a test that the places hold the same objects as now, and the tables are no larger.
-
-    It runs on every call, and generated code takes a third of the time of a loop.
-    """
-    constants: dict[str, Any] = {"ABSENT": ABSENT, "read": definitions.read}
-
-    def constant(value: Any) -> str:
-        constants[f"c{len(constants)}"] = value
-        return f"c{len(constants) - 1}"
-
-    def reading(owner: Any, name: str) -> str:
+    """Return a test that the places hold the same objects as now, and the tables are no larger."""
+    entries, fields, cells = [], [], []
+    for owner, name in places:
+        value = definitions.read(owner, name)
         if type(owner) is CellType:
-            return f"read({constant(owner)}, {name!r})"
-        if definitions.is_field(owner, name):
-            return f"{constant(owner)}.{name}"
-        return f"{constant(definitions.table(owner))}.get({name!r}, ABSENT)"
+            cells.append((owner, name, value))
+        elif definitions.is_field(owner, name):
+            fields.append((owner, name, value))
+        else:
+            entries.append((definitions.table(owner).get, name, value))
+    sizes = [(table, len(table)) for table in tables]
 
-    tests = [f"{reading(*place)} is {constant(definitions.read(*place))}" for place in places]
-    tests += [f"len({constant(table)}) == {len(table)}" for table in tables]
-    return eval(f"lambda: {' and '.join(tests) or True}", constants)  # type: ignore[no-any-return]
+    # It runs at every call, and plain loops are quicker than `all`.
+    def holds() -> bool:
+        for get, name, value in entries:
+            if get(name, ABSENT) is not value:
+                return False
+        for owner, name, value in fields:
+            if getattr(owner, name) is not value:
+                return False
+        for table, size in sizes:
+            if len(table) != size:
+                return False
+        return not cells or all(definitions.read(c, name) is value for c, name, value in cells)
+
+    return holds
 
 
 def describe(owner: Any, name: str) -> str:

@@ -1,6 +1,6 @@
 """The state of the script's process that a task would see line by line.
 
-Every call must notice a change, so `probe` gathers only what is cheap to read, and the rest is
+Every call must notice a change, so `make_guard` tests only what is cheap to read, and the rest is
 watched by wrapping the functions that change it.
 """
 
@@ -9,6 +9,7 @@ import functools
 import logging
 import os
 import sys
+import time
 import warnings
 from collections.abc import Callable
 from typing import Any, NamedTuple
@@ -51,36 +52,49 @@ class State(NamedTuple):
     definitions: list[str]  #: Keys of the user's functions in it, such as print formatters.
 
 
+#: Returns an object that is replaced whenever NumPy's handling of float errors is.
+float_error_state = _extobj_contextvar.get
 _changes = 0
-_last: tuple[Any, State] = (None, State(b"", 0, []))
+_state = State(b"", 0, [])
+_state_holds: Callable[[], bool] = lambda: False  # noqa: E731
 
 
-def probe() -> tuple[Any, ...]:
-    """Return something that compares equal for as long as the state stays the same."""
-    context = decimal.getcontext()
-    try:
-        directory = os.getcwdb()
-    except FileNotFoundError:
-        directory = b""
-    return (
-        directory,
-        _changes,
-        generators.seeded,
-        _extobj_contextvar.get(),
-        format_options.get(),
-        context.prec,
-        context.rounding,
-        sys.getrecursionlimit(),
-        *warnings.filters,
-    )
+def make_guard() -> Callable[[], bool]:
+    """Return a test that the state is still as it is now."""
+    directory, changes, seeded = _directory(), _changes, generators.seeded
+    errors, options, filters = float_error_state(), format_options.get(), list(warnings.filters)
+    context, depth = decimal.getcontext(), sys.getrecursionlimit()
+    precision, rounding = context.prec, context.rounding
+
+    def holds() -> bool:
+        return (
+            _changes == changes
+            and generators.seeded == seeded
+            and float_error_state() is errors
+            and format_options.get() is options
+            and warnings.filters == filters
+            and decimal.getcontext() is context
+            and context.prec == precision
+            and context.rounding == rounding
+            and sys.getrecursionlimit() == depth
+            and _directory() == directory
+        )
+
+    return holds
 
 
 def current() -> State:
-    global _last
-    if probe() != _last[0]:
-        state = _capture()
-        _last = probe(), state
-    return _last[1]
+    global _state, _state_holds
+    if not _state_holds():
+        _state, _state_holds = _capture(), make_guard()
+    return _state
+
+
+def _directory() -> bytes:
+    try:
+        return os.getcwdb()
+    except FileNotFoundError:
+        return b""
 
 
 def apply(data: bytes, cores: int, fallback: str) -> Meaning:
@@ -98,6 +112,7 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
             os.environ.pop(name, None)
         else:
             os.environ[name] = value
+    time.tzset()
     np.seterr(**meaning.float_errors)
     format_options.set(meaning.print_options)
     context = decimal.getcontext()
@@ -132,7 +147,7 @@ def _capture() -> State:
     # Filters for a library's warnings come back when a worker imports that library.
     filters = [f for f in warnings.filters if _is_everywhere(f[2])]
     meaning = Meaning(
-        os.path.relpath(os.fsdecode(probe()[0]) or origin.directory, origin.directory),
+        os.path.relpath(os.fsdecode(_directory()) or origin.directory, origin.directory),
         _differences(origin.environment, dict(os.environ)),
         np.geterr(),
         format_options.get(),

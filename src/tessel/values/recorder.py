@@ -10,7 +10,9 @@ mutable operand has a *slot*, which is one object at replay, and is brought up t
 each later use and at the end of the task.
 """
 
+import contextlib
 import dis
+import io
 import marshal
 import operator
 import sys
@@ -23,12 +25,14 @@ from tessel.values import codec
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
+from tessel.values.process import float_error_state
 
 _METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
 _IN_PLACE = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split()  # noqa: SIM905
 _LOOKS = """bool len iter reversed contains repr str format int float complex index hash eq ne lt le
     gt ge neg pos abs invert round array array_function reduce_ex copy deepcopy delitem""".split()  # noqa: SIM905
 _HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
+_USUAL_ERRORS: Any = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _POP_TOP = dis.opmap["POP_TOP"]
 
 #: An operation's name, its operands and its keyword operands. Step n makes handle n + 1.
@@ -38,6 +42,9 @@ Step = tuple[str, list[Any], dict[str, Any]]
 class Recording:
     def __init__(self) -> None:
         self.handle = Handle(self, 0)
+        self.offered: list[Any] = []  #: Objects that the accumulator may keep.
+        self._error_state: Any = None
+        self._errors = _USUAL_ERRORS
         self._steps: list[Step] = []
         self._unused: dict[int, str] = {}
         self._slots: dict[int, int] = {}  # By id.
@@ -45,8 +52,19 @@ class Recording:
         self._logged: dict[int, tuple[list[Any], list[int | None], bytes]] = {}  # By id.
 
     def log(self, name: str, *operands: Any, **keywords: Any) -> "Handle":
+        if float_error_state() is not self._error_state:
+            self._note_error_state()
+        first = len(self._kept)
         encoded = {key: self._operand(value) for key, value in keywords.items()}
         self._steps.append((name, list(map(self._operand, operands)), encoded))
+        # `+=` can keep only what is inside its operand.
+        self.offered += (
+            []
+            if "out" in keywords
+            else [
+                v for v in self._kept[first:] if name[1:] not in _IN_PLACE or v is not operands[1]
+            ]
+        )
         return Handle(self, len(self._steps))
 
     def select(self, name: str, handle: "Handle", key: Any) -> "Handle":
@@ -62,6 +80,12 @@ class Recording:
         if self._unused:
             raise _look(f"reads {next(iter(self._unused.values()))}")
         return codec.dumps(self._steps)
+
+    def _note_error_state(self) -> None:
+        self._error_state, errors = float_error_state(), np.geterr()
+        if errors != self._errors:
+            self._errors = errors
+            self._steps.append(("seterr", [], dict(errors)))
 
     def _operand(self, value: Any) -> Any:
         if type(value) in ATOMS:
@@ -138,6 +162,10 @@ def finish(handle: Handle) -> bytes:
     return _fields(handle)[0].finish()
 
 
+def offered(handle: Handle) -> list[Any]:
+    return _fields(handle)[0].offered
+
+
 def map_operands(log: bytes, encode: Callable[[list[Any]], bytes]) -> bytes:
     """Return the log with each operand encoded again, by `encode`."""
 
@@ -160,7 +188,10 @@ def replay(target: Any, *logs: bytes) -> None:
     """Apply logs to the accumulator, in order."""
     for number, log in enumerate(logs):
         try:
-            _Replay(target).run(log)
+            with np.errstate(**_USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
+                _Replay(target).run(log)
+            if printed.tell():  # It could not be put back among the task's own lines.
+                raise _look("calls a method that prints")
         except Exception as error:
             vars(error)["tessel_log"] = number  # So that the script can name the call.
             raise
@@ -231,6 +262,7 @@ _OPERATIONS: dict[str, Callable[..., Any]] = {
     "setitem": operator.setitem,
     "call": operator.call,
     "call_for_nothing": _call_for_nothing,
+    "seterr": np.seterr,
     "refresh": lambda value: None,
 }
 for _name in _IN_PLACE:

@@ -115,8 +115,6 @@ def set_state(value: Any, state: Any) -> None:
 
 def reset(target: Any, fresh: Any) -> None:
     """Make `target` like `fresh`, which a maker has just returned, ready for the same state."""
-    if type(target) is not type(fresh):
-        object.__setattr__(target, "__class__", type(fresh))
     set_attributes(target, attributes(fresh))
     if isinstance(target, io.StringIO | io.BytesIO):
         return

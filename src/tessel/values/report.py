@@ -38,16 +38,27 @@ class TaskReport:
         drew: tuple[str, ...] = (),
         shared: Any = (),
         failure: Any = None,
+        offered: Any = (),
     ) -> None:
         self.printed, self.files = printed, files
         self.seeded = seeded  #: Modules whose global generator the task seeded.
         self.drew = drew  #: Modules whose global generator it drew from without seeding it.
         self.shared = [Shared(*fields) for fields in shared]
+        #: Like `shared`, for what a log hands to its accumulator, which may keep it or not.
+        self.offered = [Shared(*fields) for fields in offered]
         self.failure = failure and Failure(*failure)
 
     def dump(self) -> bytes:
         shared, failure = list(map(tuple, self.shared)), self.failure and tuple(self.failure)
-        fields = self.printed, self.files, self.seeded, self.drew, shared, failure
+        fields = (
+            self.printed,
+            self.files,
+            self.seeded,
+            self.drew,
+            shared,
+            failure,
+            list(map(tuple, self.offered)),
+        )
         return marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
 
     @functools.cached_property

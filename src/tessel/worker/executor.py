@@ -25,7 +25,7 @@ from tessel.worker.arguments import Arguments
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.sandbox import Sandbox
-from tessel.worker.sharing import assume_sharing, find_sharing, is_mutable
+from tessel.worker.sharing import assume_sharing, find_offers, find_sharing, is_mutable
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.versions import Versions
 
@@ -52,8 +52,8 @@ class Executor:
         self._kinds: dict[int, Kind] = {}
         self._programs: dict[int, Program] = {}
         self._bound: Program | None = None
-        self._state: bytes | None = None  # The process state in force, and its probe.
-        self._probe: Any = None
+        self._state: bytes | None = None  # The process state in force.
+        self._state_holds: Callable[[], bool] = lambda: False
         self._cores = 1
         self._script_seeded: tuple[str, ...] = ()
         self._versions, self._capture, self._sandbox = Versions(), Capture(), Sandbox(folder)
@@ -145,6 +145,8 @@ class Executor:
             blanks.require_written(blank, arguments.name_of(blank))
         groups = [*self._results(program, result), *map(self._written, arguments.writes)]
         del result
+        if arguments.writes and (offered := find_offers(arguments, groups, program.results)):
+            self._reporting().offered = offered
         self._store(call, program, groups, self._sharing(call, program, arguments, groups))
 
     def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
@@ -177,7 +179,7 @@ class Executor:
             self._seconds = _clock() - began
             if generators.seeded or GENERATORS[0].moved() or GENERATORS[-1].moved():
                 self._check_generators()
-            if process.probe() != self._probe:
+            if not self._state_holds():
                 self._state = None
         if errors.raised:
             raise errors.raised[0]
@@ -204,7 +206,7 @@ class Executor:
     def _enter_state(self, state: bytes, cores: int) -> None:
         if state != self._state or cores != self._cores:
             self._script_seeded = process.apply(state, cores, self._folder).seeded
-            self._probe = process.probe()
+            self._state_holds = process.make_guard()
         if cores != self._cores:
             process.limit_threads(cores, numba=False)
         self._state, self._cores = state, cores

@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, codec
+from tessel.values import arrays, codec, recorder
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
 from tessel.values.report import Shared
@@ -47,6 +47,19 @@ def assume_sharing(arguments: Arguments, groups: list[list[Any]], output: int) -
         if held:
             meetings[output, name] = [(value, value) for value in held]
     return _describe(arguments, groups, meetings)
+
+
+def find_offers(arguments: Arguments, groups: list[list[Any]], results: int) -> list[Shared]:
+    """Return the read objects that the task handed to an accumulator."""
+    offers = {
+        index: list({id(value): value for value in recorder.offered(group[0])}.values())
+        for index, group in enumerate(arguments.writes, results)
+        if type(group[0]) is recorder.Handle and recorder.offered(group[0])
+    }
+    if not offers or not arguments.may_have_kept():
+        return []
+    meetings = _meetings(offers | arguments.reads())  # type: ignore[operator]
+    return _describe(arguments, groups, {k: v for k, v in meetings.items() if type(k[1]) is str})
 
 
 def _meetings(contents: dict[Any, list[Any]]) -> Meetings:
