@@ -1,0 +1,44 @@
+# Where a task finds its files
+
+**Problem.** Many tasks hold different versions of one path at once, on machines with no shared file
+system. Each needs a private path with the argument's type and name, and nothing of that path may
+leak into results.
+
+**Options.**
+
+| Option | Outcome |
+| --- | --- |
+| One numbered folder for each argument | Not built. Two spellings of a path, a file inside a folder argument and `path.parent.name` would each need a special case. |
+| Change into a private directory, and pass relative paths unchanged | Not built. A relative path with no mode has to keep its meaning in the script's directory. |
+| Mount namespaces, so that paths are the script's own | Not built. Many containers and clusters forbid them, so a second mechanism would be needed anyway. |
+| **A mirror of the script's layout under a private root** | Chosen. Aliases, nesting and links come out right by construction, and the way back is a prefix. |
+
+A relative argument gets a relative private path. That is what tells `path` from `abspath(path)`
+when text is mapped back.
+
+**Cost**, for a call with one small file, on ext4, CPython 3.11 (the task's own work was about 30 µs):
+
+| Step | Before | After |
+| --- | --- | --- |
+| A new scratch folder for each call: `mkdir` and `rmdir`, then renaming spare folders | 335 µs | 140 µs |
+| 13 MB output, over the task's own write: copied into the store, then moved with its index appended | 8.1 ms | 1.7 ms |
+| 13 MB input: written out for each call, then kept on a shelf and renamed into place | 3.9 ms | 0.09 ms |
+
+The move first gained nothing (8.9 ms). It renamed over a temporary file, which on ext4 starts the
+write-out inside the rename; I had suspected page faults, but mapping and hashing took 0.7 ms. What
+is left of a small call (80-100 µs) is spread thinly over its system calls and Python.
+
+Outputs are searched for the private root. Searching 13 MB takes 2.8 ms, so only the two ends of a
+large binary file are read, where formats keep their metadata.
+
+**Write means blank, except where that loses files.** Line by line, a `WriteDir` task finds the old
+files and may leave them. Replacing the folder would delete a user's files, and merging would keep
+those that the task meant to remove. So a folder that exists on disk acts as `ReadWriteDir`. Between
+tasks the writes stay independent, and a comparison of the names in each version reports a gap.
+
+**Not carried: modification times.** They would be part of each call's fingerprint, so `touch` or a
+fresh checkout would discard finished work.
+
+**Scratch.** A path's versions are freed when its objects die. Two idioms defeat a plain finalizer:
+`Path(path)`, which copies pathlib's fields without calling any method, and a task that returns its
+output path. So the object has no fields of its own, and freeing waits for the tasks' reports.
