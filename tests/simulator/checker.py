@@ -131,13 +131,13 @@ class Checker:
             self.live[number] = self._by_pack[extent.pack][number] = extent
             self.data_destroyed |= not self.copies(extent) and self._world.has_damaged
         assert not unit.redone or self._redoing, "a done task ran again"
-        for _, fingerprint, ticket, _ in unit.tasks:
+        for fingerprint, ticket in zip(unit.fingerprints, unit.tickets, strict=True):
             assert self._redoing or ticket not in self._done, "a task is done twice"
             if fingerprint:
                 self._done[ticket] = fingerprint
             else:
                 self._failed.add(ticket)
-        for _, _, ticket, _ in unit.tasks:
+        for ticket in unit.tickets:
             for version in self._run.program.calls[ticket].inputs:
                 producer = max((t for t in self._run.program.calls if t < version), default=0)
                 assert version < 0 or producer in self._done, "a task is done before its input"

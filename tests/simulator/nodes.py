@@ -100,6 +100,7 @@ class Workers:
                 stored, parts = outputs.take(below=body.calls[handed_over][1])
                 continuing = index + 1 - handed_over
                 outcome = Outcome(handed_over, False, continuing, stored, seconds[:handed_over], 0)
+                outcome.reports = body.reports(stored)
                 self._session.on_worker(unit, Finished(outcome, parts))
             yield left
             seconds.append(call.seconds)
@@ -118,4 +119,5 @@ class Workers:
                 outputs.add(version, [values[version]])
         stored, parts = outputs.take()
         del seconds[:handed_over]
-        return Finished(Outcome(len(seconds), call.raises, 0, stored, seconds, sum(seconds)), parts)
+        outcome = Outcome(len(seconds), call.raises, 0, stored, seconds, 0, body.reports(stored))
+        return Finished(outcome, parts)

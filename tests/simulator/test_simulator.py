@@ -83,8 +83,7 @@ def no_fencing(patch):
 
 
 def skip_whatever_the_inputs(patch):
-    original = Resume._matches
-    patch.setattr(Resume, "_matches", lambda self, task, mark, _: original(self, task, mark, []))
+    patch.setattr(Resume, "_read_the_same", lambda *_: True)
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ They need no second copy and no place in the ledger, because running the script 
 again. Lineage may want one that is no longer in use, so the latest of those are kept too.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import ClassVar
 
 from tessel.master.columns import Column, Table
@@ -44,9 +44,10 @@ class Blobs(Table):
         self.extent[self._count], self.references[self._count] = self._extents.add(extent), 1
         self._count += 1
 
-    def name(self, inputs: list[int]) -> list[int | tuple[int]]:
+    def name(self, inputs: Iterable[list[int]]) -> list[list[int | tuple[int]]]:
+        """Return calls' inputs with each blob's checksum in place of its number."""
         checksum, extent = self._extents.checksum, self.extent
-        return [version if version > 0 else (checksum[extent[-version]],) for version in inputs]
+        return [[v if v > 0 else (checksum[extent[-v]],) for v in read] for read in inputs]
 
     def exists(self, blob: int) -> bool:
         return bool(self._extents.references[self.extent[-blob]] != FREED)

@@ -9,6 +9,8 @@ import mmap
 import os
 import struct
 import tempfile
+from array import array
+from collections.abc import Iterable, Sequence
 from typing import Any, ClassVar
 
 _FIRST_ROWS = 4096
@@ -48,3 +50,24 @@ class Table:
     def evict(self) -> None:
         for mapped in self.maps.values():
             mapped.madvise(mmap.MADV_DONTNEED)
+
+
+def gather(column: Column, rows: Sequence[int], shift: int = 0) -> list[int]:
+    """Return the cells of rising rows, or of the rows `shift` after them."""
+    if rows and rows[-1] - rows[0] == len(rows) - 1:
+        return column[rows[0] + shift : rows[-1] + shift + 1].tolist()
+    return [column[row + shift] for row in rows]
+
+
+def fill(column: Column, rows: Sequence[int], value: int) -> None:
+    """Give the cells of rising rows one value."""
+    if len(rows) > 4 and rows[-1] - rows[0] == len(rows) - 1:
+        column[rows[0] : rows[-1] + 1] = array(column.format, [value]) * len(rows)
+    else:
+        for row in rows:
+            column[row] = value
+
+
+def write(column: Column, first: int, values: Iterable[int]) -> None:
+    cells = array(column.format, values)
+    column[first : first + len(cells)] = cells

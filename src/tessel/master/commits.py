@@ -12,12 +12,13 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from functools import partial
 
+from tessel.master.columns import fill, gather
 from tessel.master.copies import Copies, Pack
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
 from tessel.master.ledger import Done, Ledger
 from tessel.master.lineage import Lineage
-from tessel.master.tables import RAN, WAITING
+from tessel.master.tables import DONE, RAN, WAITING
 from tessel.wire.nodes import Extent, Ran
 from tessel.wire.work import Outcome, Stored
 
@@ -102,9 +103,7 @@ class Commits:
         self._makers.update(dict.fromkeys(numbers, unit))
         if message.small is not None:
             self._graph.extents.remember(numbers[0], message.small)
-        state = self._graph.tasks.state
-        for task in unit.tasks:
-            state[task] = RAN
+        fill(self._graph.tasks.state, unit.tasks, RAN)
         unit.outcome, unit.stored = message.outcome, message.outcome.stored
         if self._lineage.revived:
             self._check_revived(unit)
@@ -179,12 +178,19 @@ class Commits:
     def _place(self, unit: Unit) -> None:
         graph, versions, first = self._graph, self._graph.versions, unit.numbers.start
         starts, sizes, checksums = versions.start, versions.size, versions.checksum
-        references, producer = versions.references, versions.producer
-        failed = unit.tasks[-1] if unit.failed else 0
+        references, extent, read = versions.references, versions.extent, versions.last_edge
+        # What a failed task left is for the script alone, once the failure is certain.
+        withheld = graph.tasks.ticket[unit.tasks[-1]] if unit.failed else graph.next_ticket
+        placed = [0] * len(unit.numbers)
         for version, part, start, size, checksum in unit.stored:
             starts[version], sizes[version], checksums[version] = start, size, checksum
-            if references[version] and producer[version] != failed:
-                graph.place(version, first + part)
+            if references[version] and version < withheld:
+                extent[version] = first + part
+                placed[part] += 1
+                if read[version]:
+                    graph.wake_readers(version)
+        for number, count in enumerate(placed, first):
+            graph.extents.references[number] += count
 
     def _unplace(self, unit: Unit) -> None:
         graph, versions = self._graph, self._graph.versions
@@ -237,16 +243,20 @@ class Commits:
     def _record(self, unit: Unit) -> None:
         unit.stage = Stage.RECORDING
         self._close(unit)
-        batch, lineage = self._ledger.batch, self._lineage
-        fingerprint, ticket = self._graph.tasks.fingerprint, self._graph.tasks.ticket
-        revived = lineage.revived
-        tasks = [
-            (t, fingerprint[t], ticket[t], ticket[t + 1]) for t in unit.tasks if t not in revived
-        ]
+        batch, lineage, columns = self._ledger.batch, self._lineage, self._graph.tasks
+        tasks, redone = unit.tasks, []
+        if revived := lineage.revived:
+            redone = [(task, lineage.unchecked_outputs(task)) for task in tasks if task in revived]
+            tasks = [task for task in tasks if task not in revived]
+        fingerprints = gather(columns.fingerprint, tasks)
         if unit.failed:
-            tasks[-1] = (tasks[-1][0], 0, *tasks[-1][2:])
-        redone = [(t, lineage.unchecked_outputs(t)) for t in unit.tasks if revived and t in revived]
-        batch.units.append(Done(tasks, redone, unit.numbers.start, unit.extents, unit.stored))
+            fingerprints[-1] = 0
+        places = gather(columns.ticket, tasks), gather(columns.ticket, tasks, 1)
+        batch.units.append(
+            Done(
+                tasks, fingerprints, *places, redone, unit.numbers.start, unit.extents, unit.stored
+            )
+        )
         self._ledger.then(partial(self._done, unit, [task for task, _ in redone]))
 
     def _done(self, unit: Unit, redone: list[int]) -> None:
@@ -254,18 +264,12 @@ class Commits:
         done = unit.tasks[:-1] if unit.failed else unit.tasks
         graph.finish(done)
         self.executed += len(unit.tasks)
-        graph.leave_window(list(set(done).difference(redone)) if redone else done)
-        failed = unit.tasks[-1] if unit.failed else 0
-        if failed:
-            graph.fail(failed)
-        producer, ticket = versions.producer, graph.tasks.ticket
-        for version, part, _, _, _ in unit.stored:
-            task = producer[version]
-            if task == failed:
-                if versions.references[version]:  # Only the script can ask for what it left.
-                    versions.extent[version] = unit.numbers.start + part
-                    graph.extents.references[unit.numbers.start + part] += 1
-            elif version == ticket[task] and task not in redone:
+        graph.leave_window(sorted(set(done).difference(redone)) if redone else done)
+        if unit.failed:
+            self._fail(unit)
+        for ticket in unit.outcome.reports if unit.outcome else ():
+            task = versions.producer[ticket]
+            if graph.tasks.state[task] == DONE and task not in redone:
                 heapq.heappush(graph.reporting, task)
         for task in redone:
             self._lineage.finished(task)
@@ -273,6 +277,14 @@ class Commits:
         self.on_done(unit)
         for task in done if unit.cut else redone:
             self._remake_if_needed(task)
+
+    def _fail(self, unit: Unit) -> None:
+        graph, versions = self._graph, self._graph.versions
+        graph.fail(unit.tasks[-1])
+        for version, part, *_ in unit.stored:
+            if versions.producer[version] == unit.tasks[-1] and versions.references[version]:
+                versions.extent[version] = unit.numbers[part]
+                graph.extents.references[unit.numbers[part]] += 1
 
     def _remake_if_needed(self, task: int) -> None:
         """An output that the unit had no reason to store may have gained a reader since."""

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from tessel.master.columns import gather
 from tessel.master.commits import Commits, Stage, Unit
 from tessel.master.copies import Copies
 from tessel.master.estimates import Estimates
@@ -93,9 +94,9 @@ class Dispatcher:
             unit = self._commits.split(unit, outcome.count)
         else:
             unit = Unit([], stage=Stage.SQUASHED)
-        kinds = self._graph.tasks.kind
-        self.estimates.learn([kinds[task] for task in unit.tasks], outcome)
-        self.estimates.learn_sizes(self._graph, outcome)
+        self.estimates.learn(gather(self._graph.tasks.kind, unit.tasks), outcome)
+        if len(message.extents) > 1:
+            self.estimates.learn_sizes(self._graph, outcome)
         if outcome.failed and (self._lost_input(unit, outcome) or self._may_retry(unit.tasks[-1])):
             self._planner.alone.add(unit.tasks[-1])
             self._commits.squash(unit)
@@ -180,7 +181,7 @@ class Dispatcher:
             self._measured.add(kind)
             if shortfall := describe_shortfall(graph.kinds[kind], host):
                 self.notify(f"{graph.describe(first)} {shortfall}, so it gets a whole node")
-        for number in {call[0] for call in plan.body.calls} - host.kinds:
+        for number in set(gather(graph.tasks.kind, plan.tasks)) - host.kinds:
             host.kinds.add(number)
             host.send(Define(number, graph.kinds[number]))
         unit = Unit(plan.tasks, next(self._numbers), host, weight(graph.kinds[kind], host))

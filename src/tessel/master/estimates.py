@@ -5,7 +5,7 @@ from collections import Counter
 from tessel.master.graph import Graph
 from tessel.wire.work import SMALL_BYTES, Outcome
 
-_UNKNOWN_SECONDS = 1.0  # Long enough that a kind's first tasks get units of their own.
+_UNKNOWN_SECONDS = 100.0  # Long enough that a kind's first tasks get units of their own.
 _CALL_SECONDS = 15e-6  # What a worker spends on a call besides the function.
 _MEMORY_TASKS = 50
 

@@ -9,13 +9,17 @@ all settled fails with the earliest cause among them, as the sequential run woul
 """
 
 import heapq
+import operator
 import re
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from itertools import accumulate, chain, repeat
 
 import msgspec
 import xxhash
 
 from tessel.master.blobs import Blobs
+from tessel.master.columns import fill, gather, write
 from tessel.master.extents import Extents
 from tessel.master.tables import DONE, FAILED, READY, WAITING, Arguments, Edges, Tasks, Versions
 from tessel.wire.script import window_cost
@@ -25,6 +29,14 @@ _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 _encode = msgspec.msgpack.Encoder().encode
 
 Submission = tuple[int, int, bytes, list[int], int]
+Skips = Callable[[int, list[int]], bool]
+
+
+def _runs(rows: list[int]) -> list[range]:
+    """Split rising numbers into runs. Tasks mostly come in runs, which cost no more than one."""
+    if rows and rows[-1] - rows[0] == len(rows) - 1:
+        return [range(rows[0], rows[-1] + 1)]
+    return [range(row, row + 1) for row in rows]
 
 
 class Graph:
@@ -50,8 +62,9 @@ class Graph:
         self.on_chained: Callable[[int], None] = lambda task: None
         #: Called when a new task reads a version that was freed or never stored.
         self.on_gone: Callable[[int], None] = lambda version: None
-        #: Asked whether a call is done already, as long as an earlier run's records go on.
-        self.recorded: Callable[[int, int, list[int]], bool] | None = None
+        #: While an earlier run's records go on: given a batch's rows and fingerprints before they
+        #: replace those records, it returns a test of whether a call with its inputs is done.
+        self.recorded: Callable[[range, list[int]], Skips | None] | None = None
 
     @property
     def next_ticket(self) -> int:
@@ -89,35 +102,40 @@ class Graph:
         return self._settled
 
     def submit(self, calls: list[Submission]) -> None:
-        self._describe(calls)
-        tasks, blobs, digests = self.tasks, self.blobs, [kind.digest for kind in self.kinds]
-        tickets, state, fingerprints = tasks.ticket, tasks.state, tasks.fingerprint
-        producer, references = self.versions.producer, self.versions.references
-        digest, unfinished = xxhash.xxh3_64_intdigest, self.unfinished
-        for task, (kind, _, arguments, inputs, outputs) in enumerate(calls, self.count):
-            ticket = tickets[task]
-            # A blob's number can vary with garbage collection, so its content stands for it.
-            named = blobs.name(inputs) if inputs and min(inputs) < 0 else inputs
-            fingerprint = digest(_encode((arguments, named, ticket, outputs)), digests[kind])
-            skip = self.recorded is not None and self.recorded(task, fingerprint, inputs)
-            fingerprints[task] = fingerprint
-            for version in range(ticket, ticket + outputs + 1):
-                producer[version], references[version] = task, 1
-            self.count = task + 1
-            if skip:
-                self._skip(task)
-                continue
-            unfinished[kind] += 1
-            if inputs:
-                self._await_inputs(task, inputs)
+        if not calls:
+            return
+        rows = range(self.count, self.count + len(calls))
+        kinds, sites, arguments, inputs, outputs = zip(*calls, strict=True)
+        tickets = self._describe(kinds, sites, arguments, inputs, outputs)
+        # A blob's number can vary with garbage collection, so its content stands for it.
+        named = self.blobs.name(inputs) if min(chain(*inputs), default=0) < 0 else inputs
+        meanings = map(_encode, zip(arguments, named, tickets, outputs, strict=False))
+        digests = [self.kinds[kind].digest for kind in kinds]
+        fingerprints = list(map(xxhash.xxh3_64_intdigest, meanings, digests))
+        done = self.recorded(rows, fingerprints) if self.recorded else None
+        write(self.tasks.fingerprint, rows.start, fingerprints)
+        owners = map(repeat, rows, map(operator.sub, tickets[1:], tickets))
+        write(self.versions.producer, tickets[0], chain.from_iterable(owners))
+        fill(self.versions.references, range(tickets[0], tickets[-1]), 1)
+        self.count = rows.stop
+        for kind, count in Counter(kinds).items():
+            self.unfinished[kind] += count
+        if done is None and not any(inputs):
+            fill(self.tasks.state, rows, READY)
+            self.ready_count += len(rows)
+            return
+        skipped = []
+        for task, read in zip(rows, inputs, strict=True):
+            if done and done(task, read):
+                self._skip(task, read)
+                skipped.append(task)
             else:
-                state[task] = READY
-                self.ready_count += 1
+                self._await_inputs(task, read)
+        self.skipped += len(skipped)
+        self.leave_window(skipped)
 
-    def place(self, version: int, extent: int) -> None:
-        """Make a version available."""
-        self.versions.extent[version] = extent
-        self.extents.references[extent] += 1
+    def wake_readers(self, version: int) -> None:
+        """A version has become available."""
         edge = self.versions.last_edge[version]
         while edge:
             task, edge = self.edges.task[edge], self.edges.previous[edge]
@@ -163,16 +181,14 @@ class Graph:
                 extent[version] = 0
 
     def finish(self, finished: list[int]) -> None:
-        """The ledger has these tasks."""
-        state, kind, unfinished = self.tasks.state, self.tasks.kind, self.unfinished
-        edges, version = self.tasks.edges, self.edges.version
-        inputs: list[int] = []
-        for task in finished:
-            state[task] = DONE
-            unfinished[kind[task]] -= 1
-            if edges[task] != edges[task + 1]:
-                inputs += version[edges[task] : edges[task + 1]]
-        self.release(inputs)
+        """The ledger has these tasks, which are in program order."""
+        fill(self.tasks.state, finished, DONE)
+        kinds = gather(self.tasks.kind, finished)
+        for kind in set(kinds):
+            self.unfinished[kind] -= kinds.count(kind)
+        for run in _runs(finished):
+            edges = self.tasks.edges
+            self.release(self.edges.version[edges[run.start] : edges[run.stop]].tolist())
 
     def fail(self, first: int) -> None:
         """Fail a task, and whatever then waits for nothing else.
@@ -195,7 +211,7 @@ class Graph:
                     tasks.waiting[reader] -= 1
                     if not tasks.waiting[reader] and tasks.state[reader] == WAITING:
                         failing.append(reader)
-        self.leave_window(failing)
+        self.leave_window(sorted(failing))
 
     def cost(self, first: int, end: int) -> int:
         """Return what a run of tasks takes of the window."""
@@ -205,50 +221,47 @@ class Graph:
         return window_cost(arguments[end] - arguments[first], inputs, outputs, end - first)
 
     def leave_window(self, leaving: list[int]) -> None:
-        """Give tasks' room back. They mostly come in runs, which cost no more than one task."""
-        first = end = 0
-        for task in leaving:
-            if task != end:
-                self.released += self.cost(first, end)
-                first = task
-            end = task + 1
-        self.released += self.cost(first, end)
+        """Give back the room of tasks, which are in program order."""
+        for run in _runs(leaving):
+            self.released += self.cost(run.start, run.stop)
 
-    def _describe(self, calls: list[Submission]) -> None:
-        """Write down what the calls are."""
-        tasks, edges, first = self.tasks, self.edges, self.count
-        ticket, position, edge = tasks.ticket[first], tasks.arguments[first], tasks.edges[first]
-        data = b"".join([call[2] for call in calls])
-        tasks.reserve(first + len(calls) + 1)
-        self.versions.reserve(ticket + sum([call[4] for call in calls]) + len(calls))
-        edges.reserve(edge + sum([len(call[3]) for call in calls]))
-        self.arguments.reserve(position + len(data))
-        self.arguments.data[position : position + len(data)] = data
-        kinds, sites, tickets = tasks.kind, tasks.site, tasks.ticket
-        positions, edge_starts = tasks.arguments, tasks.edges
-        for task, (kind, site, arguments, inputs, outputs) in enumerate(calls, first):
-            kinds[task], sites[task] = kind, site
-            ticket += outputs + 1
-            position += len(arguments)
-            for version in inputs:
-                edges.version[edge] = version
-                edge += 1
-            tickets[task + 1], positions[task + 1], edge_starts[task + 1] = ticket, position, edge
+    def _describe(
+        self,
+        kinds: Sequence[int],
+        sites: Sequence[int],
+        arguments: Sequence[bytes],
+        inputs: Sequence[list[int]],
+        outputs: Sequence[int],
+    ) -> list[int]:
+        """Write down what the next calls are. Return their tickets, and the one after."""
+        tasks, first = self.tasks, self.count
+        tickets = list(accumulate([count + 1 for count in outputs], initial=tasks.ticket[first]))
+        positions = list(accumulate(map(len, arguments), initial=tasks.arguments[first]))
+        edges = list(accumulate(map(len, inputs), initial=tasks.edges[first]))
+        tasks.reserve(first + len(tickets))
+        self.versions.reserve(tickets[-1])
+        self.edges.reserve(edges[-1])
+        self.arguments.reserve(positions[-1])
+        self.arguments.data[positions[0] : positions[-1]] = b"".join(arguments)
+        write(self.edges.version, edges[0], chain.from_iterable(inputs))
+        write(tasks.kind, first, kinds)
+        write(tasks.site, first, sites)
+        write(tasks.ticket, first, tickets)
+        write(tasks.arguments, first, positions)
+        write(tasks.edges, first, edges)
+        return tickets
 
-    def _skip(self, task: int) -> None:
-        edges = self.tasks.edges
-        for edge in range(edges[task], edges[task + 1]):
-            if self.edges.version[edge] > 0:
-                self._link(edge, task)
+    def _skip(self, task: int, inputs: list[int]) -> None:
+        for edge, version in enumerate(inputs, self.tasks.edges[task]):
+            if version > 0:
+                self._link(edge, task, version)
         self.tasks.state[task] = DONE
-        self.skipped += 1
-        self.released += self.cost(task, task + 1)
+        self.unfinished[self.tasks.kind[task]] -= 1
         if self.versions.size[self.tasks.ticket[task]]:
             heapq.heappush(self.reporting, task)
 
-    def _link(self, edge: int, task: int) -> None:
+    def _link(self, edge: int, task: int, version: int) -> None:
         edges, last_edge = self.edges, self.versions.last_edge
-        version = edges.version[edge]
         edges.task[edge], edges.previous[edge] = task, last_edge[version]
         last_edge[version] = edge
 
@@ -261,7 +274,7 @@ class Graph:
             if version < 0:
                 self.blobs.acquire(version)
                 continue
-            self._link(edge, task)
+            self._link(edge, task, version)
             versions.references[version] += 1
             producer = versions.producer[version]
             if state[producer] == FAILED:

@@ -22,8 +22,10 @@ _FIRST, _LAST = 1, 2
 class Done(msgspec.Struct, array_like=True, gc=False):
     """One unit."""
 
-    #: Task, fingerprint (0 if it failed), ticket, and the next task's ticket.
-    tasks: list[tuple[int, int, int, int]]
+    tasks: list[int]
+    fingerprints: list[int]  #: 0 for a task that failed.
+    tickets: list[int]
+    ends: list[int]  #: One past each task's last version.
     #: Tasks that lineage ran again, each with those outputs that had no checksum to compare.
     redone: list[tuple[int, list[int]]]
     first_extent: int  #: Its extents are numbered from here.

@@ -8,9 +8,10 @@ later run than the one that recorded its reader.
 
 from collections.abc import Callable
 
+from tessel.master.columns import gather
 from tessel.master.copies import Copies, Pack
 from tessel.master.extents import FREED, Extents
-from tessel.master.graph import Graph
+from tessel.master.graph import Graph, Skips
 from tessel.master.ledger import Batch, Done
 
 
@@ -56,16 +57,17 @@ class Resume:
             if references[number] > 0:
                 extents.release(number)
         if self._end_task:
-            graph.recorded, graph.blobs.keep_all = self._matches, True
+            graph.recorded, graph.blobs.keep_all = self._compare, True
 
     def _load_unit(self, unit: Done, epoch: int) -> None:
         tasks, versions = self._graph.tasks, self._graph.versions
         if unit.tasks:
-            self._end_task = max(self._end_task, max(unit.tasks)[0] + 1)
-            self._end_version = max(self._end_version, max(unit.tasks)[3])
+            self._end_task = max(self._end_task, unit.tasks[-1] + 1)
+            self._end_version = max(self._end_version, unit.ends[-1])
             tasks.reserve(self._end_task)
             versions.reserve(self._end_version)
-        for task, fingerprint, ticket, end in unit.tasks:
+        records = zip(unit.tasks, unit.fingerprints, unit.tickets, unit.ends, strict=True)
+        for task, fingerprint, ticket, end in records:
             tasks.fingerprint[task], tasks.epoch[task] = fingerprint, epoch
             for version in range(ticket, end):
                 if versions.producer[version]:
@@ -80,31 +82,46 @@ class Resume:
             versions.extent[version], versions.start[version] = unit.first_extent + part, start
             versions.size[version], versions.checksum[version] = size, checksum
 
-    def _matches(self, task: int, fingerprint: int, inputs: list[int]) -> bool:
-        graph, tasks, versions = self._graph, self._graph.tasks, self._graph.versions
-        own = range(tasks.ticket[task], tasks.ticket[task + 1])
-        if task >= self._end_task and own.start >= self._end_version:
+    def _compare(self, rows: range, fingerprints: list[int]) -> Skips | None:
+        graph, tickets = self._graph, self._graph.tasks.ticket
+        first = tickets[rows.start]
+        if rows.start >= self._end_task and first >= self._end_version:
             graph.recorded, graph.blobs.keep_all = None, False
-            return False
-        if tasks.fingerprint[task] == fingerprint:
-            epoch = tasks.epoch[task]
-            if all(versions.producer[version] == task for version in own) and all(
-                version < 0 or versions.epoch[version] <= epoch for version in inputs
-            ):
+            return None
+        recorded = gather(graph.tasks.fingerprint, rows)
+        owners = gather(graph.versions.producer, range(first, tickets[rows.stop]))
+
+        def skips(task: int, inputs: list[int]) -> bool:
+            index = task - rows.start
+            # Another run may have given some of its versions to a task of another shape.
+            own = owners[tickets[task] - first : tickets[task + 1] - first]
+            same = recorded[index] == fingerprints[index] and own.count(task) == len(own)
+            if same and self._read_the_same(task, inputs):
                 return True
+            self._supersede(task, same=same, recorded=bool(recorded[index]))
+            return False
+
+        return skips
+
+    def _read_the_same(self, task: int, inputs: list[int]) -> bool:
+        epoch, epochs = self._graph.tasks.epoch[task], self._graph.versions.epoch
+        return not inputs or max([epochs[v] for v in inputs if v > 0], default=0) <= epoch
+
+    def _supersede(self, task: int, *, same: bool, recorded: bool) -> None:
+        graph, tasks, versions = self._graph, self._graph.tasks, self._graph.versions
+        if same:
             self._explain(task, "a task that it depends on has run again")
-        elif tasks.fingerprint[task]:
+        elif recorded:
             kind = graph.kinds[tasks.kind[task]]
             if self._digests.get(kind.name, kind.digest) != kind.digest:
                 self._explain(task, "its code, or code that it calls, has changed")
             else:
                 self._explain(task, "its arguments, inputs or place in the script have changed")
-        for version in own:
+        for version in range(tasks.ticket[task], tasks.ticket[task + 1]):
             if versions.extent[version]:
                 graph.extents.release(versions.extent[version])
             versions.extent[version] = versions.size[version] = versions.checksum[version] = 0
             versions.epoch[version] = self._epoch
-        return False
 
     def _explain(self, task: int, reason: str) -> None:
         key = self._graph.tasks.site[task], reason

@@ -5,14 +5,20 @@ follows its chain while the next link needs nothing else, and, if the tasks are 
 ready ones. An output that only the unit itself reads is never stored.
 """
 
+import re
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import chain, compress
+from operator import not_
 
+from tessel.master.columns import Column, fill, gather
 from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
 from tessel.master.ready import ReadyQueue
-from tessel.master.tables import SENT, WAITING
-from tessel.wire.work import SMALL_BYTES, Body, Call
+from tessel.master.tables import READY, SENT, WAITING
+from tessel.wire.work import SMALL_BYTES, Body
 
+_NOT_READY = re.compile(b"[^%c]" % READY)
 _MAX_TASKS = 8192
 _MAX_ARGUMENT_BYTES = _MAX_INLINE_BYTES = 8 * 2**20
 _MAX_OUTPUT_BYTES = 2 * 2**20
@@ -22,6 +28,8 @@ _NOT_WORTH_SPREADING_SECONDS = 0.001
 _CHAIN_SECONDS, _MAX_CHAIN_SECONDS = 0.25, 2.0
 _CHAIN_OVER_OVERHEAD = 50
 _HORIZON_OVER_CHAIN = 20
+_MASTER_SECONDS_A_UNIT = 0.0005  # Several times what one costs.
+_HORIZON_OVER_FLOOR = 4
 _MIN_PATIENCE_SECONDS = 0.1
 
 
@@ -55,33 +63,61 @@ class Planner:
         wanted = classes[kinds[first]]
         if single or not wanted or first in self.alone:
             wanted = -1
-        fair = graph.ready_count // cores
-        spent, task, heads = 0.0, first, 0
+        # As many as are too few to spread, or else a fair part of all that is ready.
+        each = seconds[kinds[first]]
+        most = max(int(_NOT_WORTH_SPREADING_SECONDS / each), graph.ready_count // cores + 1)
+        most = min(most, _MAX_OUTPUT_BYTES // (self._estimates.output_bytes[kinds[first]] or 1))
+        # On a large cluster even long tasks share units, or the master couldn't keep up with them.
+        floor = min(cores * _MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR)
+        budget = max(_BATCH_SECONDS, floor)
+        most = 1 if wanted == -1 else min(most, int(budget / each), _MAX_TASKS)
+        spent, run = 0.0, self._run_from(first, most)
         while True:
-            tasks.state[task], members[task] = SENT, None
-            graph.ready_count -= 1
-            heads += 1
-            spent += seconds[kinds[task]]
-            if tasks.successor[task]:
-                spent = self._follow(task, members, spent, wanted, saturated)
-            if len(members) >= _MAX_TASKS or (
-                heads > fair and spent > _NOT_WORTH_SPREADING_SECONDS
-            ):
-                break
-            task = self._ready.first()
+            fill(tasks.state, run, SENT)
+            members.update(dict.fromkeys(run))
+            graph.ready_count -= len(run)
+            most -= len(run)
+            spent += seconds[kinds[run.start]] * len(run)
+            if tasks.successor[run.start]:
+                spent = self._follow(run.start, members, spent, budget, wanted, saturated)
+            task = self._ready.first() if most > 0 and len(members) < _MAX_TASKS else 0
+            if not self._may_join(task, wanted) or spent + seconds[kinds[task]] > budget:
+                return self._describe(sorted(members), spent)
+            run = range(task, task + 1)
+
+    def _may_join(self, task: int, wanted: object) -> bool:
+        tasks = self._graph.tasks
+        return (
+            task != 0
+            and self._classes[tasks.kind[task]] == wanted
+            and task not in self.alone
+            and tasks.arguments[task + 1] - tasks.arguments[task] <= _MAX_ARGUMENT_BYTES // 1024
+        )
+
+    def _run_from(self, task: int, most: int) -> range:
+        """Return `task` with those that follow it, if they are all ready, alike and unchained."""
+        graph, tasks = self._graph, self._graph.tasks
+        if most > 1 and tasks.state[task + 1] == READY:
+            end = min(task + most, graph.count)
+            other = _NOT_READY.search(tasks.maps["state"], task, end)
+            run = range(task, other.start() if other else end)
             if (
-                not task
-                or classes[kinds[task]] != wanted
-                or spent + seconds[kinds[task]] > _BATCH_SECONDS
-                or task in self.alone
-                or heads * self._estimates.output_bytes[kinds[task]] > _MAX_OUTPUT_BYTES
-                or tasks.arguments[task + 1] - tasks.arguments[task] > _MAX_ARGUMENT_BYTES // 1024
+                not any(gather(tasks.successor, run))
+                and len(set(gather(tasks.kind, run))) == 1
+                and tasks.arguments[run.stop] - tasks.arguments[task] <= _MAX_ARGUMENT_BYTES
+                and self.alone.isdisjoint(run)
             ):
-                break
-        return self._describe(sorted(members), spent)
+                return run
+        return range(task, task + 1)
 
     def _follow(
-        self, task: int, members: dict[int, None], spent: float, wanted: object, saturated: bool
+        self,
+        task: int,
+        members: dict[int, None],
+        spent: float,
+        least: float,
+        wanted: object,
+        saturated: bool,
     ) -> float:
         """Add the links that follow `task`. Return the unit's expected time with them."""
         graph, tasks, estimates = self._graph, self._graph.tasks, self._estimates
@@ -90,7 +126,7 @@ class Planner:
             _CHAIN_OVER_OVERHEAD * estimates.overhead[tasks.kind[task]], _CHAIN_SECONDS
         )
         affordable = self._ready.horizon / _HORIZON_OVER_CHAIN if saturated else _MAX_CHAIN_SECONDS
-        budget = max(_BATCH_SECONDS, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
+        budget = max(least, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
         argument_bytes = output_bytes = 0
         while (link := tasks.successor[task]) and len(members) < _MAX_TASKS:
             kind = tasks.kind[link]
@@ -141,29 +177,28 @@ class Planner:
 
     def _describe(self, members: list[int], seconds: float) -> Plan:
         graph, tasks = self._graph, self._graph.tasks
-        kind, tickets, positions, edges = tasks.kind, tasks.ticket, tasks.arguments, tasks.edges
-        arguments, edge_version = graph.arguments.maps["data"], graph.edges.version
-        references, extent = graph.versions.references, graph.versions.extent
-        calls: list[Call] = []
-        outside: dict[int, int] = {}  # Each output's references from outside the unit.
+        kind, extent = tasks.kind, graph.versions.extent
+        tickets, ends = gather(tasks.ticket, members), gather(tasks.ticket, members, 1)
+        data, read = graph.arguments.maps["data"], graph.edges.version
+        inputs = [read[a:b].tolist() if a < b else [] for a, b in _spans(tasks.edges, members)]
+        arguments = [data[start:end] for start, end in _spans(tasks.arguments, members)]
+        counts = [end - ticket - 1 for ticket, end in zip(tickets, ends, strict=True)]
+        calls = list(zip(gather(kind, members), tickets, counts, arguments, inputs, strict=True))
+        # Each version's references from outside the unit. A ticket always has one.
+        made = list(chain.from_iterable(map(range, tickets, ends)))
+        outside = dict(zip(made, gather(graph.versions.references, made), strict=True))
         needed: set[int] = set()
-        for task in members:
-            ticket, end = tickets[task], tickets[task + 1]
-            inputs = edge_version[edges[task] : edges[task + 1]].tolist()
-            for version in inputs:
-                if version in outside:
-                    outside[version] -= 1
-                else:
-                    needed.add(version)
-            for version in range(ticket + 1, end):
-                outside[version] = references[version]
-            data = arguments[positions[task] : positions[task + 1]]
-            calls.append((kind[task], ticket, end - ticket - 1, data, inputs))
+        for version in chain.from_iterable(inputs):
+            if version in outside:
+                outside[version] -= 1
+            else:
+                needed.add(version)
         checked = self.stored_anyway
-        unstored = [v for v, count in outside.items() if not count and v not in checked]
+        unstored = [v for v in compress(outside, map(not_, outside.values())) if v not in checked]
         patience = max(_MIN_PATIENCE_SECONDS, 2 * seconds)
         sizes, producer = self._estimates.output_bytes, graph.versions.producer
-        storing = {producer[v] for v, count in outside.items() if count} if any(sizes) else ()
+        kept = outside.keys() - unstored - set(tickets) if any(sizes) else ()
+        storing = {producer[version] for version in kept}
         output_bytes = sum([sizes[kind[task]] for task in storing])
         plan = Plan(
             members, seconds, output_bytes, Body(calls, unstored, {}, {}, patience), {}, set()
@@ -193,3 +228,7 @@ class Planner:
         index = plan.fetched.setdefault(extent, len(plan.fetched))
         plan.body.places[version] = index, start, size, checksum
         return 0
+
+
+def _spans(starts: Column, rows: list[int]) -> Iterable[tuple[int, int]]:
+    return zip(gather(starts, rows), gather(starts, rows, 1), strict=True)

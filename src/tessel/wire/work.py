@@ -6,6 +6,8 @@ printed or raised), which is usually empty. Values that the script supplies are 
 negative numbers.
 """
 
+import msgspec
+
 from tessel.wire.framing import Message, Record
 
 #: A version up to this size shares one extent with its unit's other small ones, and may travel
@@ -47,6 +49,10 @@ class Body(Record):
     #: The other inputs, by version: index into the unit's extents, start, size, checksum.
     places: dict[int, tuple[int, int, int, int]]
     seconds: float  #: After this long, no more calls start.
+
+    def reports(self, stored: list["Stored"]) -> list[int]:
+        tickets = {call[1] for call in self.calls}
+        return [entry[0] for entry in stored if entry[0] in tickets]
 
     def separable(self, limit: int) -> int:
         """Return how many of the first `limit` calls can commit without any of the later ones."""
@@ -97,6 +103,9 @@ class Outcome(Record):
     stored: list[Stored]
     seconds: list[float]  #: Each call's own time.
     busy_seconds: float  #: The whole unit's time, with loading and storing.
+    reports: list[int] = msgspec.field(
+        default_factory=list
+    )  #: The tickets among the stored versions.
     ended: float = 0.0  #: Unix time on the node. Only for people to read.
     pid: int = 0
 

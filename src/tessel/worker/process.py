@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from tessel.wire.framing import Channel, Message
-from tessel.wire.work import Body, Corrupt, Define, Finished, Full, Outcome, Work
+from tessel.wire.work import Body, Corrupt, Define, Finished, Full, Outcome, Stored, Work
 from tessel.worker.executor import Executor
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
@@ -84,7 +84,9 @@ class Worker:
             return Full(str(error))
         del seconds[: unit.handed_over]
         busy = time.monotonic() - unit.began
-        return Finished(Outcome(len(seconds), failed, 0, stored, seconds, busy, *_stamp()), parts)
+        return Finished(
+            Outcome(len(seconds), failed, 0, stored, seconds, busy, *_extras(unit, stored)), parts
+        )
 
     def _watch(self) -> None:
         while True:
@@ -110,10 +112,10 @@ class Worker:
         unit.handed_over, unit.began = count, time.monotonic()
         seconds = [elapsed / (count + 1)] * count
         outcome = Outcome(
-            count, False, unit.current + 1 - count, stored, seconds, elapsed, *_stamp()
+            count, False, unit.current + 1 - count, stored, seconds, elapsed, *_extras(unit, stored)
         )
         self._channel.send(Finished(outcome, parts))
 
 
-def _stamp() -> tuple[float, int]:
-    return time.time(), os.getpid()
+def _extras(unit: _Unit, stored: list[Stored]) -> tuple[list[int], float, int]:
+    return unit.body.reports(stored), time.time(), os.getpid()
