@@ -25,7 +25,7 @@ from tessel.worker.arguments import Arguments
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.sandbox import Sandbox
-from tessel.worker.sharing import assume_sharing, find_offers, find_sharing, is_mutable
+from tessel.worker.sharing import assume_sharing, find_offers, find_sharing, may_share
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.versions import Versions
 
@@ -252,7 +252,7 @@ class Executor:
     def _sharing(
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
     ) -> list[Shared]:
-        mutable = [index for index, group in enumerate(groups) if is_mutable(group)]
+        mutable = [index for index, group in enumerate(groups) if may_share(group)]
         kept = bool(mutable) and arguments.may_have_kept()
         if not kept and len(mutable) < 2:
             return []

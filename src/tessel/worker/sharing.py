@@ -5,7 +5,9 @@ script must be told.
 """
 
 import functools
+import sys
 from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
@@ -17,19 +19,36 @@ from tessel.values.report import Shared
 from tessel.worker.arguments import Arguments
 
 _MAX_PARTS = 8
+_OWN_REFERENCES = 2  # The group's, and that of the call which counts them.
 
 #: For an output, and another output or the name of a read value: the objects of each that meet.
 Meetings = dict[tuple[int, int | str], list[tuple[Any, Any]]]
 
 
-def is_mutable(group: list[Any]) -> bool:
-    return len(group) > 1 or not (type(group[0]) in ATOMS or isinstance(group[0], np.generic))
+def may_share(group: list[Any]) -> bool:
+    """Return False for an output that is immutable, or is one object which nothing else holds."""
+    cls = type(group[0])
+    if len(group) > 1:
+        return True
+    if cls in ATOMS or issubclass(cls, np.number) or (cls is tuple and _is_flat(group[0])):
+        return False
+    if sys.getrefcount(group[0]) > _OWN_REFERENCES:
+        return True
+    if cls is np.ndarray:
+        return group[0].base is not None or group[0].dtype.hasobject
+    return not (
+        _is_flat(group[0], group[0].values()) if cls is dict else cls is list and _is_flat(group[0])
+    )
+
+
+def _is_flat(*parts: Iterable[Any]) -> bool:
+    return all(ATOMS.issuperset(map(type, part)) for part in parts)
 
 
 def find_sharing(arguments: Arguments, groups: list[list[Any]], *, reads: bool) -> list[Shared]:
     """Return what the outputs share with each other and, if `reads`, with what the task read."""
     contents: dict[Any, list[Any]] = {
-        index: mutable_objects(group) for index, group in enumerate(groups) if is_mutable(group)
+        index: mutable_objects(group) for index, group in enumerate(groups) if may_share(group)
     }
     return _describe(arguments, groups, _meetings(contents | (arguments.reads() if reads else {})))
 
