@@ -46,7 +46,7 @@ def look():
     problem = "the script syncs here again and again, and submits nothing while it waits"
     limit = Limit("sync_in_loop", "/home/a/run.py:41", "", 0.4, 0.3, problem, "Move it.")
     jobs = [
-        Job(f"{random.Random(i).getrandbits(128):032x}", f"/home/user{i}/runs/ensemble.py --seed {i}",
+        Job(f"{random.Random(i).getrandbits(128):032x}", f"/home/user{i}/ensemble.py --seed {i}",
             f"user{i}", "running" if i < 28 else "stopped", 3_000_000, 99_991 * i, 1700, i % 9 // 8,
             Insight(9e3, 51200, 1700, 170, 600.0 * (30 - i), 4e3, "window", 1, 10**12, 900,
                     i % 11 // 10, [limit][: i % 4 // 3]) if i < 28 else None)

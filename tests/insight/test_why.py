@@ -170,7 +170,8 @@ def test_a_busy_job_is_held_back_only_once_another_shares_the_nodes(tmp_path):
         start(cluster.runner, tmp_path / "first", BUSY) as first,
     ):
         words = "first/script.py", "--cluster", cluster.folder
-        job = await_limits(first, lambda limits: [x["cause"] for x in limits] == ["start"], *words)
+        first.wait_for(lambda: "4 running" in first.stderr, "the first job to be busy")
+        job = await_limits(first, lambda limits: {x["cause"] for x in limits} <= {"start"}, *words)
         assert job["insight"]["slots"] == 4
         with start(cluster.runner, tmp_path / "second", BUSY):
             await_limits(first, is_worst("fair_share"), *words)

@@ -24,7 +24,9 @@ def start_hosted() -> engine.Engine:
     session = startup.start_session(options)
     session.is_resumable = keep
     if shell := _ipython():
-        shell.events.register("post_run_cell", lambda _: session.end_cell())
+        from tessel.script.notebook import Cells
+
+        Cells(shell, session)
     finish_at_exit(session)
     return session
 

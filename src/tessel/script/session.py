@@ -90,9 +90,23 @@ class Session(engine.Engine):
         return self._files.scratch(name)
 
     def end_cell(self) -> None:
-        """Show all that a notebook cell's tasks print."""
+        """Show all that a notebook cell's tasks print, and raise the first unseen failure."""
         self._note_survival()
         self._output.drain()
+        unseen = []
+        while report := self._failures.earliest_unseen():
+            try:
+                self._failures.raise_error(report)
+            except BaseException as error:
+                unseen.append(error)
+        self._failures.raised.clear()
+        self._output.release_all()  # A notebook goes on after any failure.
+        if unseen:
+            raise unseen[0]
+
+    def abandon_cell(self) -> None:
+        """An interrupt has ended a notebook cell. Later ones do not wait for its tasks."""
+        self._output.abandon()
 
     def finish(self, error: BaseException | None) -> BaseException | None:
         finished, summary = False, None

@@ -39,15 +39,16 @@ const number = (content, isBad) => make("td", isBad ? "number bad" : "number", c
 
 function showTiles({ heads, nodes, jobs }, now) {
   const tile = (label, value, isBad) =>
-    make("div", "tile", make("span", "", label), make("b", isBad ? "bad" : "", value));
+    make("div", "tile", make("span", "", label), make("b", isBad ? "bad" : "", ...[value].flat()));
+  const of = (part, whole) => [count(part), make("small", "", ` of ${count(whole)}`)];
   const upTile = (label, members) => {
     const up = members.filter((member) => member.ready).length;
-    return tile(label, `${count(up)} of ${count(members.length)}`, up < members.length);
+    return tile(label, of(up, members.length), up < members.length);
   };
   const running = jobs.filter((job) => job.state === "running").length;
   $("#tiles").replaceChildren(
-    tile("Jobs running", `${running} of ${jobs.length}`),
-    tile("Slots in use", `${count(now.busy_slots)} of ${count(now.slots)}`),
+    tile("Jobs running", of(running, jobs.length)),
+    tile("Slots in use", of(now.busy_slots, now.slots)),
     upTile("Nodes up", nodes),
     ...(heads.length ? [upTile("Heads up", heads)] : []),
     tile("Stored", bytes(now.stored_bytes)),

@@ -24,7 +24,7 @@ _SHORT_SECONDS = 0.002
 _BUSY_CALLS_A_SECOND = 5000  # A script that submits this many does little else.
 _SLOWEST_BYTES_A_SECOND = 10e6  # A longer delay than this explains is not a transfer's.
 _FIRST_SECONDS = 3.0
-_LEAST_SHARE, _MOST_LIMITS = 0.02, 6
+_LEAST_SHARE, _MOST_LIMITS = 0.05, 5
 
 #: A cause, the `file:line` that is to blame, and the name of the task.
 Blame = tuple[Cause, str, str]
@@ -196,5 +196,5 @@ def _describe(blame: Blame, recent: float, overall: float) -> Limit:
     file, _, line = site.rpartition(":")
     source = linecache.getline(file, int(line)).strip()[:200] if site else ""
     shares = round(min(recent, 1.0), 3), round(min(overall, 1.0), 3)
-    problem = cause.problem.format(task=task)
+    problem = cause.problem.format(task=f"{task}()")
     return Limit(cause.name.lower(), site, source, *shares, problem, cause.remedy)

@@ -7,6 +7,7 @@ from tessel.master.observer.losses import HELPER_PREFIX
 from tessel.master.tables import DONE, FAILED
 
 _MEMORY_SECONDS = 10.0
+_OVERDUE = 3
 _MEMORY_TASKS = 3  # With long tasks, the rate is taken over the time of this many.
 
 
@@ -74,3 +75,6 @@ class Pace:
             self.seconds_left = sum(counts) / self.rate
         else:
             self.seconds_left = ahead * period / occupied
+        oldest = next(iter(self._master.dispatcher.units.values()), None)
+        if oldest and now - oldest.sent_at > _OVERDUE * (typical + (self.seconds_left or 0)):
+            self.seconds_left = None  # A task that is unlike the others may take any time.

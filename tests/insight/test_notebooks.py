@@ -1,0 +1,220 @@
+"""Tasks in a real Jupyter kernel, and at IPython's prompt."""
+
+import contextlib
+import os
+import sys
+import textwrap
+from dataclasses import dataclass
+
+import pytest
+from jupyter_client import KernelManager
+
+from tests.support.commands import TIMEOUT_SECONDS, Command, tessel, wait_until
+
+SETUP = """
+    import os, pathlib, time
+    import numpy as np
+    import tessel
+    from tessel import Accumulate, ReadWrite, WriteFile, task
+
+    @task
+    def square(x):
+        return x * x
+
+    @task
+    def held(started, release):
+        pathlib.Path(started).touch()
+        while not os.path.exists(release):
+            time.sleep(0.02)
+        print("released")
+        return 7
+"""
+
+
+@dataclass
+class Cell:
+    stdout: str = ""
+    stderr: str = ""
+    result: str = ""
+    error: str = ""
+    traceback: str = ""
+
+
+class Notebook:
+    def __init__(self, manager, client):
+        self.manager, self._client = manager, client
+
+    def start(self, code):
+        return self._client.execute(textwrap.dedent(code), stop_on_error=False)
+
+    def finish(self, request):
+        cell = Cell()
+        while True:
+            message = self._client.get_iopub_msg(timeout=TIMEOUT_SECONDS)
+            content, kind = message["content"], message["msg_type"]
+            if message["parent_header"].get("msg_id") != request:
+                continue
+            if kind == "stream":
+                setattr(cell, content["name"], getattr(cell, content["name"]) + content["text"])
+            elif kind == "execute_result":
+                cell.result = content["data"]["text/plain"]
+            elif kind == "error":
+                cell.error, cell.traceback = content["ename"], "\n".join(content["traceback"])
+            elif kind == "status" and content["execution_state"] == "idle":
+                return cell
+
+    def run(self, code):
+        cell = self.finish(self.start(code))
+        assert not cell.error, cell.traceback
+        return cell
+
+
+@contextlib.contextmanager
+def kernel(folder, **variables):
+    # A kernel that sees this variable leaves descriptors 1 and 2 alone, unlike a user's.
+    env = {name: value for name, value in os.environ.items() if name != "PYTEST_CURRENT_TEST"}
+    env |= {"IPYTHONDIR": str(folder / "ipython"), **variables}
+    manager = KernelManager(transport="ipc", connection_file=str(folder / "k.json"))
+    manager.start_kernel(cwd=str(folder), env=env)
+    client = manager.client()
+    try:
+        client.start_channels()
+        client.wait_for_ready(TIMEOUT_SECONDS)
+        yield Notebook(manager, client)
+    finally:
+        client.stop_channels()
+        manager.shutdown_kernel(now=True)
+
+
+@pytest.fixture
+def notebook(tmp_path):
+    with kernel(tmp_path) as running:
+        running.run(SETUP)
+        yield running
+
+
+def test_tasks_from_cells_run_on_workers(notebook):
+    assert notebook.run("tessel.sync([square(x) for x in range(4)])").result == "[0, 1, 4, 9]"
+    assert notebook.run("square(5)").result == "25"
+    assert (
+        notebook.run("f = square(3)\nprint(type(f), f is None)").stdout == "<class 'int'> False\n"
+    )
+    notebook.run("""
+        class Model:
+            def __init__(self):
+                self.state = np.zeros(2)
+
+        @task
+        def step(model: ReadWrite[Model], pids: Accumulate[set], log: WriteFile):
+            model.state += 1
+            pids.add(os.getpid())
+            pathlib.Path(log).write_text(str(model.state))
+            print("step", model.state[0])
+
+        model, pids = Model(), set()
+    """)
+    printed = notebook.run("""
+        for _ in range(2):
+            step(model, pids, "log.txt")
+            print("next")
+    """).stdout
+    assert printed == "step 1.0\nnext\nstep 2.0\nnext\n"
+    assert notebook.run("model.state").result == "array([2., 2.])"
+    assert notebook.run("len(pids) > 0, os.getpid() in pids").result == "(True, False)"
+    assert notebook.run("open('log.txt').read()").result == "'[2. 2.]'"
+
+
+def test_redefinitions_apply_to_later_calls(notebook):
+    notebook.run("scale = 1\ndef helper(x): return x + 1")
+    notebook.run("@task\ndef f(x): return helper(x) * scale")
+    for change in (
+        "pass",
+        "scale = 10",
+        "def helper(x): return x + 2",
+        "@task\ndef f(x): return -helper(x) * scale",
+    ):
+        notebook.run(change)
+        notebook.run("square_results = [*globals().get('square_results', []), f(1)]")
+    assert notebook.run("tessel.sync(square_results)").result == "[2, 20, 30, -30]"
+
+
+def test_an_exception_leaves_the_kernel_usable(notebook):
+    notebook.run("@task\ndef bad(x):\n    raise ValueError(f'no {x}')")
+    cell = notebook.finish(notebook.start("tessel.sync(bad(1))"))
+    assert cell.error == "ValueError"
+    assert "no 1" in cell.traceback
+    assert notebook.run("print(square(2))").stdout == "4\n"
+    cell = notebook.finish(notebook.start("later = bad(2)"))
+    assert cell.error == "ValueError"
+    assert "no 2" in cell.traceback
+    assert notebook.run("print(square(3))").stdout == "9\n"
+
+
+@pytest.mark.parametrize("wait", ["tessel.sync(slow)", "tessel.barrier()", "pass"])
+def test_an_interrupt_leaves_the_kernel_usable(notebook, tmp_path, wait):
+    started, release = tmp_path / "started", tmp_path / "release"
+    request = notebook.start(f"slow = held({str(started)!r}, {str(release)!r})\n{wait}")
+    wait_until(started.exists, "the task to start")
+    notebook.manager.interrupt_kernel()
+    assert notebook.finish(request).error == "KeyboardInterrupt"
+    assert notebook.run("1 + 1").result == "2"
+    assert notebook.run("print('alive')").stdout == "alive\n"
+    assert notebook.run("tessel.sync(square(6))").result == "36"
+    release.touch()
+    assert notebook.run("tessel.sync(slow)").result == "7"
+
+
+def test_interrupts_among_calls_lose_and_repeat_none(notebook, tmp_path):
+    notebook.run("""
+        @task
+        def note(seen: ReadWrite[list], number):
+            seen.append(number)
+            return number
+
+        seen, results = [], {}
+        numbers = iter(range(10**9))
+    """)
+    for attempt in range(12):
+        marker = tmp_path / f"calling{attempt}"
+        request = notebook.start(f"""
+            for count, number in enumerate(numbers):
+                results[number] = note(seen, number)
+                if count == 200:
+                    open({str(marker)!r}, "w").close()
+        """)
+        wait_until(marker.exists, "the loop to start")
+        notebook.manager.interrupt_kernel()
+        cell = notebook.finish(request)
+        assert cell.error == "KeyboardInterrupt", cell
+    notebook.run("""
+        seen, results = tessel.sync((seen, results))
+        assert list(results) == list(results.values())
+        assert seen == sorted(set(seen)) and set(results) <= set(seen)
+    """)
+
+
+def test_a_restarted_kernel_resumes(tmp_path):
+    tally = f"""
+        @task
+        def counted(x):
+            with open({str(tmp_path / "tally")!r}, "a") as file:
+                file.write(".")
+            return x + 1
+    """
+    for _ in range(2):
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+            notebook.run(SETUP)
+            notebook.run(tally)
+            assert notebook.run("tessel.sync([counted(1), counted(2)])").result == "[2, 3]"
+        wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+    assert (tmp_path / "tally").read_text() == ".."
+
+
+def test_ipython_runs_tasks(tmp_path):
+    lines = "from tessel import task\nimport os\npid = task(lambda: os.getpid())\n"
+    lines += "print('elsewhere', pid() != os.getpid())\n"
+    words = [sys.executable, "-m", "IPython", "--simple-prompt", "--no-banner"]
+    with Command(words, env={"IPYTHONDIR": str(tmp_path)}, stdin=lines) as ipython:
+        assert ipython.wait() == 0, str(ipython)
+        assert "elsewhere True" in ipython.stdout, str(ipython)
+    assert "No unfinished jobs" in tessel("jobs")
