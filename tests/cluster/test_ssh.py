@@ -4,10 +4,13 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 
+import msgspec
 import psutil
 import pytest
 
+from tessel.launch import remote
 from tessel.launch.network import lasting_ports
 from tessel.wire.cluster import Cluster
 from tests.cluster.heads import is_alive, refusal
@@ -65,3 +68,20 @@ def test_three_machines_get_three_heads_with_etcd_and_tls(sshd, etcd, tmp_path):
     finally:
         cluster.down()
     assert not any(map(is_alive, processes))
+
+
+def test_a_machine_that_shares_no_files_gets_a_private_copy(tmp_path):
+    def send(source):
+        files = {str(f.relative_to(source.path)): f.read_bytes() for f in source.shared_files()}
+        call = remote.Call(remote.VERSION, str(copy.path), remote.Start(files, [], None))
+        text = msgspec.json.encode(call).decode()
+        with Command([sys.executable, "-m", remote.__name__], stdin=text) as command:
+            return command.wait(), command.stderr
+
+    ours, other, copy = (Cluster(tmp_path / name) for name in ("ours", "other", "copy"))
+    for cluster in ours, other:
+        tessel("init", "--cluster", cluster.path, "--head", "ash:7700")
+    assert send(ours) == (0, "")
+    assert "holds another cluster" in send(other)[1]
+    assert (copy.settings(), copy.credentials().key) == (ours.settings(), ours.credentials().key)
+    assert not any(path.stat().st_mode & 0o077 for path in [copy.path, *copy.path.rglob("*")])
