@@ -22,7 +22,10 @@ def losses(options):
     # A young pack's only other holder sends it. Old packs have holders all over the cluster.
     young_seconds = notice + options.young_gb / 2 / options.gb_per_second
     old_packs = options.old_gb / 3 / _PACK_GB  # That each pair of neighbours started.
-    old_seconds = notice + (options.young_gb + options.old_gb) / 3 / options.gb_per_second
+    # Repair runs from the least busy holder; a quarter of the cluster's bandwidth is assumed.
+    old_seconds = (
+        young_seconds + (_PACK_GB * 4 + 4 * options.old_gb / options.nodes) / options.gb_per_second
+    )
     shares_a_pack = 1 - (1 - 1 / options.nodes) ** old_packs
     now, recent, young, old = 0.0, deque(), 0, 0
 

@@ -18,8 +18,9 @@ from tessel.wire.nodes import Extent, Free, Held, Hold, Vacate, Want
 from tessel.wire.work import LARGE_BYTES
 
 THIRD_COPY_SECONDS = 120.0
-_REPAIRS_A_NODE = 4
+_REPAIRS_A_NODE = 4  # As source or target.
 _RETRY_SECONDS = 0.5
+_CHEAP_TO_REVIEW = 64  # Packs. More than these wait for the next tick.
 
 
 @dataclass(eq=False)
@@ -34,7 +35,8 @@ class Pack:
     #: The checked copies, each with the offsets of the extents that it lacks.
     copies: dict[Host, set[int]] = field(default_factory=dict)
     unchecked: dict[Host, None] = field(default_factory=dict)
-    asked: dict[Host, bool] = field(default_factory=dict)  #: Open Holds: true if with sources.
+    #: Open Holds, each with the host that it copies from, unless it only checks.
+    asked: dict[Host, Host | None] = field(default_factory=dict)
     visitors: dict[Host, None] = field(default_factory=dict)  #: Left with a log that they read.
     away: set[str] = field(default_factory=set)  #: Nodes that had it, and haven't been seen since.
     doubted: set[int] = field(default_factory=set)
@@ -187,9 +189,9 @@ class Copies:
             return
         live = {extent.offset for extent in self._live(pack)}
         pack.copies[host] = live.intersection(held.missing)
-        if pack.asked.pop(host):
-            self._repairs[host] -= 1
-            self._retry_waiting()
+        if self._end_hold(pack, host):
+            if len(self._waiting) <= _CHEAP_TO_REVIEW:
+                self._retry_waiting()
             pack.failures = 0 if host in self._complete(pack) else pack.failures + 1
             if pack.failures:
                 pack.retry_at = now + _RETRY_SECONDS
@@ -247,13 +249,28 @@ class Copies:
             for host in pack.copies:
                 self._ask(pack, host, [], doubted)
         elif pack.copies and self._short(pack, complete):
-            target = self._target(pack, complete) if may_copy and now >= pack.retry_at else None
-            if target:
-                self._repairs[target] += 1
-                sources = [host.member.address for host in pack.copies if host is not target]
-                self._ask(pack, target, sources, [])
-            else:
+            started = may_copy and now >= pack.retry_at and self._copy(pack, complete)
+            if not started:
                 self._waiting[pack] = None
+
+    def _copy(self, pack: Pack, complete: list[Host]) -> bool:
+        """Start one more copy, if a source and a target have room. Last copies have more room."""
+        limit = _REPAIRS_A_NODE * (2 if len(complete) < 2 else 1)
+        sources = sorted(pack.copies, key=lambda h: (len(pack.copies[h]), self._repairs[h]))
+        target = self._target(pack, complete, limit) if self._repairs[sources[0]] < limit else None
+        sources = [source for source in sources if source is not target]
+        if target is None or not sources:
+            return False
+        self._repairs.update((target, sources[0]))
+        self._ask(pack, target, sources, [])
+        return True
+
+    def _end_hold(self, pack: Pack, host: Host) -> bool:
+        """Return whether the host was making a copy."""
+        source = pack.asked.pop(host, None)
+        if source:
+            self._repairs.subtract(party for party in (host, source) if party.alive)
+        return source is not None
 
     def _complete(self, pack: Pack) -> list[Host]:
         """Return the staying hosts that have all of the pack that anyone has."""
@@ -263,7 +280,7 @@ class Copies:
     def _short(self, pack: Pack, complete: list[Host]) -> bool:
         return len(complete) < 2 or (len(complete) < pack.wanted <= len(self.hosts))
 
-    def _target(self, pack: Pack, complete: list[Host]) -> Host | None:
+    def _target(self, pack: Pack, complete: list[Host], limit: int) -> Host | None:
         """Choose the host for one more copy: on another machine, and otherwise spread evenly."""
         machines = {host.member.machine for host in complete}
         hosts = [h for h in self.hosts.values() if h not in complete and not h.member.draining]
@@ -273,8 +290,7 @@ class Copies:
             (
                 host
                 for host in hosts
-                if self._repairs[host] < _REPAIRS_A_NODE
-                and not (host.low_on_space and len(complete) >= 2)
+                if self._repairs[host] < limit and not (host.low_on_space and len(complete) >= 2)
             ),
             key=lambda host: (
                 host.low_on_space,
@@ -284,10 +300,11 @@ class Copies:
             default=None,
         )
 
-    def _ask(self, pack: Pack, host: Host, sources: list[Address], doubted: list[Extent]) -> None:
+    def _ask(self, pack: Pack, host: Host, sources: list[Host], doubted: list[Extent]) -> None:
         pack.unchecked.pop(host, None)
-        pack.asked[host], self._packs_of[host][pack] = bool(sources), None
-        host.send(Hold(pack.number, self._live(pack), sources, doubted))
+        pack.asked[host], self._packs_of[host][pack] = next(iter(sources), None), None
+        addresses = [source.member.address for source in sources]
+        host.send(Hold(pack.number, self._live(pack), addresses, doubted))
 
     def _live(self, pack: Pack) -> list[Extent]:
         references = self._extents.references
@@ -305,8 +322,7 @@ class Copies:
     def _forget(self, pack: Pack, host: Host) -> None:
         pack.copies.pop(host, None)
         pack.unchecked.pop(host, None)
-        if pack.asked.pop(host, False) and host.alive:
-            self._repairs[host] -= 1
+        self._end_hold(pack, host)
         self._packs_of.get(host, {}).pop(pack, None)
 
     def _drain(self, host: Host) -> None:

@@ -31,6 +31,7 @@ from tessel.wire.work import Define
 
 FULL_DISK_SECONDS = 60.0  #: With nothing done for this long because disks are full, the job stops.
 _LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
+_TICK_SECONDS = 0.09
 _MAX_BLOB_BACKLOG_BYTES = 2 * 2**30
 _MIN_CACHE_BYTES = 4 * 2**20
 
@@ -89,7 +90,7 @@ class Master:
         resume.begin()
         self._taken = 0  # Bytes of the window.
         self._progress = script.Progress(1, [], 0)
-        self._appended_at = self._reported_at = now
+        self._appended_at = self._reported_at = self._ticked_at = now
         self._awaited_notes = 0
         self._full_since: tuple[float, int] | None = None  # And how many tasks were done then.
 
@@ -168,6 +169,9 @@ class Master:
 
     def tick(self) -> None:
         """Call several times a second."""
+        if self.now - self._ticked_at < _TICK_SECONDS:
+            return
+        self._ticked_at = self.now
         self.roster.tick(self.now, waiting=any(self.graph.unfinished))
         self._writers.tick(self.now)
         self.copies.tick(self.now)

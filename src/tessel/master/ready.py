@@ -54,17 +54,13 @@ class ReadyQueue:
             heapq.heappush(self._heap, _AWAITED << _TASK_BITS | task)
 
     def frees(self, task: int) -> tuple[int, int]:
-        """Return the size of the large versions that only this task still needs, and the earliest
-        of it and their producers."""
+        """Return the bytes that only this task still needs, and its place in the order."""
         versions, size, earliest = self._graph.versions, 0, task
         for version in self._graph.inputs(task):
-            if (
-                version > 0
-                and versions.references[version] == 1
-                and versions.size[version] >= _WORTH_FREEING_BYTES
-            ):
-                earliest = min(versions.producer[version], earliest)
+            if version > 0 and versions.references[version] == 1:
                 size += versions.size[version]
+                if versions.size[version] >= _WORTH_FREEING_BYTES:
+                    earliest = min(versions.producer[version], earliest)
         return size, earliest
 
     def refresh(self, now: float, cores: int) -> None:

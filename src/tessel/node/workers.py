@@ -161,6 +161,9 @@ class WorkerPool:
         try:
             packet = control.recv(template.MAX_PACKET_BYTES)
         except ConnectionResetError:  # It left orders unread. What it said last is still there.
+            # The loop stops watching a socket that has had an error, so read it to the end now.
+            while self._control is control:
+                self._on_template(control)
             return
         match template.decode_news(packet) if packet else None:
             case template.Forked(number, pid) if number in self._workers:
