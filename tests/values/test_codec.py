@@ -156,3 +156,11 @@ def test_blank_shows_what_was_not_written(dtype):
         blanks.require_written(blank, "out")
     blank[1] = 0 if dtype == "i8" else np.nan
     blanks.require_written(blank, "out")
+
+
+def test_garbage_does_not_make_a_member():
+    root = {"own": [1]}
+    cycle = [root["own"]]
+    cycle.append(cycle)
+    del cycle
+    assert len(members(root)) == 1

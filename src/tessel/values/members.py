@@ -16,6 +16,8 @@ from tessel.values.marks import Ref
 from tessel.values.reducers import own_dict
 
 _STOPPED = Ref(0)
+_TRIAL_COLLECTIONS = 3
+_collections: Counter[type] = Counter()  # Since one last made a difference.
 
 
 def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]:
@@ -24,7 +26,6 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
     Views are always listed, since their memory has another owner. So is each object for which
     `stop` is true, but nothing inside it.
     """
-    listed = {id(root): root for root in roots}
     if len(roots) == 1 and type(roots[0]) is np.ndarray and not roots[0].dtype.hasobject:
         return list(roots)
     stopped: dict[int, Any] = {}
@@ -36,15 +37,40 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
         return _STOPPED
 
     inside = mutable_objects(roots, refer)
+    given = set(map(id, roots))
+    held = _held_outside(inside) - given
+    if held and gc.isenabled():
+        held = _without_garbage(held, inside, type(roots[0]))
+    listed = [
+        value
+        for value in inside
+        if id(value) in held or (isinstance(value, np.ndarray) and value.base is not None)
+    ]
+    return [*roots, *(value for value in [*listed, *stopped.values()] if id(value) not in given)]
+
+
+def _held_outside(inside: list[Any]) -> set[int]:
+    """Return the ids of the objects that have more references than the others hold."""
     references = _count_references(inside)
-    # An object that only `inside` holds shows how many references this method itself takes.
+    # An object that only `inside` holds shows how many references the counting itself takes.
     inside.append(object())
-    counts = list(map(sys.getrefcount, inside))
-    for value, count in zip(inside, counts, strict=True):
-        outside = count - counts[-1] > references[id(value)]
-        if outside or (isinstance(value, np.ndarray) and value.base is not None):
-            listed.setdefault(id(value), value)
-    return [*roots, *list((listed | stopped).values())[len({id(root) for root in roots}) :]]
+    *counts, own = map(sys.getrefcount, inside)
+    inside.pop()
+    pairs = zip(map(id, inside), counts, strict=True)
+    return {key for key, count in pairs if count - own > references[key]}
+
+
+def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
+    """Discount references from garbage, or a resumed run's calls would depend on its timing.
+
+    A full collection is slow, so it goes on only for kinds of object where one has mattered.
+    """
+    _collections[kind] += 1
+    gc.collect(2 if _collections[kind] <= _TRIAL_COLLECTIONS else 1)
+    still_held = held & _held_outside(inside)
+    if still_held != held:
+        _collections[kind] = 0
+    return still_held
 
 
 def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> list[Any]:

@@ -100,6 +100,7 @@ def _directory() -> bytes:
 def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     """Give this process a script's state. `fallback` stands in for a directory that is missing."""
     meaning, manner = codec.decode(data)
+    origin.directory = manner.start
     try:
         os.chdir(os.path.normpath(os.path.join(manner.start, meaning.directory)))
     except OSError:

@@ -185,10 +185,10 @@ def _contents(value: Any, base: Any) -> Any:
 
 
 def _set_contents(value: Any, base: Any, contents: Any) -> None:
-    if base is array.array:
-        del value[:]
-    else:
-        base.clear(value)
+    if base is bytearray or base is array.array:  # A view of one forbids changing its length.
+        value[:] = bytes(contents) if base is bytearray else array.array(value.typecode, contents)
+        return
+    base.clear(value)
     if issubclass(base, dict):
         for key, item in contents:
             base.__setitem__(value, key, item)

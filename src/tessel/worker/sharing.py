@@ -77,7 +77,7 @@ def find_offers(arguments: Arguments, groups: list[list[Any]], results: int) -> 
     }
     if not offers or not arguments.may_have_kept():
         return []
-    meetings = _meetings(offers | arguments.reads())  # type: ignore[operator]
+    meetings = _meetings(offers | arguments.reads())
     return _describe(arguments, groups, {k: v for k, v in meetings.items() if type(k[1]) is str})
 
 
