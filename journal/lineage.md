@@ -1,0 +1,25 @@
+# Skipping by epoch, and proving a re-run
+
+**Skipping.** A resumed task may be skipped only if it read the very attempts that its inputs now
+stand for. Recording each input's attempt would cost ledger space for every edge. A Merkle
+fingerprint doesn't do it: a random producer that runs again has the same one. But within one epoch a
+task is done once, so it is enough to know the epoch that recorded the task and the epoch that decided
+each input. No input may be the later. That costs nothing in the ledger, which is 42 bytes for an
+independent task and 23 for a link of a chain.
+
+**Re-running.** A done task that runs again must give the recorded checksum. An output that stayed
+inside its unit has none. The options:
+
+1. *Hash every output anyway.* For a 100 MB accumulator that is 5 ms a link, against a target of 36 µs.
+2. *Run the old unit again as it was.* An edited script may not have submitted all of it, and the
+   watchdog may cut it elsewhere.
+3. *Commit nothing while any re-run is unchecked.* Simple, but nothing is freed while a long chain is
+   remade, so it can fill the disks.
+4. *Revive the readers of each unchecked output too, and hold back only that group.* Chosen. When all
+   have run, every checksum that the ledger has downstream of the unchecked value has matched.
+
+A lost extent stays live in the ledger until its replacement is done. Otherwise a job that stops on an
+irreproducible task would tell the returning node to erase the only copy.
+
+One case is wasteful. If the master dies between the commits of a group's members, the later ones look
+older than their input on resume, and run again with all that follows them.
