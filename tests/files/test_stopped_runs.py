@@ -106,7 +106,7 @@ def test_update_is_applied_once_after_a_power_cut(cluster, work, tmp_path):
 
 @pytest.mark.parametrize("state", ["as-left", "pristine", "edited"])
 def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path):
-    lines = 'print(open("state").read()); append("state", "1"); barrier(); pause()'
+    lines = 'print(open("state").read()); append("./state", "1"); barrier(); pause()'
     job = ["--job", tmp_path.name]
     with start_paused(cluster, work, lines, options=job) as running:
         running.interrupt()
@@ -121,6 +121,7 @@ def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path)
         assert outcome.files["state"][1] == b"edited"
     else:
         assert (outcome.stdout, outcome.files["state"][1]) == ("0\n", b"01"), str(outcome)
+        assert outcome.report["executed"] == 0
 
 
 def test_other_job_is_told_where_the_old_file_is(cluster, work):

@@ -12,12 +12,13 @@ import re
 import time
 from collections.abc import Container, Iterator
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path, PurePath
 from stat import S_IFREG, S_ISDIR, S_ISLNK
 from typing import Any
 
 from tessel.store.parts import checksum, checksum_all
-from tessel.values import tree
+from tessel.values import origin, tree
 from tessel.values.tree import (
     DIRECTORY,
     NO_FOLDER,
@@ -41,6 +42,12 @@ _CACHE_FROM_BYTES, _CACHE_FROM_ITEMS = 64 * 1024, 4
 _NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM, errno.ENFILE}
 # Inputs look this old, so that any write changes their time, however coarse the clock.
 _AGE_NS = 4 * 10**9
+
+
+@lru_cache(maxsize=64)
+def _absolute(start: str, path: str) -> str:
+    """Return a path that may be given from where the script started. The top is ""."""
+    return os.path.normpath(os.path.join(start, path)).rstrip("/") if path else ""
 
 
 class FileFault(Exception):
@@ -99,7 +106,7 @@ class Sandbox:
         umask, directory, arguments = marshal.loads(description)
         os.umask(umask)
         self._usual_mode = S_IFREG | 0o666 & ~umask
-        self._call, self._directory = call, directory
+        self._call, self._directory = call, _absolute(origin.directory, directory)
         self._uses: list[_Use] = []
         self._links: dict[str, str] = {}  # Links that lead to the paths or out of them.
         self._passed: set[str] = set()  # Folders that a spelling goes through.
@@ -183,9 +190,10 @@ class Sandbox:
         elif type(argument) is tuple:
             mode, _, spelling, route, sources = argument
             if route:
-                real, links, passed = route
-                self._links.update(links)
-                self._passed.update(passed)
+                start = origin.directory
+                real = _absolute(start, route[0])
+                self._links.update((_absolute(start, link), target) for link, target in route[1])
+                self._passed.update(_absolute(start, folder) for folder in route[2])
             else:
                 real = spelling if spelling[0] == "/" else f"{self._directory}/{spelling}"
             use = _Use(mode, spelling, real)

@@ -19,7 +19,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.journal import exists, refuse_placeholder
-from tessel.script.files.names import Name, Names
+from tessel.script.files.names import Name, Names, from_start
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
@@ -174,7 +174,7 @@ class Describer:
                 return ["device", form, spelling]
             name = self.name(spelling)
         if spelling[:1] != "/":
-            self._directory = self._names.directory()
+            self._directory = from_start(self._names.directory())
         path = name.real
         entry = self._entries.get(path)
         if entry is None or path in self._below or entry.ticket in self._publisher.caught:

@@ -8,11 +8,13 @@ from os import access, readlink  # By name, because the ones in `os` get wrapped
 
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.journal import PLACEHOLDER, put_back_if_abandoned
+from tessel.values import origin
 
 _MAX_CACHED = 8192
 _MAX_LINKS = 40
 
 #: A real path, the links followed on the way with their targets, and the folders left by "..".
+#: For a relative spelling, the paths are given `from_start`.
 Route = tuple[str, tuple[tuple[str, str], ...], tuple[str, ...]]
 
 
@@ -24,6 +26,12 @@ def _with_parents(folder: str) -> tuple[str, ...]:
 def parents(path: str) -> tuple[str, ...]:
     """Return the folders above a real path, nearest first, without the top."""
     return _with_parents(path.rpartition("/")[0])
+
+
+@lru_cache(maxsize=64)
+def from_start(path: str) -> str:
+    """Spell a real path from where the script started, so a job can resume in a moved folder."""
+    return os.path.relpath(path or "/", origin.directory)
 
 
 class Name:
@@ -71,7 +79,12 @@ class Names:
         if last in ("", ".", "..") or self._target(real) is not None:
             real = self._follow(reached, last, links, passed)
         plain = not links and real == (spelling if spelling[:1] == "/" else f"{start}/{spelling}")
-        name = Name(real, None if plain else (real, tuple(links), tuple(passed)))
+        route = None
+        if not plain:
+            spell = str if spelling[:1] == "/" else from_start
+            followed = tuple((spell(link), target) for link, target in links)
+            route = spell(real), followed, tuple(map(spell, passed))
+        name = Name(real, route)
         if len(self.cache) + len(self._folders) >= _MAX_CACHED:
             self.forget()
         if not links:
