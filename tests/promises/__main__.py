@@ -1,6 +1,7 @@
 """The promise check: run scripts under faults, record what happens, and judge the record."""
 
 import argparse
+import contextlib
 import os
 import shutil
 import signal
@@ -49,12 +50,13 @@ def run_load(given, history, cluster, testbed=None):
     work = given.work or given.folder / "work"
     prefix = testbed.script_prefix if testbed else ()
     load = Load(cluster.absolute(), work, history, given.seed, given.calls, prefix)
-    load.start(given.users)
     names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
     faults = draw_faults(names, given.faults, given.seed)
-    rage(load, testbed, faults, lanes=given.lanes, gap=given.gap, longest=given.longest)
-    if not load.finish(TIMEOUT_SECONDS):
-        raise Trouble(f"{[job.name for job in load.jobs]} did not end once the faults had")
+    with contextlib.closing(load):
+        load.start(given.users)
+        rage(load, testbed, faults, lanes=given.lanes, gap=given.gap, longest=given.longest)
+        if not load.finish(TIMEOUT_SECONDS):
+            raise Trouble(f"{[job.name for job in load.jobs]} did not end once the faults had")
 
 
 def run_on_testbed(given, history):

@@ -192,8 +192,17 @@ class Load:
         deadline = time.monotonic() + seconds
         for thread in self._threads:
             thread.join(max(0, deadline - time.monotonic()))
-        self.heads.close()
         return not any(thread.is_alive() for thread in self._threads)
+
+    def close(self):
+        """Give up on whatever has not ended."""
+        self._ending.set()
+        for job in self.jobs:
+            job.over = True
+            if job.run:
+                job.run.harm = job.run.harm or "given up"
+                job.run.process.kill()
+        self.heads.close()
 
     def plan(self, **changes):
         name = f"job{self._seed}.{next(self._numbers)}"

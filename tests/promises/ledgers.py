@@ -109,10 +109,10 @@ class LedgerWatch:
 
 
 def _describe(batch):
-    tasks = [task for unit in batch.units for task in unit.tasks]
+    tasks = [pair for one in batch.units for pair in zip(one.tasks, one.fingerprints, strict=True)]
     return {
         "epoch": batch.epoch,
-        "done": [task for task, fingerprint, *_ in tasks if fingerprint],  # Failures have none.
+        "done": [task for task, fingerprint in tasks if fingerprint],  # Failures have none.
         "redone": [task for unit in batch.units for task, _ in unit.redone],
     }
 

@@ -62,7 +62,7 @@ def events(cluster, tmp_path_factory):
     wait_until(lambda: job.ledger.audit(disks, []), "an audit")
     stop_script(job)
     job.drive()
-    load.finish(0)
+    load.close()
     return read_events(history.folder)
 
 

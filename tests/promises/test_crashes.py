@@ -13,7 +13,7 @@ from tests.promises.faults import master_of, stop_script
 from tests.promises.history import read_events
 from tests.promises.jobs import TESSEL, Job, Load
 from tests.promises.judge import judge
-from tests.promises.testbed import copy_disk
+from tests.promises.testbed import copy_disk, send
 from tests.support.commands import TIMEOUT_SECONDS, wait_until
 from tests.support.scripts import Runner, write_files
 
@@ -106,7 +106,7 @@ def test_no_process_is_left_behind_though_a_task_is_running(testbed, held):
 def load(testbed):
     load = Load(testbed.cluster, testbed.folder / "work", testbed.history, seed=1, calls=200)
     yield load
-    load.finish(0)
+    load.close()
 
 
 def start_and_await_work(load, **plan):
@@ -223,3 +223,12 @@ def test_the_only_head_returns_with_an_old_disk_and_the_job_stops(testbed, load)
     assert stops(load)
     assert all("lost records" in stop for stop in stops(load))
     assert stored and all(path.exists() for path in stored)
+
+
+def test_kill_9_of_a_template_before_it_has_read_its_orders(testbed, held):
+    def templates():
+        return [child for node in testbed.nodes for child in node.process.children()]
+
+    with held.start() as script:
+        send(wait_until(templates, "a template"), signal.SIGKILL)
+        assert held.finish(script)["executed"] == 51

@@ -2,29 +2,13 @@
 
 import shutil
 import subprocess
-import textwrap
 
 import pytest
 
 from tests.promises.jobs import TESSEL
 from tests.promises.network import can_isolate
-from tests.support.scripts import Runner, write_files
-
-HEADER = """
-import os, sys, time
-import numpy as np
-import tessel
-from tessel import Accumulate, ReadWrite, task
-"""
-
-
-def write_script(folder, body):
-    write_files(folder, {"script.py": HEADER + textwrap.dedent(body)})
-
-
-def run(runner, folder, body, window="768MB", args=()):
-    write_script(folder, body)
-    return runner.run(folder, options=["--window", window], args=args)
+from tests.promises.snippets import run
+from tests.support.scripts import Runner
 
 
 def test_stored_bytes_and_master_memory_stay_flat_in_a_small_window(cluster, tmp_path):
@@ -92,42 +76,6 @@ def test_a_call_larger_than_the_whole_window_is_admitted(cluster, tmp_path):
             print(tessel.sync(total([total([number]) for number in range(200)])))
     """
     assert run(cluster.runner, tmp_path, body, "1kB").stdout == "19900\n" * 2
-
-
-def test_equal_calls_of_a_random_task_stay_distinct_across_a_resume(cluster, tmp_path):
-    body = """
-        @task
-        def draw():
-            return os.urandom(8).hex()
-
-        print(*tessel.sync([draw() for _ in range(1000)]), flush=True)
-        raise RuntimeError("stopping here leaves the job unfinished")
-    """
-    first, second = (run(cluster.runner, tmp_path, body) for _ in range(2))
-    assert len(set(first.stdout.split())) == 1000
-    assert second.stdout == first.stdout
-
-
-def test_old_readers_of_a_task_that_ran_again_are_not_skipped(cluster, tmp_path):
-    """The reader's code, place and input version all still match, but not its input's attempt."""
-    body = """
-        @task
-        def draw(edition):
-            return os.urandom(8).hex()
-
-        @task
-        def echo(text):
-            return text
-
-        drawn = draw(EDITION)
-        print(*tessel.sync([drawn, echo(echo(drawn))]), flush=True)
-        raise RuntimeError("stopping here leaves the job unfinished")
-    """
-    for edition in "1", "2", "1":
-        drawn, echoed = run(
-            cluster.runner, tmp_path, body.replace("EDITION", edition)
-        ).stdout.split()
-        assert drawn == echoed
 
 
 @pytest.fixture
