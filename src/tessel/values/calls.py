@@ -1,6 +1,7 @@
 """Turning a task call into a kind, argument bytes and inputs.
 
-A call whose arguments are all atoms is those atoms, as a marshalled tuple. Any other is a list:
+A call with one result and only atoms for arguments is those atoms, as a marshalled tuple. Any
+other is a list:
 
     written groups, dynamic places, function, positional arguments, keyword arguments,
     array table, blocks, file description, file inputs, written inputs, process state
@@ -176,11 +177,13 @@ class Program:
 
 
 class PackedTask:
-    __slots__ = ("_function", "_packer", "_program", "_results", "_send")
+    __slots__ = ("_function", "_may_be_plain", "_packer", "_program", "_results", "_send")
 
     def __init__(self, packer: Packer, program: Program, function: Any) -> None:
         self._packer, self._program, self._function = packer, program, function
         self._results, self._send = program.options.results, packer.link.submit
+        options = program.options
+        self._may_be_plain = function is None and options.results == 1 and not options.split
 
     def submit(
         self,
@@ -201,7 +204,7 @@ class PackedTask:
         state = process.current()
         if (
             not (writes or files or kwargs or program.reach.dynamic)
-            and self._function is None
+            and self._may_be_plain
             and _all_atoms(map(type, args))
             and state is program.state
         ):

@@ -1,7 +1,9 @@
 """What the script tells workers once about a task function: the contents of `Kind.code`."""
 
+import functools
+import inspect
 import marshal
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from tessel.values.codec import dumps
 
@@ -34,12 +36,10 @@ def load_code(data: bytes) -> Code:
     return Code(*fields)
 
 
-def parameter_name(function: object, position: int) -> str:
+def parameter_name(function: Any, position: int) -> str:
     """Return the name of a function's parameter, for a message."""
-    import inspect
-
     try:
-        parameters = list(inspect.signature(function).parameters.values())  # type: ignore[arg-type]
+        parameters = _parameters(function)
     except (TypeError, ValueError):
         parameters = []
     for index, parameter in enumerate(parameters):
@@ -48,3 +48,8 @@ def parameter_name(function: object, position: int) -> str:
         if index == position:
             return parameter.name
     return f"argument {position + 1}"
+
+
+@functools.lru_cache(256)
+def _parameters(function: Any) -> list[inspect.Parameter]:
+    return list(inspect.signature(function).parameters.values())

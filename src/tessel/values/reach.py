@@ -31,10 +31,11 @@ from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.encoder import CONSTANT_TYPES, Refer
-from tessel.values.errors import CannotTravel
+from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.marks import Apply
 from tessel.values.modules import is_user_class, is_user_module
 from tessel.values.nodes import ATOMS
+from tessel.values.reducers import is_compiled_function
 
 PlaceKey = tuple[str, str]  #: The owner's key, and a name.
 
@@ -66,6 +67,7 @@ _ANY_MODULE = {"import_module", "__import__"}
 _ANY_CLASS = {"pickle", "cloudpickle", "dill", "joblib", "shelve", "read_pickle", "allow_pickle"}
 
 _first_values: dict[PlaceKey, Any] = {}
+_compiled_with: dict[PlaceKey, str] = {}
 _changing: set[PlaceKey] = set()
 _stranded: dict[PlaceKey, tuple[Any, str]] = {}
 
@@ -132,6 +134,8 @@ class Reach:
             cells = definition.__closure__ or ()
             for name, cell in zip(definition.__code__.co_freevars, cells, strict=True):
                 catalog.add(cell, f"{key}.{name}")
+        if self._digesting and is_compiled_function(type(definition)):
+            _require_same_constants(key, definition)
         maker, arguments = definitions.skeleton(definition)
         try:
             self.recipes[key], found = _encode(Apply(maker, *arguments))
@@ -326,6 +330,20 @@ def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
     message = str(error.within(places.describe(catalog.objects[place[0]], place[1])))
     _stranded[place] = value, message
     return message
+
+
+def _require_same_constants(key: str, compiled: Any) -> None:
+    """Numba keeps the globals that it first compiled with, and each worker compiles in its time."""
+    function = getattr(getattr(compiled, "_dispatcher", compiled), "py_func", None)
+    for name in summarize(function.__code__).globals if function else ():
+        value = function.__globals__.get(name)  # type: ignore[union-attr]
+        constant = type(value) in ATOMS and value is not None
+        if constant and _compiled_with.setdefault((key, name), repr(value)) != repr(value):
+            raise TaskMisuse(
+                f"`{name}` has changed since a task first reached {compiled.__name__}, which Numba"
+                " may have compiled with the old value. Pass it as an argument, or define the"
+                " function again"
+            )
 
 
 def _encode(value: Any) -> tuple[bytes, list[str]]:

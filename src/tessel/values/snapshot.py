@@ -48,7 +48,10 @@ class Mapped:
             self._start // mmap.PAGESIZE,
             (self._start + len(self.block) - 1) // mmap.PAGESIZE,
         )
-        entries = os.pread(_page_map(os.getpid()), 8 * (last - first + 1), 8 * first)
+        try:
+            entries = os.pread(_page_map(os.getpid()), 8 * (last - first + 1), 8 * first)
+        except OSError:  # Some sandboxes have no page map. The contents are compared instead.
+            return False
         flags = np.frombuffer(entries, "<u8").view(np.uint8)[7::8] >> 5
         return not ((flags == _PRESENT) | (flags == _SWAPPED)).any()
 

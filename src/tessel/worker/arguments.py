@@ -28,7 +28,7 @@ class Arguments(Decoder):
     __slots__ = (
         *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
-        *("args", "bound", "function", "kwargs", "mapped", "writes"),
+        *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
@@ -37,6 +37,7 @@ class Arguments(Decoder):
         self._groups: dict[int, list[Any]] = {}
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
         self.mapped: list[Mapped] = []
+        self.has_live = False  #: Whether it reads an input that is not watched.
 
     def decode(self, parts: list[Any], *, binding: bool = True) -> None:
         writes, bound, function, args, kwargs, table, blocks, _, self._first, self._written, _ = (
@@ -130,7 +131,7 @@ class Arguments(Decoder):
 
     def named(self) -> Iterator[tuple[str, Any, bool]]:
         """Yield each value that the task was given, with its name and whether it is an argument."""
-        function = self.function or self._program.function
+        function = self._program.function if self.function is None else self.function
         for position, value in enumerate(self.args):
             yield parameter_name(function, position), value, True
         for name, value in self.kwargs.items():
@@ -174,6 +175,7 @@ class Arguments(Decoder):
                 self._kept[found.key], group = found, found.group
             else:
                 group = found
+                self.has_live |= type(group[0]) not in ATOMS
             self._groups[position] = group
         return group
 

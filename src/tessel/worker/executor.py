@@ -17,7 +17,7 @@ from tessel.values import blanks, codec, errors, generators, hooks, process, rec
 from tessel.values.errors import CannotTravel
 from tessel.values.generators import GENERATORS
 from tessel.values.imports import Finder
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.nodes import ATOMS
 from tessel.values.report import Shared, TaskReport
 from tessel.wire.work import Call, Kind, Setup
 from tessel.worker import failures
@@ -57,6 +57,8 @@ class Executor:
         self._cores = 1
         self._script_seeded: tuple[str, ...] = ()
         self._versions, self._capture, self._sandbox = Versions(), Capture(), Sandbox(folder)
+        self._outputs: Outputs
+        self._blanks: list[Any] = []  # Of the running call.
         for generator in GENERATORS:
             generator.scramble()
 
@@ -125,18 +127,10 @@ class Executor:
         if program is None or program is not self._bound:
             program = self._bind(call[0])
         if type(parts) is tuple:
-            if program.state is not self._state or program.cores != self._cores:
-                self._enter_state(program.state, program.cores)
-            if not program.ready:
-                program.settle()
-            result = self._call(program, program.function, parts, {})
-            if type(result) in ATOMS and program.results == 1 and not program.split:
-                self._add(call[1] + 1, [codec.ATOM_FORM + marshal.dumps(result, MARSHAL_VERSION)])
-            else:
-                self._store(call, program, self._results(program, result), [])
+            self._attempt_plain(call, program, parts)
             return
         arguments = self._prepare(call, program, parts)
-        function = arguments.function or program.function
+        function = program.function if arguments.function is None else arguments.function
         result = self._call(program, function, arguments.args, arguments.kwargs)
         if self._in_sandbox:
             self._leave_sandbox(failed=False)
@@ -148,6 +142,18 @@ class Executor:
         if arguments.writes and (offered := find_offers(arguments, groups, program.results)):
             self._reporting().offered = offered
         self._store(call, program, groups, self._sharing(call, program, arguments, groups))
+
+    def _attempt_plain(self, call: Call, program: Program, args: tuple[Any, ...]) -> None:
+        """Run a call that has only atoms for arguments, and one result."""
+        if program.state is not self._state or program.cores != self._cores:
+            self._enter_state(program.state, program.cores)
+        if not program.ready:
+            program.settle()
+        result = self._call(program, program.function, args, {})
+        if type(result) in ATOMS:
+            self._add(call[1] + 1, codec.encode([result]))
+        else:
+            self._store(call, program, [[result]], [])
 
     def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
         state = parts[_STATE] or program.state
@@ -253,16 +259,15 @@ class Executor:
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
     ) -> list[Shared]:
         mutable = [index for index, group in enumerate(groups) if may_share(group)]
-        kept = bool(mutable) and arguments.may_have_kept()
-        if not kept and len(mutable) < 2:
+        if not mutable:
             return []
-        only = mutable[0]
-        if (
-            len(mutable) == 1
-            and only >= program.results
-            and call[1] + 1 + only in self._versions.unstored
-        ):
-            shared = assume_sharing(arguments, groups, only)
+        stored = any(call[1] + 1 + index not in self._versions.unstored for index in mutable)
+        # Stored bytes say whether they share, so that must not depend on how inputs arrived.
+        kept = arguments.may_have_kept() or (stored and arguments.has_live)
+        if len(mutable) == 1 and not kept:
+            return []
+        if len(mutable) == 1 and mutable[0] >= program.results and not stored:
+            shared = assume_sharing(arguments, groups, mutable[0])
         else:
             shared = find_sharing(arguments, groups, reads=kept)
         if shared:
