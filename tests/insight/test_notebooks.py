@@ -136,6 +136,8 @@ def test_redefinitions_apply_to_later_calls(notebook):
         notebook.run(change)
         notebook.run("square_results = [*globals().get('square_results', []), f(1)]")
     assert notebook.run("tessel.sync(square_results)").result == "[2, 20, 30, -30]"
+    again = "%reset -f\nfrom tessel import task\n@task\ndef f(): pass\nf() is None"
+    assert notebook.run(again).result == "True"
 
 
 def test_an_exception_leaves_the_kernel_usable(notebook):

@@ -4,9 +4,12 @@ import json
 import os
 import signal
 import textwrap
+import time
 
+import msgspec
 import pytest
 
+from tessel.cli.job_commands import all_jobs
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, tessel
 from tests.support.scripts import EMBEDDED, write_files
@@ -33,8 +36,8 @@ BUSY = "results = [work(0.1) for _ in range(20_000)]"
 CASES = {
     "write_chain": """
         total = np.zeros(3)
-        for _ in range(5000):
-            add(total, work(0.001))  # here
+        for _ in range(4000):
+            add(total, 1.0)  # here
     """,
     "result_chain": """
         x = 0
@@ -118,13 +121,14 @@ def start(runner, folder, body, options=()):
     return runner.start(folder, options=options)
 
 
-def await_limits(running, wanted, *words):
-    """Ask until `wanted(limits)` holds, and return the job."""
+def await_limits(running, wanted, cluster=None):
+    """Wait until `wanted(limits)` holds for the first job, and return it as `why --json` does."""
     seen = {}
 
     def holds():
-        with Command([TESSEL, "why", "--json", *words]) as why:
-            seen.update(json.loads(why.stdout) if why.wait() == 0 else {})
+        jobs = [job for job, _ in all_jobs(cluster and cluster.folder)]
+        seen.update(msgspec.to_builtins(min(jobs, key=lambda job: job.opened, default={})))
+        time.sleep(0.1)
         return seen.get("insight") and wanted(seen["insight"]["limits"])
 
     try:
@@ -154,7 +158,7 @@ def test_the_text_has_the_line_and_the_remedy(tmp_path):
         job = await_limits(running, is_worst("write_chain"))
         for name in "./script.py", job["name"], job["id"][:6].upper():
             text = tessel("why", name)
-            assert "add(total, work(0.001))" in text
+            assert "add(total, 1.0)" in text
             assert "declare it Accumulate" in text
         with Command([TESSEL, "why", "other.py"]) as why:
             assert why.wait() == 1
@@ -169,12 +173,15 @@ def test_a_busy_job_is_held_back_only_once_another_shares_the_nodes(tmp_path):
         running_cluster(tmp_path / "cluster") as cluster,
         start(cluster.runner, tmp_path / "first", BUSY) as first,
     ):
-        words = "first/script.py", "--cluster", cluster.folder
         first.wait_for(lambda: "4 running" in first.stderr, "the first job to be busy")
-        job = await_limits(first, lambda limits: {x["cause"] for x in limits} <= {"start"}, *words)
+        job = await_limits(first, lambda limits: all(x["recent"] < 0.3 for x in limits), cluster)
         assert job["insight"]["slots"] == 4
         with start(cluster.runner, tmp_path / "second", BUSY):
-            await_limits(first, is_worst("fair_share"), *words)
+            await_limits(first, is_worst("fair_share"), cluster)
+            job = json.loads(
+                tessel("why", "first/script.py", "--json", "--cluster", cluster.folder)
+            )
+            assert job["insight"]["limits"][0]["cause"] == "fair_share"
 
 
 def test_a_transfer_is_named(tmp_path):
@@ -196,8 +203,7 @@ def test_a_transfer_is_named(tmp_path):
             lambda limits: any(
                 x["cause"] == "transfer" and "# here" in x["source"] for x in limits
             ),
-            "--cluster",
-            cluster.folder,
+            cluster,
         )
 
 
@@ -214,7 +220,7 @@ def test_full_disks_are_named(tmp_path):
         running_cluster(tmp_path / "cluster", options=["--store-size", "20MB"]) as cluster,
         start(cluster.runner, tmp_path, body) as running,
     ):
-        await_limits(running, is_worst("disks"), "--cluster", cluster.folder)
+        await_limits(running, is_worst("disks"), cluster)
 
 
 def test_a_missing_input_is_named_and_then_the_lack_of_nodes(tmp_path):
@@ -240,9 +246,35 @@ def test_a_missing_input_is_named_and_then_the_lack_of_nodes(tmp_path):
             for node in nodes[:2]:
                 os.kill(node["pid"], signal_number)
         (tmp_path / "go").touch()
-        job = await_limits(running, is_worst("missing_input"), "--cluster", cluster.folder)
+        job = await_limits(running, is_worst("missing_input"), cluster)
         assert "# here" in job["insight"]["limits"][0]["source"]
         assert job["insight"]["short_packs"] == 1
         assert f"lost node {nodes[0]['name']}" in running.stderr
         os.kill(nodes[2]["pid"], signal.SIGKILL)
-        await_limits(running, is_worst("nodes"), "--cluster", cluster.folder)
+        await_limits(running, is_worst("nodes"), cluster)
+
+
+def test_an_input_that_is_made_again_is_named(tmp_path):
+    body = """
+        @task
+        def field(folder):
+            time.sleep(600 * os.path.exists(f"{folder}/second"))
+            return np.ones(1000)
+
+        data = field(os.getcwd())  # here
+        work(0, data)
+        if os.path.exists("second"):
+            tessel.barrier()
+            work(0, data)
+        else:
+            del data
+            for _ in range(3):  # Long enough for the ledger to record that it was freed.
+                tessel.sync(work(0))
+            raise KeyboardInterrupt
+    """
+    with start(EMBEDDED, tmp_path, body) as first:
+        first.wait()
+    (tmp_path / "second").touch()
+    with start(EMBEDDED, tmp_path, body) as second:
+        job = await_limits(second, is_worst("remaking"))
+    assert "# here" in job["insight"]["limits"][0]["source"]

@@ -142,7 +142,9 @@ def _explain(job: JobState, insight: Insight) -> None:
         f" done{failed}, {format_rate(insight.rate)}, {insight.busy_slots} of {insight.slots}"
         f" slots in use, {ideal:.0%} of ideal speed."
     )
-    if not insight.limits:
+    if not insight.slots and not insight.limits:
+        print("\nIt has only just started.")
+    elif not insight.limits:
         print("\nNothing holds it back but the number of slots. More nodes would make it faster.")
     for limit in insight.limits:
         print(f"\n{limit.recent:.0%} of the slots' time lately, {limit.overall:.0%} overall")

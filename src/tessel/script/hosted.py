@@ -1,6 +1,7 @@
 """A job inside a program that Tessel does not run itself: a notebook, a prompt, a test runner."""
 
 import atexit
+import builtins
 import os
 import sys
 import time
@@ -43,6 +44,7 @@ def gate_notebook() -> None:
         from tessel.script.rewrite import CellRewriter
 
         loader.add_gate(shell.user_global_ns)
+        loader.add_gate(vars(builtins))  # `%reset` empties the globals in the middle of a cell.
         shell.events.register("pre_execute", lambda: loader.add_gate(shell.user_global_ns))
         shell.ast_transformers.append(CellRewriter())
         loader.gate_imports()

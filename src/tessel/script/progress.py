@@ -106,13 +106,13 @@ class Progress:
                         self._show(shown, seconds)
 
     def _show(self, snapshot: Snapshot, seconds: float) -> None:
+        is_active = bool(snapshot.running or snapshot.waiting)
         while self._news:
             if isinstance(news := self._news.popleft(), str):
                 self._say(news)
-            else:
+            elif is_active or not self._is_interactive:  # Or else its cell has shown it.
                 # Its report may be on a node that is out of reach, so this can take long.
                 threading.Thread(target=self._tell, args=[news], name="tessel", daemon=True).start()
-        is_active = bool(snapshot.running or snapshot.waiting)
         if self._line is not None:
             if is_active or (snapshot.submitted and not self._is_interactive):
                 self._line.show(f"tessel: {describe(snapshot)}")

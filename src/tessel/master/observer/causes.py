@@ -36,8 +36,9 @@ class Cause(Enum):
         "Raise --window, or order the loops so that independent calls come close together.",
     )
     SCRIPT = (
-        "the script's own code, at or after this line, is slow to reach the next call",
-        "Move that work into a task. Hand a large argument over once, with tessel.put.",
+        "the script's own code is slow to reach the next call",
+        "Move the work between calls into a task. Hand a large argument over once, with"
+        " tessel.put.",
     )
     SHORT_TASKS = (
         "calls of {task} are so short that handling them takes longer than running them",

@@ -133,7 +133,7 @@ class Losses:
         if lineage.revived:
             return self._blame(Cause.REMAKING, next(iter(lineage.revived)))
         if graph.count == 1:
-            return Cause.START, "", ""
+            return Cause.SCRIPT, "", ""
         oldest = next(iter(self._master.dispatcher.units.values()), None)
         task = oldest.tasks[0] if oldest else min(graph.settled(), graph.count - 1)
         if graph.ready_count:
