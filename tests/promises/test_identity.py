@@ -1,5 +1,7 @@
 """A resume takes a call for an earlier one exactly when it is the same. Tasks here are random."""
 
+import pytest
+
 from tests.promises.snippets import run
 
 
@@ -39,16 +41,21 @@ def test_old_readers_of_a_task_that_ran_again_are_not_skipped(cluster, tmp_path)
         assert drawn == echoed
 
 
-def test_the_moment_of_a_garbage_collection_changes_nothing(cluster, tmp_path):
+@pytest.mark.parametrize("earlier_calls", [0, 10])
+def test_the_moment_of_a_garbage_collection_changes_nothing(earlier_calls, cluster, tmp_path):
     body = """
         @task
         def perturb(state: ReadWrite[dict]):
             state["data"][0] = int.from_bytes(os.urandom(4))
 
-        gc.disable()
+        gc.set_threshold(10**9)  # So that the collector runs only when this test says.
+        for _ in range(int(sys.argv[1])):
+            shared = np.zeros(1000)
+            perturb({"data": shared})
         state = {"data": np.zeros(1000)}
         garbage = [state["data"]]
         garbage.append(garbage)
+        gc.collect()  # It is now old.
         del garbage
         if sys.stdin.read():
             gc.collect()
@@ -56,6 +63,9 @@ def test_the_moment_of_a_garbage_collection_changes_nothing(cluster, tmp_path):
         print(tessel.sync(state)["data"][0], flush=True)
         raise RuntimeError("stopping here leaves the job unfinished")
     """
-    first, second = (run(cluster.runner, tmp_path, body, stdin=text) for text in ("", "collect"))
+    first, second = (
+        run(cluster.runner, tmp_path, body, args=[earlier_calls], stdin=text)
+        for text in ("", "collect")
+    )
     assert float(first.stdout) > 0
     assert second.stdout == first.stdout
