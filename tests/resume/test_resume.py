@@ -353,6 +353,14 @@ BEFORE_THE_STOP = {
     "outputs-land-in-a-listed-directory": (
         'print(os.listdir("run")); write("run/output", "a"); barrier()'
     ),
+    "file-then-its-directory": (
+        'append("run/log", "a"); advance("run"); barrier(); append("run/log", "b"); barrier();'
+        ' advance("run"); barrier()'
+    ),
+    "directory-then-a-file-in-it-then-the-directory": (
+        'advance("run"); write("run/log", "a"); barrier(); append("run/log", "b");'
+        ' print(open("run/log").read()); print(sync(advance("run")))'
+    ),
     "output-is-tested-for": (
         'print(os.path.exists("new.txt")); append("new.txt", "a"); print(open("new.txt").read())'
     ),
