@@ -54,6 +54,8 @@ class Table:
 
 def gather(column: Column, rows: Sequence[int], shift: int = 0) -> list[int]:
     """Return the cells of rising rows, or of the rows `shift` after them."""
+    if len(rows) == 1:
+        return [column[rows[0] + shift]]
     if rows and rows[-1] - rows[0] == len(rows) - 1:
         return column[rows[0] + shift : rows[-1] + shift + 1].tolist()
     return [column[row + shift] for row in rows]

@@ -25,7 +25,6 @@ from tessel.wire.work import Define, Outcome
 #: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
 #: killer looks the same, so a task that is killed this often has failed.
 MAX_KILLS = 8
-_REBALANCE_SECONDS_A_HOST = 2e-5
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -48,7 +47,6 @@ class Dispatcher:
         self._kills: Counter[int] = Counter()
         self._recalled: set[int] = set()
         self._measured: set[int] = set()
-        self._next_rebalance = 0.0
         commits.on_cancel = self._cancel
 
     def add_kind(self) -> None:
@@ -72,10 +70,8 @@ class Dispatcher:
                 self._send(plan, allowed, now, urgent or self.ready.awaited in plan.tasks)
             else:
                 self._park(plan, now)
-        if not graph.ready_count and self.units and now >= self._next_rebalance:
-            hosts = self._copies.hosts
-            self._next_rebalance = now + _REBALANCE_SECONDS_A_HOST * len(hosts)
-            placement.rebalance(hosts.values(), now)
+        if not graph.ready_count:
+            placement.rebalance(now)
 
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)

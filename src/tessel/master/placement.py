@@ -15,6 +15,7 @@ from tessel.wire.work import Kind
 _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
 _RECALL_SECONDS = 0.02
+_REBALANCE_SECONDS_A_HOST = 2e-5
 
 
 def weight(kind: Kind, host: Host) -> int:
@@ -42,7 +43,9 @@ class Placement:
         self.usable: dict[Host, None] = {}
         self.roomy: dict[Host, None] = {}  #: Those that can take another unit.
         self._idle: dict[Host, None] = {}  # Those that could start it now.
+        self._queueing: dict[Host, None] = {}  # Those with more than they can run.
         self._shares: dict[Host, int] = {}
+        self._next_rebalance = 0.0
         self._unit_seconds = _QUEUE_SECONDS  # A running mean.
 
     def update(self, host: Host, usable: bool) -> None:
@@ -64,6 +67,10 @@ class Placement:
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
+        if host.load > (host.share if usable else 0):
+            self._queueing[host] = None
+        else:
+            self._queueing.pop(host, None)
 
     def takes(self, ready: int) -> bool:
         """Whether to send one of `ready` tasks now.
@@ -100,15 +107,16 @@ class Placement:
                 return host
         return local[0] if local else next(iter(allowed))
 
-    def rebalance(self, hosts: Iterable[Host], now: float) -> None:
+    def rebalance(self, now: float) -> None:
         """Nothing is ready, so take queued units back for the cores that idle."""
-        if not self._idle:
+        if not self._idle or not self._queueing or now < self._next_rebalance:
             return
+        self._next_rebalance = now + _REBALANCE_SECONDS_A_HOST * len(self.usable)
         spare = [host.share - host.load for host in self._idle]
         left, widest = sum(spare), max(spare)
-        for host in hosts:
+        for host in self._queueing:
             queued = host.load - host.share if host in self.usable else host.load
-            if queued > 0 and now >= host.recall_after:
+            if now >= host.recall_after:
                 host.recall_after = now + _RECALL_SECONDS
                 host.send(Recall(min(queued, left), widest))
                 left -= queued
