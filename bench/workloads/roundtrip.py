@@ -1,7 +1,5 @@
 """One tiny task and its sync, over and over."""
 
-import statistics
-
 from stopwatch import Run
 
 import tessel
@@ -20,5 +18,6 @@ for number in range(run.seed, run.seed + run.size):
     squares.append(tessel.sync(square(number)))
     latencies.append(run.elapsed() - began)
 run.stop()
-cuts = statistics.quantiles(latencies, n=100)
-run.finish(squares, p50_ms=1e3 * cuts[49], p99_ms=1e3 * cuts[98])
+latencies.sort()
+p50, p99 = (1e3 * latencies[run.size * percent // 100] for percent in (50, 99))
+run.finish(squares, p50_ms=p50, p99_ms=p99)
