@@ -40,3 +40,9 @@ them; otherwise editing a diagnostic's class would run the whole model again.
 The entries of a `functools.cache` do not travel. If a script relies on an entry that is stale,
 because a global changed after it was made, a task computes the fresh value. Refusing whenever such
 a global changes would also refuse correct scripts.
+
+Each new class makes the tasks with inputs scan again, so the cost grows with the square of the
+number of classes. A loop that defined and passed 200 dataclasses took 20 s on a loaded machine.
+
+An object that passes through a result is a copy, so `is`, and `==` without an `__eq__`, can tell it
+from the global that it was. A test that names the global directly is refused; others are not seen.

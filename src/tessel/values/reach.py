@@ -68,6 +68,7 @@ _ANY_CLASS = {"pickle", "cloudpickle", "dill", "joblib", "shelve", "read_pickle"
 
 _first_values: dict[PlaceKey, Any] = {}
 _compiled_with: dict[PlaceKey, str] = {}
+_encoded: dict[PlaceKey, tuple[Any, tuple[bytes, list[str]]]] = {}
 _changing: set[PlaceKey] = set()
 _stranded: dict[PlaceKey, tuple[Any, str]] = {}
 
@@ -136,11 +137,7 @@ class Reach:
                 catalog.add(cell, f"{key}.{name}")
         if self._digesting and is_compiled_function(type(definition)):
             _require_same_constants(key, definition)
-        maker, arguments = definitions.skeleton(definition)
-        try:
-            self.recipes[key], found = _encode(Apply(maker, *arguments))
-        except CannotTravel as error:
-            raise error.within(key) from None
+        self.recipes[key], found = _recipe(key)
         self._queue += found
         if type(definition) is Body:
             self._visit_code(key, definition)
@@ -255,11 +252,8 @@ class Reach:
 
     def _add_static(self, place: PlaceKey, value: Any) -> None:
         found: list[str] = []
-        sent = value
-        if place[1] == "_value2member_map_":  # It also caches combinations of flags.
-            sent = {key: m for key, m in value.items() if m._name_ in type(m).__members__}
         try:
-            self.static[place], found = (None, []) if value is ABSENT else _encode(sent)
+            self.static[place], found = _encode_place(place, value)
         except CannotTravel as error:
             message = strand(place, value, error)
             self.static[place] = _encode(Apply(places.Stranded, message))[0]
@@ -344,6 +338,26 @@ def _require_same_constants(key: str, compiled: Any) -> None:
                 " may have compiled with the old value. Pass it as an argument, or define the"
                 " function again"
             )
+
+
+@functools.cache
+def _recipe(key: str) -> tuple[bytes, list[str]]:
+    try:
+        maker, arguments = definitions.skeleton(catalog.objects[key])
+        return _encode(Apply(maker, *arguments))
+    except CannotTravel as error:
+        raise error.within(key) from None
+
+
+def _encode_place(place: PlaceKey, value: Any) -> tuple[bytes | None, list[str]]:
+    if value is ABSENT:
+        return None, []
+    if place not in _encoded or _encoded[place][0] is not value:
+        sent = value
+        if place[1] == "_value2member_map_":  # It also caches combinations of flags.
+            sent = {key: m for key, m in value.items() if m._name_ in type(m).__members__}
+        _encoded[place] = value, _encode(sent)
+    return _encoded[place][1]
 
 
 def _encode(value: Any) -> tuple[bytes, list[str]]:
