@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from tessel.script.containers import ATOMS
 from tessel.script.future import Future, set_loan, set_value
-from tessel.script.kept import Keeper
+from tessel.script.kept import Keeper, Kept
 from tessel.script.link import Link as Line
 from tessel.script.plan import is_fixed, unwrap
 from tessel.script.sites import Site
@@ -32,6 +32,7 @@ if TYPE_CHECKING:
 #: Gives an object, or None once the script has let go of it.
 Handle = Callable[[], Any]
 _FIRST_PRUNE = 64
+_FRESH = True, False  # A result that was just fetched cannot have changed.
 
 
 def _gone() -> None:
@@ -81,20 +82,26 @@ class Link(NamedTuple):
     source: Handle
     shared: Shared
     site: Site
+    version: int  #: A future with a version up to this one has not been written since the call.
+    may_lack: bool = False  #: The holder may have copied the object, or replaced it.
 
 
 class Aliases:
     def __init__(self, line: Line, waiter: "Waiter") -> None:
         #: Site and sharing, by ticket. Filled on the link's thread.
         self.reported: dict[int, tuple[Site, list[Shared]]] = {}
+        self.offers: set[int] = set()  #: Those whose sharing is with an accumulator's log.
         self._line, self._waiter = line, waiter
         self._keeper = Keeper(waiter.objects.references_to)
-        #: Loans to look at once settled: with a result that a task went on to write, or with None.
-        self._due: list[tuple[Loan, Future | None, int]] = []
+        #: Loans to look at once settled: with a result that a task went on to use, or with None.
+        self._due: list[tuple[Loan, Handle | None, int]] = []
         self._latest: dict[tuple[Site, int], Loan] = {}  # By the id of the first written object.
         self._links: list[Link] = []
         self._prune_at = _FIRST_PRUNE
         self._checking = False
+        self._read: set[int] = set()  # Versions of the results among those due.
+        #: Fingerprints of the objects inside a value, by its id, while the script is not running.
+        self.contents: dict[int, tuple[object, set[int], Iterator[int]]] = {}
 
     def lend(
         self, site: Site, values: tuple[Any, ...], keywords: Any, written: Any, ticket: int
@@ -121,7 +128,12 @@ class Aliases:
         loan = result._tessel_loan
         set_loan(result, None)
         if any(handle() is not None for handle in (*loan.arguments, *loan.results)):
-            self._add_due(loan, result, result._tessel_version)
+            self._add_due(loan, lambda: result, result._tessel_version)
+
+    def note_read(self, result: Future) -> None:
+        if (version := result._tessel_version) not in self._read:
+            self._read.add(version)
+            self._add_due(result._tessel_loan, weakref.ref(result), version)
 
     def on_sync(self, result: Future, version: int, loan: Loan | None) -> None:
         """A result that is known to share something has been fetched."""
@@ -134,7 +146,9 @@ class Aliases:
             source = loan.find(shared)
             if shared.whole and source() is not None:
                 set_value(result, source())
-            elif not self._is_intact(link := Link(self._handle(result), source, shared, site)):
+            elif not self._is_intact(
+                link := Link(self._handle(result), source, shared, site, version), _FRESH
+            ):
                 raise _refusal(link)
             else:
                 self._links.append(link)
@@ -143,16 +157,17 @@ class Aliases:
 
     def check(self) -> None:
         """Raise if a shared object has changed. Every task must have settled."""
-        self._keeper.sweep()
         self._prune()
         links, self._links = self._links, []
         # When a site stores something in an object again, what it stored before may have gone.
         newest = {(id(link.holder()), link.site, link.shared.parameter): link for link in links}
-        for link in links:
+        named = [self._named(link) for link in links]
+        for link, sides in zip(links, named, strict=True):
             is_newest = newest.get((id(link.holder()), link.site, link.shared.parameter)) is link
-            if not self._is_intact(link, may_be_replaced=not is_newest):
+            if not self._is_intact(link if is_newest else link._replace(may_lack=True), sides):
                 raise _refusal(link)
         self._links += links
+        self.contents.clear()
 
     def _handle(self, value: Any) -> Handle:
         value = unwrap(value)
@@ -160,7 +175,7 @@ class Aliases:
             return weakref.ref(value)
         return _gone if is_fixed(value) and type(value) is not tuple else self._keeper.keep(value)
 
-    def _add_due(self, loan: Loan, result: Future | None, version: int) -> None:
+    def _add_due(self, loan: Loan, result: Handle | None, version: int) -> None:
         self._due.append((loan, result, version))
         if len(self._due) > self._prune_at:
             self._prune()
@@ -168,23 +183,26 @@ class Aliases:
     def _prune(self) -> None:
         """Turn settled loans into links, and forget those of which one side has gone."""
         settled, due = self._line.settled, self._due
-        self._due, self._latest = [], {}
+        self._due, self._latest, self._read = [], {}, set()
         for loan, result, version in due:
+            if result is not None and result() is None:
+                continue
             if (version or loan.tickets[-1]) < settled:
                 self._links += self._links_of(loan, result, version)
             elif sum(handle() is not None for handle in loan.arguments) + bool(version) > 1:
                 self._due.append((loan, result, version))
+                self._read.add(version)
                 if result is None:
                     self._latest[loan.site, id(loan.written[0]())] = loan
         self._links = [link for link in self._links if not _has_lapsed(link)]
         self._prune_at = _FIRST_PRUNE + 2 * (len(self._due) + len(self._links))
 
-    def _links_of(self, loan: Loan, result: Future | None, version: int) -> Iterator[Link]:
+    def _links_of(self, loan: Loan, result: Handle | None, version: int) -> Iterator[Link]:
         if not self.reported:
             return
         if result is not None:
             for shared in (self._sharing_of(version) or (None, []))[1]:
-                yield Link(lambda: result, loan.find(shared), shared, loan.site)
+                yield Link(result, loan.find(shared), shared, loan.site, version)
             return
         first_written, seen = len(loan.results) or 1, set()
         for ticket in loan.tickets:
@@ -195,7 +213,9 @@ class Aliases:
                 ):
                     seen.add(repr(shared))
                     holder = loan.written[shared.output - first_written]
-                    yield Link(holder, loan.find(shared), shared, loan.site)
+                    yield Link(
+                        holder, loan.find(shared), shared, loan.site, ticket, ticket in self.offers
+                    )
 
     def _sharing_of(self, version: int) -> tuple[Site, list[Shared]] | None:
         for ticket in range(version - 1, max(0, version - 1024), -1):
@@ -206,20 +226,41 @@ class Aliases:
                 return site, [shared for shared in sharing if shared.output == output] + mirrored
         return None
 
-    def _is_intact(self, link: Link, *, may_be_replaced: bool = False) -> bool:
+    def _is_intact(self, link: Link, named: tuple[bool, ...]) -> bool:
+        """A change on one side matters if the script still has the other."""
         if _has_lapsed(link) or self._checking:
             return True
+        holder_named, source_named = named
+        ours, theirs = list(zip(*link.shared.parts, strict=True)) or [
+            (),
+            (link.shared.fingerprint,),
+        ]
         self._checking = True  # Syncing one side must not check the other in turn.
         try:
-            sides = self._waiter.sync([link.holder(), link.source()], paths=False)
+            if unwrap(link.holder()) is unwrap(link.source()):
+                return True
+            if link.may_lack and not self._holds(link.holder(), ours, link.version):
+                return True
+            if source_named and not self._holds(link.holder(), ours, link.version):
+                return False
+            return not holder_named or self._holds(link.source(), theirs, link.version)
         finally:
             self._checking = False
-        wanted = list(zip(*link.shared.parts, strict=True)) or [(), (link.shared.fingerprint,)]
-        if sides[0] is sides[1]:
+
+    def _named(self, link: Link) -> tuple[bool, ...]:
+        sides = link.holder, link.source
+        return tuple(not isinstance(side, Kept) or self._keeper.is_named(side) for side in sides)
+
+    def _holds(self, side: Any, fingerprints: tuple[int, ...], version: int) -> bool:
+        if type(side) is Future and side._tessel_version and side._tessel_version <= version:
             return True
-        if not _still_holds(sides[0], wanted[0]):
-            return may_be_replaced
-        return _still_holds(sides[1], wanted[1])
+        if id(side) not in self.contents:
+            parts = mutable_objects([self._waiter.sync(side, paths=False)])
+            self.contents[id(side)] = side, set(), map(fingerprint, parts)
+        _, found, rest = self.contents[id(side)]
+        while not found.issuperset(fingerprints) and (more := next(rest, None)) is not None:
+            found.add(more)
+        return found.issuperset(fingerprints)
 
 
 def _mirror(shared: Shared) -> Shared:
@@ -231,15 +272,6 @@ def _mirror(shared: Shared) -> Shared:
 
 def _has_lapsed(link: Link) -> bool:
     return link.holder() is None or link.source() is None
-
-
-def _still_holds(value: object, fingerprints: tuple[int, ...]) -> bool:
-    missing = set(fingerprints)
-    for part in mutable_objects([value]) if missing else ():
-        missing.discard(fingerprint(part))
-        if not missing:
-            break
-    return not missing
 
 
 def _refusal(link: Link) -> TaskMisuse:

@@ -162,7 +162,7 @@ def _running_locals() -> list[object]:
     for top in sys._current_frames().values():
         frame: Any = top
         while frame is not None:
-            if frame.f_code.co_flags & inspect.CO_OPTIMIZED:
+            if frame.f_code.co_flags & inspect.CO_OPTIMIZED and frame.f_globals is not globals():
                 variables = frame.f_locals
                 values += variables.values()
                 # Before 3.13 this is a copy that the frame keeps, and it would keep them alive.

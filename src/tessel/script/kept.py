@@ -45,9 +45,11 @@ class Keeper:
             self._empty_if_unnamed(kept)
         self._sweep_at = _FIRST_SWEEP + 2 * len(self._kept)
 
+    def is_named(self, kept: Kept) -> bool:
+        expected = 2 + self._own_references(id(kept.instance))  # With `kept`'s, and the argument.
+        return kept.instance is not None and sys.getrefcount(kept.instance) > expected
+
     def _empty_if_unnamed(self, kept: Kept) -> None:
-        key = id(kept.instance)
-        expected = 2 + self._own_references(key)  # With `kept`'s own, and the argument.
-        if kept.instance is not None and sys.getrefcount(kept.instance) <= expected:
-            del self._kept[key]
+        if kept.instance is not None and not self.is_named(kept):
+            del self._kept[id(kept.instance)]
             kept.instance = None

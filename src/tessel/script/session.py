@@ -191,8 +191,12 @@ class Session(engine.Engine):
                 failed.append(report.ticket)
             if report.data:
                 content, site = read_report(report.data), self._sites.by_number[report.site]
-                if content.shared and self._waiter is not None:
-                    self._waiter.aliases.reported[report.ticket] = site, content.shared
+                if (content.shared or content.offered) and self._waiter is not None:
+                    self._waiter.aliases.reported[report.ticket] = (
+                        site,
+                        content.shared + content.offered,
+                    )
+                    self._waiter.aliases.offers.update([report.ticket] if content.offered else ())
                 if content.seeded or content.drew:
                     self._draws.take_report(report.ticket, site, content.seeded, content.drew)
                 if content.printed:

@@ -67,7 +67,7 @@ class Submitter:
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
         self._files, self._before_call = files, output.before_call
-        self._reader = Reader(waiter.objects)
+        self._reader = Reader(waiter.objects, waiter.aliases.note_read)
         self.packer = Packer(link, self._reader.refer)
         replay = self.packer.task(builtin.replay, results=0)
         self.replays = Replays(link, replay, sites, output)

@@ -139,7 +139,10 @@ class Waiter:
             if versions:
                 values = self._link.fetch(versions)
                 with self._lock:
-                    self._settle(batch, versions, values, failed)
+                    try:
+                        self._settle(batch, versions, values, failed)
+                    finally:
+                        self.aliases.contents.clear()
         return failed
 
     def _settle(
