@@ -23,6 +23,9 @@ PERMISSIONS_SHIFT = 8
 #: The type of a path argument.
 STR, PATH, BYTES, PURE_PATH = range(4)
 
+#: In a worker, its own folder, which the node removes however the worker ends.
+worker_folder: str | None = None
+
 _FORMAT = 1
 _FOOTER = struct.Struct("<I?B")  # Length of the index, `appended`, format.
 _MAP_FROM_BYTES = 2**20

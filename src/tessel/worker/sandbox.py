@@ -72,9 +72,10 @@ class Sandbox:
     """A worker's files."""
 
     def __init__(self, folder: Path) -> None:
-        self._mirror = Mirror(os.path.realpath(folder))
+        tree.worker_folder = real = os.path.realpath(folder)
+        self._mirror = Mirror(real)
         self.marker = self._mirror.marker
-        self._shelf = Shelf(os.path.realpath(folder))
+        self._shelf = Shelf(real)
         self._held = self._shelf.held
         self._open_files, self._appends = OpenFiles(), Appends()
         self._notes: list[tuple[str, Any]] = []

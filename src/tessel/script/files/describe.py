@@ -220,10 +220,12 @@ class Describer:
                 return ["device", form, spelling]
             mode = found
         elif mode & WRITE:
+            mode |= REPLACES | entries[top].mode & _MERGING
             outermost = table.above(path)[-1]
-            old = self._disk.old_content(outermost) + path[len(outermost) :]
-            mode |= REPLACES | self._disk.unusual_permissions(old) << PERMISSIONS_SHIFT
-            mode |= entries[top].mode & _MERGING
+            if entries[outermost].mode & (READ | _MERGING) == READ:  # It descends from the disk.
+                old = self._disk.old_content(outermost) + path[len(outermost) :]
+                mode |= self._disk.unusual_permissions(old) << PERMISSIONS_SHIFT
+            mode |= entries[top].mode & _PERMISSIONS if top == path else 0
         # Line by line, the task would find other tasks' files in its folder, and might leave them.
         if path in self._below or (mode & DIRECTORY and top not in (None, path)):
             mode |= READ | (mode & WRITE and REPLACES)

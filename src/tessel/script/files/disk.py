@@ -104,10 +104,11 @@ class Disk:
     def saw_read(self, path: str, *, by_task: bool) -> None:
         if self._first_use.setdefault(key := hash(path), _READ_BY_SCRIPT) and by_task:
             self._first_use[key] = _READ_BY_TASK
+        self._looks.update(map(hash, parents(path)))  # Replacing a folder replaces this too.
 
     def saw_look(self, path: str) -> None:
         """The script has asked about a path itself, or (with a final slash) listed a folder."""
-        self._looks.add(hash(path))
+        self._looks.update(map(hash, (path, *parents(path))))
 
     def saw_write(self, path: str) -> None:
         self._first_use.setdefault(hash(path), _REPLACED)
@@ -117,7 +118,7 @@ class Disk:
 
     def keep_from_script(self, path: str, *, leaving: bool) -> None:
         """Keep a file that tasks have read, and that running the script again would not remake."""
-        if not self.is_task_input(path) or path in self.journal.originals:
+        if not self.is_task_input(path) or self._is_kept(path):
             return
         if any(0 < item[4] < self._started_ns for item in tree.signature(path)):
             with self.publishing():
@@ -162,9 +163,12 @@ class Disk:
         with locked(self._home):
             self._link.fence()
             originals = self.journal.originals
-            self._keep([path for path in paths if path not in originals and self._was_seen(path)])
+            self._keep([path for path in paths if not self._is_kept(path) and self._was_seen(path)])
             yield
-            if replaced := [path for path in paths if path in originals]:
+            above = {folder for path in paths for folder in parents(path) if folder in originals}
+            for folder in above:
+                self.journal.note_state(folder)
+            if replaced := [*above, *(path for path in paths if path in originals)]:
                 self.journal.sync()
                 for folder in {os.path.dirname(path) for path in replaced}:
                     with suppress(FileNotFoundError):
@@ -241,6 +245,10 @@ class Disk:
         uses = (self._first_use.get(hash(each)) for each in (path, *parents(path)))
         return next((use for use in uses if use is not None), _REPLACED)
 
+    def _is_kept(self, path: str) -> bool:
+        """Whether the original of `path` is kept, alone or in that of a folder above it."""
+        return not self.journal.originals.keys().isdisjoint((path, *parents(path)))
+
     def _was_seen(self, path: str) -> bool:
         """Whether the run would go differently if it found the new content of `path` at once."""
         if self._use(path):
@@ -264,9 +272,10 @@ class Disk:
             journal.record("made", path)
         self._first_use[hash(path)] = _REPLACED
         self.made_earlier.discard(path)
-        if path in journal.originals:
+        if self._is_kept(path):
             # After a power cut, the next run must be able to tell this content from a user's edit.
             sync_tree(staged)
+        if path in journal.originals:
             journal.note_state(path, staged)
             journal.sync()
         if guarded:

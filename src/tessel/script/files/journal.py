@@ -219,6 +219,9 @@ class Journal:
     def restore(self) -> set[str]:
         """Put the originals back. Return the paths that this job made and nobody has changed."""
         same = {path for path in self.states if _state(path) in self.states[path]}
+        # A file kept before its folder was is still changed in that folder's original.
+        folders = same & self.originals.keys()
+        same |= {path for path in self.originals if not folders.isdisjoint(_folders_above(path))}
         for path, item in self.originals.items():
             if self._sealed or path in same or not (exists(item) and exists(path)):
                 continue

@@ -193,4 +193,4 @@ def _sequential_root(process: int) -> str:
 
 def sequential_scratch(name: str = "data") -> Path:
     """Return a fresh path on this machine, which lasts until this process ends."""
-    return Path(tempfile.mkdtemp(dir=_sequential_root(os.getpid())), name)
+    return Path(tempfile.mkdtemp(dir=tree.worker_folder or _sequential_root(os.getpid())), name)
