@@ -16,9 +16,12 @@ arguments until then. Lists and dicts allow no weak references, so these are str
 lets go of. That sweep goes by counts alone, since reference counts decide what a written object
 carries, and so the bytes of a call.
 
-What is left: a task that replaces a stored argument looks like one that changes it in place, and is
-refused. A task that reads the result after the argument has changed is caught only if the result is
-later synced or written.
+Random programs that share on purpose were silently wrong in 17 of 150 seeds at first. Results that
+only tasks read were never checked, and a shortcut took `a | b` for a computed value, though it keeps
+the items of both. After those fixes 2 of the 150 are wrong: an `Accumulate` task stores part of an
+argument, which is then changed through the accumulator. That looks the same as an array that copied
+what it was given. Also left: a task that replaces a stored argument looks like one that changes it
+in place, and is refused.
 
 The same question arises for two written objects that share an inner one. Merging them into one
 version would carry every member of an ensemble through each task, and assuming that the shared
