@@ -95,11 +95,15 @@ def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work
     assert finish(cluster, work, env=home).files["state"][1] == b"01"
 
 
-def test_update_is_applied_once_after_a_power_cut(cluster, work, tmp_path):
+@pytest.mark.parametrize("lost_lines", [0, 1])
+def test_update_is_applied_once_after_a_power_cut(lost_lines, cluster, work, tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     lines = 'append("state", "1"); barrier(); append("state", "2"); pause()'
     with start_paused(cluster, work, lines, env=home) as running:
         kill_with_watcher(running)
+    (log,) = tmp_path.glob("home/originals/*/*.log")
+    lines = log.read_text().splitlines(keepends=True)
+    log.write_text("".join(lines[: len(lines) - lost_lines]))
     assert finish(cluster, work, env=home).files["state"][1] == b"012"
     assert not list(tmp_path.glob("home/originals/*"))
 

@@ -199,6 +199,9 @@ class Journal:
             return
         for path in self._litter:
             tree.remove(path)
+        for path in {*self.originals, *self.made} - self.aside.keys():
+            if is_placeholder(path) and f"/{self.tag}/" in readlink(path):  # Its line was lost.
+                self.record("aside", path, _item_behind(path))
         unedited = [
             path
             for path in {*self.originals, *self.made}
