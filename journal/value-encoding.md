@@ -40,3 +40,7 @@ is wrong for `s.old, s.new = s.new, s.old` and for `s.t = s.t + 1`.
   arguments (a `range` iterator, from Python 3.12). The result is now checked, and refused.
 - A set is rebuilt in sorted order, so it may iterate differently. Copying its hash table would need
   CPython's private layout, and was not tried.
+- Reference counts say which inner objects the script holds, and garbage raised them: about one
+  resume in 20 submitted a different first call and ran everything after it again. Garbage is now
+  collected first, within a budget. Listing every inner object would be exact, but a chain that
+  rebinds an array would then store the old one too, at every link.

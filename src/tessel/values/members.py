@@ -2,6 +2,7 @@
 
 import gc
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable
 from types import CellType, FunctionType
@@ -16,8 +17,8 @@ from tessel.values.marks import Ref
 from tessel.values.reducers import own_dict
 
 _STOPPED = Ref(0)
-_TRIAL_COLLECTIONS = 3
-_collections: Counter[type] = Counter()  # Since one last made a difference.
+_FREE_SECONDS, _COLLECTING_SHARE = 0.5, 0.1
+_seconds_collecting = 0.0
 
 
 def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]:
@@ -40,7 +41,8 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
     given = set(map(id, roots))
     held = _held_outside(inside) - given
     if held and gc.isenabled():
-        held = _without_garbage(held, inside, type(roots[0]))
+        _collect_garbage()
+        held &= _held_outside(inside)
     listed = [
         value
         for value in inside
@@ -60,17 +62,19 @@ def _held_outside(inside: list[Any]) -> set[int]:
     return {key for key, count in pairs if count - own > references[key]}
 
 
-def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
-    """Discount references from garbage, or a resumed run's calls would depend on its timing.
+def _collect_garbage() -> None:
+    """Remove references from garbage, or a resumed run's calls would depend on its timing.
 
-    A full collection is slow, so it goes on only for kinds of object where one has mattered.
+    Full collections are slow, so past a budget only young garbage goes. Old garbage can then make
+    a resumed run repeat some tasks, but never changes a result.
     """
-    _collections[kind] += 1
-    gc.collect(2 if _collections[kind] <= _TRIAL_COLLECTIONS else 1)
-    still_held = held & _held_outside(inside)
-    if still_held != held:
-        _collections[kind] = 0
-    return still_held
+    global _seconds_collecting
+    began = time.thread_time()
+    if _seconds_collecting < _FREE_SECONDS + _COLLECTING_SHARE * began:
+        gc.collect()
+        _seconds_collecting += time.thread_time() - began
+    else:
+        gc.collect(1)
 
 
 def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> list[Any]:
