@@ -115,6 +115,8 @@ class Session(engine.Engine):
                 error, finished = self._settle(error)
         except (KeyboardInterrupt, JobStopped, Exception) as late:
             error = late
+        if error is not None:
+            self._files.explain(error)
         finished = finished or not self.is_resumable
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(self._progress.close)
