@@ -186,6 +186,8 @@ class Run(_Dialing):
                 for version, value in zip(item, values, strict=True):
                     if isinstance(value, script.Region):
                         value = bytes(read_private(value.path, value.start, value.size))
+                    elif isinstance(value, int):
+                        value = next(v for v in values if getattr(v, "ticket", 0) == value)
                     self.world.checker.delivered(self, version, value)
                 send(script.Release(request))
         yield lambda: self._settled == ticket

@@ -73,3 +73,10 @@ def fill(column: Column, rows: Sequence[int], value: int) -> None:
 def write(column: Column, first: int, values: Iterable[int]) -> None:
     cells = array(column.format, values)
     column[first : first + len(cells)] = cells
+
+
+def runs(rows: list[int]) -> list[range]:
+    """Split rising numbers into runs. Tasks mostly come in runs, which cost no more than one."""
+    if rows and rows[-1] - rows[0] == len(rows) - 1:
+        return [range(rows[0], rows[-1] + 1)]
+    return [range(row, row + 1) for row in rows]

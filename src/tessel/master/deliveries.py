@@ -15,8 +15,9 @@ from tessel.master.lineage import Lineage
 from tessel.master.tables import DONE, FAILED
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
+from tessel.wire.framing import Message
 from tessel.wire.nodes import Extent
-from tessel.wire.script import Fetch, Region, Report, Values
+from tessel.wire.script import Fetch, Piece, Region, Report, Values
 from tessel.wire.work import SMALL_BYTES
 
 _REPORTS = -1  # The request number under which extents are fetched for reports.
@@ -31,15 +32,23 @@ class _Request:
     sent: int = 0
     looked_ahead: int = 0
     hurried: int = 0
-    values: list[bytes | Region | Report] = field(default_factory=list)
+    values: list[bytes | Region | Report | int] = field(default_factory=list)
+    failures: set[int] = field(default_factory=set)  # Tasks whose reports it has been given.
 
 
 class Deliveries:
     def __init__(
-        self, graph: Graph, copies: Copies, lineage: Lineage, shelf: Shelf, transfers: Transfers
+        self,
+        graph: Graph,
+        copies: Copies,
+        lineage: Lineage,
+        shelf: Shelf,
+        transfers: Transfers,
+        send: Callable[[Message], None],
     ) -> None:
         self._graph, self._copies, self._lineage = graph, copies, lineage
         self._shelf, self._transfers = shelf, transfers
+        self._send = send
         self.requests: list[_Request] = []
         self.hurry: Callable[[int], None] = lambda task: None
         self.doubt: Callable[[int], None] = lambda extent: None
@@ -60,10 +69,10 @@ class Deliveries:
         extents = self._borrowed.pop(request, set()).difference(*self._borrowed.values())
         self._transfers.free([self._graph.extents[extent] for extent in extents], [])
 
-    def answer(self, now: float, send: Callable[[Values], None]) -> list[int]:
+    def answer(self, now: float) -> list[int]:
         """Send the values that can be sent. Return the requests that this completes."""
         self._now = now
-        finished = [request for request in self.requests if self._advance(request, send)]
+        finished = [request for request in self.requests if self._advance(request)]
         for request in finished:
             self.requests.remove(request)
         return [request.fetch.request for request in finished]
@@ -88,32 +97,32 @@ class Deliveries:
             self.release(_REPORTS)
         return settled, reports
 
-    def _advance(self, request: _Request, send: Callable[[Values], None]) -> bool:
+    def _advance(self, request: _Request) -> bool:
         fetch, graph = request.fetch, self._graph
         state, versions, cache = graph.tasks.state, graph.versions, graph.extents.cache
         producer, extents = versions.producer, versions.extent
         starts, sizes = versions.start, versions.size
-        values = request.values
+        values, last = request.values, len(fetch.versions) - 1
         for index in range(request.sent + len(values), len(fetch.versions)):
             version = fetch.versions[index]
-            value: bytes | Region | Report | None
+            value: bytes | Region | Report | int | None
             if version > 0 and extents[version] in cache and state[producer[version]] == DONE:
                 start = starts[version]
                 value = cache[extents[version]][start : start + sizes[version]]
             else:
-                value = self._value(version, fetch)
+                value = self._value(version, request)
             if value is None:
                 self._look_ahead(request, index)
                 return False
             values.append(value)
-            if len(values) >= _MESSAGE_VALUES or index + 1 == len(fetch.versions):
-                send(Values(fetch.request, request.sent, values))
+            if len(values) >= _MESSAGE_VALUES or index == last or type(value) is Report:
+                self._send(Values(fetch.request, request.sent, values))
                 request.sent += len(values)
                 values = request.values = []
         return True
 
-    def _value(self, version: int, fetch: Fetch) -> bytes | Region | Report | None:
-        graph = self._graph
+    def _value(self, version: int, request: _Request) -> bytes | Region | Report | int | None:
+        graph, fetch = self._graph, request.fetch
         if version < 0:
             extent = graph.extents[graph.blobs.extent[-version]]
             return Region(*self._shelf.disk.locate(extent), extent.size)
@@ -124,7 +133,12 @@ class Deliveries:
             if graph.tasks.state[task] == FAILED and not (
                 fetch.partial and graph.versions.extent[version]
             ):
-                return self._report(graph.tasks.cause[task], fetch.request)
+                cause = graph.tasks.cause[task]
+                if cause in request.failures:
+                    return graph.tasks.ticket[cause]
+                if report := self._report(cause, fetch.request):
+                    request.failures.add(cause)
+                return report
         return self._content(version, fetch.request)
 
     def _report(self, task: int, request: int) -> Report | None:
@@ -140,7 +154,10 @@ class Deliveries:
                 data = content
             else:
                 extent = graph.extents[graph.versions.extent[ticket]]
-                data = self._shelf.disk.read(extent, 0, extent.size)
+                for start in range(0, extent.size, _MESSAGE_REPORT_BYTES):
+                    if data:
+                        self._send(Piece(ticket, data))
+                    data = self._shelf.disk.read(extent, start, _MESSAGE_REPORT_BYTES)
         failed, crash = tasks.state[task] == FAILED, graph.crashes.get(task, "")
         return Report(ticket, tasks.kind[task], tasks.site[task], failed, data, crash)
 

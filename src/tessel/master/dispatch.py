@@ -16,7 +16,7 @@ from tessel.master.lineage import Lineage
 from tessel.master.placement import Placement, describe_shortfall, weight
 from tessel.master.ready import ReadyQueue
 from tessel.master.space import Space
-from tessel.master.tables import SENT, WAITING
+from tessel.master.tables import READY, SENT, WAITING
 from tessel.master.units import Plan, Planner
 from tessel.master.writers import Writers
 from tessel.wire.nodes import Cancel, Cause, Ran, Returned, Run
@@ -60,9 +60,12 @@ class Dispatcher:
         self.ready.refresh(now, placement.cores)
         while placement.takes(graph.ready_count):
             task = self.ready.first()
-            allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
             tight = self.space.tight
-            if not allowed or (tight and not self._may_use_reserve(task)):
+            if tight and not self._pays_its_way(task):
+                # All progress may hang on the oldest task, or on one that is being made again.
+                task = task if self._lineage.revived and not self.units else graph.settled()
+            allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
+            if not allowed or graph.tasks.state[task] != READY:
                 return
             saturated = graph.ready_count + placement.load > placement.cores
             plan = self._planner.plan(task, placement.cores, saturated=saturated, single=tight)
@@ -141,14 +144,11 @@ class Dispatcher:
         for unit in [unit for unit in self.units.values() if unit.host is host]:
             self._commits.squash(unit)
 
-    def _may_use_reserve(self, task: int) -> bool:
-        """Short of space, a task may start if it frees as much as it takes, or must go first."""
-        graph = self._graph
-        return (
-            self.ready.frees(task)[0] >= self.estimates.output_bytes[graph.tasks.kind[task]]
-            or task == graph.settled()
-            or not self.units
-        )
+    def _pays_its_way(self, task: int) -> bool:
+        """Whether a task frees at least as much space as it is likely to take."""
+        kind, freed = self._graph.tasks.kind[task], self.ready.frees(task)[0]
+        known = self.estimates.samples[kind] > 0
+        return freed >= self.estimates.output_bytes[kind] and (known or freed > 0)
 
     def _lost_input(self, unit: Unit, outcome: Outcome) -> bool:
         """Whether the unit's last task read a version that wasn't stored, as its next try must."""

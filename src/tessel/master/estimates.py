@@ -16,13 +16,13 @@ class Estimates:
         self.overhead: list[float] = []  #: A unit's time for loading and storing, by first kind.
         self.output_bytes: list[int] = []  #: What a task stores, erring on the high side.
         self.total_seconds = 0.0
-        self._samples: list[int] = []
+        self.samples: list[int] = []
 
     def add_kind(self) -> None:
         self.seconds.append(_UNKNOWN_SECONDS)
         self.overhead.append(0.0)
         self.output_bytes.append(0)
-        self._samples.append(0)
+        self.samples.append(0)
 
     def learn(self, kinds: list[int], outcome: Outcome) -> None:
         """Take in the times of a unit whose tasks were of these kinds."""
@@ -33,9 +33,9 @@ class Estimates:
             spent = total
             if count < len(kinds):
                 spent = sum(s for k, s in zip(kinds, outcome.seconds, strict=True) if k == kind)
-            self._samples[kind] = min(self._samples[kind], _MEMORY_TASKS) + count
+            self.samples[kind] = min(self.samples[kind], _MEMORY_TASKS) + count
             error = spent / count + _CALL_SECONDS - self.seconds[kind]
-            self.seconds[kind] += error * count / self._samples[kind]
+            self.seconds[kind] += error * count / self.samples[kind]
         if kinds:
             overhead = max(0.0, outcome.busy_seconds - total - _CALL_SECONDS * len(kinds))
             self.overhead[kinds[0]] += (overhead - self.overhead[kinds[0]]) / 2

@@ -19,7 +19,7 @@ import msgspec
 import xxhash
 
 from tessel.master.blobs import Blobs
-from tessel.master.columns import fill, gather, write
+from tessel.master.columns import fill, gather, runs, write
 from tessel.master.extents import Extents
 from tessel.master.tables import DONE, FAILED, READY, WAITING, Arguments, Edges, Tasks, Versions
 from tessel.wire.script import window_cost
@@ -30,13 +30,6 @@ _encode = msgspec.msgpack.Encoder().encode
 
 Submission = tuple[int, int, bytes, list[int], int]
 Skips = Callable[[int, list[int]], bool]
-
-
-def _runs(rows: list[int]) -> list[range]:
-    """Split rising numbers into runs. Tasks mostly come in runs, which cost no more than one."""
-    if rows and rows[-1] - rows[0] == len(rows) - 1:
-        return [range(rows[0], rows[-1] + 1)]
-    return [range(row, row + 1) for row in rows]
 
 
 class Graph:
@@ -114,8 +107,7 @@ class Graph:
         fingerprints = list(map(xxhash.xxh3_64_intdigest, meanings, digests))
         done = self.recorded(rows, fingerprints) if self.recorded else None
         write(self.tasks.fingerprint, rows.start, fingerprints)
-        owners = map(repeat, rows, map(operator.sub, tickets[1:], tickets))
-        write(self.versions.producer, tickets[0], chain.from_iterable(owners))
+        self.assign_versions(rows, tickets)
         fill(self.versions.references, range(tickets[0], tickets[-1]), 1)
         self.count = rows.stop
         for kind, count in Counter(kinds).items():
@@ -133,6 +125,11 @@ class Graph:
                 self._await_inputs(task, read)
         self.skipped += len(skipped)
         self.leave_window(skipped)
+
+    def assign_versions(self, rows: Sequence[int], tickets: list[int]) -> None:
+        """Make each of a run of tasks the producer of the versions up to the next ticket."""
+        owners = map(repeat, rows, map(operator.sub, tickets[1:], tickets))
+        write(self.versions.producer, tickets[0], chain.from_iterable(owners))
 
     def wake_readers(self, version: int) -> None:
         """A version has become available."""
@@ -186,7 +183,7 @@ class Graph:
         kinds = gather(self.tasks.kind, finished)
         for kind in set(kinds):
             self.unfinished[kind] -= kinds.count(kind)
-        for run in _runs(finished):
+        for run in runs(finished):
             edges = self.tasks.edges
             self.release(self.edges.version[edges[run.start] : edges[run.stop]].tolist())
 
@@ -222,7 +219,7 @@ class Graph:
 
     def leave_window(self, leaving: list[int]) -> None:
         """Give back the room of tasks, which are in program order."""
-        for run in _runs(leaving):
+        for run in runs(leaving):
             self.released += self.cost(run.start, run.stop)
 
     def _describe(

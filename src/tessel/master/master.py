@@ -82,7 +82,7 @@ class Master:
         self.dispatcher.notify = self._notify
         self.roster = Roster(job, self.copies, self.dispatcher, self._notify, now)
         self.deliveries = Deliveries(
-            self.graph, self.copies, self.lineage, spool.shelf, spool.transfers
+            self.graph, self.copies, self.lineage, spool.shelf, spool.transfers, world.to_script
         )
         self.deliveries.hurry = self.dispatcher.ready.hurry
         self.deliveries.doubt = self.dispatcher.doubt
@@ -182,7 +182,7 @@ class Master:
         now, roster = self.now, self.roster
         self.copies.review(now, may_copy=roster.surveyed(now))
         self.lineage.review(now, all_connected=roster.all_connected)
-        answered = self.deliveries.answer(now, self._world.to_script)
+        answered = self.deliveries.answer(now)
         # Syncs and messages are shared between many tasks, unless somebody may be kept waiting.
         dispatcher, ledger = self.dispatcher, self.ledger
         urgent = (

@@ -7,8 +7,9 @@ later run than the one that recorded its reader.
 """
 
 from collections.abc import Callable
+from itertools import compress, count
 
-from tessel.master.columns import gather
+from tessel.master.columns import fill, gather, runs, write
 from tessel.master.copies import Copies, Pack
 from tessel.master.extents import FREED, Extents
 from tessel.master.graph import Graph, Skips
@@ -47,12 +48,11 @@ class Resume:
         """Count the references to what was loaded, and start comparing calls with it."""
         graph, extents = self._graph, self._graph.extents
         extent, references = graph.versions.extent, extents.references
-        for version in range(1, self._end_version):
-            if number := extent[version]:
-                if references[number] == FREED:
-                    extent[version] = 0
-                else:
-                    references[number] += 1
+        for version in compress(count(), extent[: self._end_version]):
+            if references[extent[version]] == FREED:
+                extent[version] = 0
+            else:
+                references[extent[version]] += 1
         for number in range(1, extents.count):
             if references[number] > 0:
                 extents.release(number)
@@ -66,6 +66,25 @@ class Resume:
             self._end_version = max(self._end_version, unit.ends[-1])
             tasks.reserve(self._end_task)
             versions.reserve(self._end_version)
+        span = range(unit.tickets[0], unit.ends[-1]) if len(runs(unit.tasks)) == 1 else None
+        if span and not any(gather(versions.producer, span)):
+            # The usual unit is a run of tasks that replace no others, and takes a few slices.
+            write(tasks.fingerprint, unit.tasks[0], unit.fingerprints)
+            fill(tasks.epoch, unit.tasks, epoch)
+            self._graph.assign_versions(unit.tasks, [*unit.tickets, span.stop])
+            fill(versions.epoch, span, epoch)
+        else:
+            self._load_over(unit, epoch)
+        for task, unchecked in unit.redone:
+            tasks.epoch[task] = epoch
+            for version in unchecked:
+                versions.epoch[version] = epoch
+        for version, part, start, size, checksum in unit.stored:
+            versions.extent[version], versions.start[version] = unit.first_extent + part, start
+            versions.size[version], versions.checksum[version] = size, checksum
+
+    def _load_over(self, unit: Done, epoch: int) -> None:
+        tasks, versions = self._graph.tasks, self._graph.versions
         records = zip(unit.tasks, unit.fingerprints, unit.tickets, unit.ends, strict=True)
         for task, fingerprint, ticket, end in records:
             tasks.fingerprint[task], tasks.epoch[task] = fingerprint, epoch
@@ -74,13 +93,6 @@ class Resume:
                     versions.extent[version] = versions.size[version] = 0
                     versions.checksum[version] = 0
                 versions.producer[version], versions.epoch[version] = task, epoch
-        for task, unchecked in unit.redone:
-            tasks.epoch[task] = epoch
-            for version in unchecked:
-                versions.epoch[version] = epoch
-        for version, part, start, size, checksum in unit.stored:
-            versions.extent[version], versions.start[version] = unit.first_extent + part, start
-            versions.size[version], versions.checksum[version] = size, checksum
 
     def _compare(self, rows: range, fingerprints: list[int]) -> Skips | None:
         graph, tickets = self._graph, self._graph.tasks.ticket

@@ -15,8 +15,8 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
-import psutil
 
+from tessel.node.memory import private_bytes
 from tessel.node.session import Session
 from tessel.store.parts import remove_files
 from tessel.wire import template
@@ -28,6 +28,7 @@ from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
 _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS = 0.1
 _OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
+_SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
 
 @dataclass(eq=False)
@@ -205,7 +206,7 @@ class WorkerPool:
             self._watch_memory(worker, kind.memory, None)
 
     def _watch_memory(self, worker: _Worker, limit: int, baseline: int | None) -> None:
-        used = _private_bytes(worker.pid)
+        used = private_bytes(worker.pid)
         if baseline is not None and used - baseline > limit:
             detail = f"ran out of memory: it used {used - baseline:,} bytes and asked for {limit:,}"
             self._lose(worker, Cause.CRASHED, detail)
@@ -251,15 +252,5 @@ class WorkerPool:
 def _describe_exit(status: int) -> str:
     if status >= 0:
         return f"ended its process with exit status {status}"
-    return f"was ended by {signal.Signals(-status).name} ({signal.strsignal(-status)})"
-
-
-def _private_bytes(pid: int) -> int:
-    """Return what a process and its descendants have in memory, apart from mapped files."""
-    try:
-        usage = psutil.Process(pid).memory_info()
-        # psutil finds children by reading every process on the machine, which is too slow here.
-        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
-    except (psutil.Error, OSError):
-        return 0
-    return int(usage.rss - usage.shared) + sum(_private_bytes(int(child)) for child in children)
+    name = _SIGNAL_NAMES.get(-status, f"signal {-status}")
+    return f"was ended by {name} ({signal.strsignal(-status)})"

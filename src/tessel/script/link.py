@@ -14,6 +14,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from typing import cast
 
 from tessel.store.parts import Buffer, make_part, read_private
 from tessel.wire import script as wire
@@ -40,6 +41,12 @@ class JobStopped(BaseException):
 
 def _print_notice(text: str) -> None:
     print(f"tessel: {text}", file=sys.stderr, flush=True)
+
+
+def _open(value: bytes | Region | Report | int, reports: dict[int, Report]) -> Value:
+    if isinstance(value, Region):
+        return read_private(value.path, value.start, value.size)
+    return reports[value] if isinstance(value, int) else value
 
 
 class Link:
@@ -83,7 +90,8 @@ class Link:
         self._ready: wire.Ready | None = None
         self._summary: Summary | None = None
         self._stopped: str | None = None
-        self._values: dict[int, list[bytes | Region | Report]] = {}
+        self._values: dict[int, list[bytes | Region | Report | int]] = {}
+        self._pieces: dict[int, list[bytes]] = {}
         self._answered: set[int] = set()
         self._changed = threading.Condition()
         self._sending = threading.RLock()
@@ -163,12 +171,10 @@ class Link:
         values = self._values[request] = [b""] * len(versions)
         try:
             self._ask(wire.Fetch(request, versions, partial), request)
-            return [
-                read_private(value.path, value.start, value.size)
-                if isinstance(value, Region)
-                else value
-                for value in values
-            ]
+            if set(map(type, values)) <= {bytes}:
+                return cast(list[Value], values)
+            reports = {value.ticket: value for value in values if isinstance(value, Report)}
+            return [_open(value, reports) for value in values]
         finally:
             del self._values[request]
             self._send(wire.Release(request))
@@ -282,10 +288,14 @@ class Link:
     def _take(self, message: wire.ToScript) -> None:
         match message:
             case wire.Progress(settled, reports, released):
+                self._join_pieces(reports)
                 self._on_progress(settled, reports)
                 self.settled, self._released = settled, released
-            case wire.Values(request, first, values) if request in self._values:
-                self._values[request][first : first + len(values)] = values
+            case wire.Values(request, first, values):
+                self._join_pieces(values)
+                self._values.get(request, [])[first : first + len(values)] = values
+            case wire.Piece(ticket, data):
+                self._pieces.setdefault(ticket, []).append(data)
             case wire.Answer(request):
                 self._answered.add(request)
             case Snapshot():
@@ -298,3 +308,8 @@ class Link:
                 self._stopped = reason
             case Summary():
                 self._summary = message
+
+    def _join_pieces(self, values: Sequence[object]) -> None:
+        for value in values if self._pieces else ():
+            if isinstance(value, Report) and value.ticket in self._pieces:
+                value.data = b"".join([*self._pieces.pop(value.ticket), value.data])

@@ -8,7 +8,7 @@ from tessel.wire.nodes import Extent
 from tessel.wire.work import LARGE_BYTES, Part
 
 PAGE_BYTES = 4096
-_ALIGNMENT = 64
+ALIGNMENT = 64
 
 
 def _round_up(size: int, step: int) -> int:
@@ -30,7 +30,7 @@ class Allocator:
     def place(self, part: Part) -> Extent:
         offset = self._end
         # A large extent takes a few bytes of the log too: its offset is its name.
-        length = _ALIGNMENT if part.size >= LARGE_BYTES else _round_up(part.size or 1, _ALIGNMENT)
+        length = ALIGNMENT if part.size >= LARGE_BYTES else _round_up(part.size or 1, ALIGNMENT)
         if length >= PAGE_BYTES:
             length = _round_up(length, PAGE_BYTES)
         if offset % PAGE_BYTES + length > PAGE_BYTES:

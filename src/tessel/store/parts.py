@@ -1,16 +1,23 @@
 """Turning buffers into something that a store can keep, and mapping it back."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import tempfile
+import weakref
 from collections.abc import Iterable, Sequence
 
 import xxhash
 
+from tessel.store.layout import ALIGNMENT
 from tessel.wire.work import LARGE_BYTES, Part
 
 Buffer = bytes | bytearray | memoryview  #: Flat, with one byte an item.
+
+# Each mapping keeps a descriptor open, and a script's process is often allowed only 1,024.
+_MAX_MAPPINGS = 256
+_mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 checksum = xxhash.xxh3_64_intdigest
 
@@ -59,14 +66,18 @@ def remove_files(parts: Iterable[Part]) -> None:
 def read_private(path: str, start: int, size: int) -> memoryview:
     """Return bytes of a file as writable memory whose changes never reach the file.
 
-    Large ranges are mapped, not copied. A range that starts an extent is page-aligned.
+    Large ranges are mapped, not copied. A range that starts an extent is aligned to 64 bytes.
     """
     with open(path, "rb", buffering=0) as file:
-        if size >= LARGE_BYTES:
-            return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))[
-                start : start + size
-            ]
-        memory = mmap.mmap(-1, size or 1, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
-        view = memoryview(memory)[:size]
-        os.preadv(file.fileno(), [view], start)
+        if size >= LARGE_BYTES and len(_mappings) < _MAX_MAPPINGS:
+            mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+            _mappings.add(mapping)
+            return memoryview(mapping)[start : start + size]
+        memory = bytearray(size + ALIGNMENT)
+        gap = -ctypes.addressof(ctypes.c_char.from_buffer(memory)) % ALIGNMENT
+        view, filled = memoryview(memory)[gap : gap + size], 0
+        while filled < size and (
+            count := os.preadv(file.fileno(), [view[filled:]], start + filled)
+        ):
+            filled += count
         return view

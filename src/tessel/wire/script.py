@@ -100,11 +100,19 @@ class Region(Record, tag=True):
 
 
 class Values(Message):
-    """Part of the answer to a Fetch, from position `first` on. A Report stands for a failure."""
+    """Part of the answer to a Fetch, from position `first` on. A Report stands for a failure,
+    and a number for the Report with that ticket, which this answer has given already."""
 
     request: int
     first: int
-    values: list[bytes | Region | Report]
+    values: list[bytes | Region | Report | int]
+
+
+class Piece(Message):
+    """More of the start of a long report. The next Report with this ticket has the end."""
+
+    ticket: int
+    data: bytes
 
 
 class Answer(Message):
@@ -139,7 +147,7 @@ class Summary(Message):
     stored_peak_bytes: int
 
 
-ToScript = Ready | Values | Answer | Progress | Notice | Stopped | Summary | Snapshot
+ToScript = Ready | Values | Piece | Answer | Progress | Notice | Stopped | Summary | Snapshot
 
 
 def window_cost(arguments: int, inputs: int, outputs: int, tasks: int = 1) -> int:
