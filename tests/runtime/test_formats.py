@@ -1,0 +1,85 @@
+"""What a release has stored opens whole, and another format is refused by name.
+
+The archives in `stored/` come from `make_stored_job.py`.
+"""
+
+import zipfile
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from tessel.master.hosts import Halt
+from tessel.master.ledger import Ledger, read_batches
+from tessel.master.master import Master, Spool
+from tessel.node.main import DataDirectory
+from tessel.store.disk import Disk
+from tessel.store.parts import checksum
+from tessel.store.shelf import Shelf
+from tessel.values import codec
+from tessel.wire.heads import JobRecord
+from tests.support.scripts import read_files
+
+
+@pytest.fixture
+def stored(tmp_path):
+    with zipfile.ZipFile(Path(__file__).with_name("stored") / "ledger-1-packs-1.zip") as archive:
+        archive.extractall(tmp_path)
+    return tmp_path
+
+
+def entries_of(stored):
+    return [path.read_bytes() for path in sorted(stored.glob("ledger/*"))]
+
+
+def load(entries, folder):
+    spool = Spool(("master", 0), Shelf(Disk(folder / "spool")), None)
+    world = mock.Mock()
+    return Master(JobRecord("job", 2, len(entries)), entries, 10**6, spool, world, 0.0)
+
+
+def test_a_stored_ledger_and_its_packs_open_whole(stored):
+    graph = load(entries_of(stored), stored).graph
+    directory = DataDirectory(stored / "node", 0)
+    [job] = directory.stored_jobs()
+    disk, versions, values = directory.open_disk(job), graph.versions, {}
+    for version in range(1, 20):
+        if number := versions.extent[version]:
+            extent = graph.extents[number]
+            assert checksum(disk.read(extent, 0, extent.size)) == extent.checksum
+            data = disk.read(extent, versions.start[version], versions.size[version])
+            assert checksum(data) == versions.checksum[version]
+            [values[version]] = codec.decode(bytearray(data))
+    assert values.pop(4) == {"length": 2**20 + 1}
+    lengths = {6: 10, 8: 2000, 10: 5000, 12: 2**20}
+    assert {v: array.tobytes() for v, array in values.items()} == {
+        version: b"\7" * length for version, length in lengths.items()
+    }
+    assert disk.load_mark()[0] == 1
+
+
+def test_a_ledger_of_another_format_is_refused(stored):
+    entries = entries_of(stored)
+    entries[-1] = bytes([99]) + entries[-1][1:]
+    with pytest.raises(Halt, match="ledger has format 99"):
+        load(entries, stored)
+
+
+def test_packs_of_another_format_are_refused_and_left_alone(stored):
+    (stored / "node/packs-1").rename(stored / "node/packs-99")
+    before = read_files(stored)
+    with pytest.raises(SystemExit, match="packs-99 is in a format"):
+        DataDirectory(stored / "node", 0)
+    assert read_files(stored) == before
+
+
+def test_a_batch_that_a_crash_cut_short_is_ignored():
+    entries = []
+    for epoch in 1, 2:
+        ledger = Ledger(epoch, len(entries), lambda _, entry: entries.append(entry))
+        ledger.batch.notes["long"] = bytes([epoch]) * 2_500_000
+        ledger.flush()
+        ledger.on_appended()
+    assert list(read_batches(entries)) == []
+    ledger.on_appended()
+    assert [batch.notes for batch in read_batches(entries)] == [{"long": b"\2" * 2_500_000}]
