@@ -12,6 +12,8 @@ def private_environment(tmp_path_factory):
         patch.setenv("TESSEL_HOME", str(tmp_path_factory.mktemp("home")))
         for name in ("TESSEL_CLUSTER", "PYTHONHASHSEED", "PYTHONUNBUFFERED"):
             patch.delenv(name, raising=False)
+        # Without cached bytecode, each of thousands of processes would compile its imports anew.
+        patch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
         yield
 
 

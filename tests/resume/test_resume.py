@@ -405,8 +405,8 @@ def test_kill_in_full_flight(cluster, tmp_path):
         from tessel import *
 
         @task
-        def step(state: ReadWrite[np.ndarray], total: Accumulate[np.ndarray], log: ReadWriteFile):
-            ran("step")
+        def step(year, state: ReadWrite, total: Accumulate, log: ReadWriteFile):
+            ran(str(year))
             state[:] = np.sin(state) + 0.3
             total += state
             print(state[0])
@@ -416,7 +416,7 @@ def test_kill_in_full_flight(cluster, tmp_path):
         total, states = np.zeros(2), [np.full(2, member / 7) for member in range(6)]
         for year in range(100):
             for member, state in enumerate(states):
-                step(state, total, f"{member}.log")
+                step(year, state, total, f"{member}.log")
             if year == 30:
                 print(sync(total).tolist())
         pause()
@@ -424,7 +424,9 @@ def test_kill_in_full_flight(cluster, tmp_path):
     """
     job = Job(tmp_path, cluster.runner, {SCRIPT: script})
     job.stop_part_way()
-    assert job.finish()[1]["step"] <= 6 * 69
+    outcome, ran = job.finish()
+    # The sync saw years 0 to 30 done. Later ones may still trickle in from the killed run.
+    assert not [year for year in ran if int(year) <= 30], outcome.stderr
 
 
 HIDDEN_INPUTS = """
