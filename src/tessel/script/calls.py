@@ -97,7 +97,7 @@ class Caller:
             ticket, written, must_wait = self._submit(form, site, args, kwargs)
             loan = None
             if (prepared.lends or (written and key != 1)) and (
-                kwargs or not _all_atoms(map(type, args))
+                written or kwargs or not _all_atoms(map(type, args))
             ):
                 values = (*args, *kwargs.values()) if kwargs else args
                 loan = self._lend(site, values, kwargs, written, ticket)

@@ -1,5 +1,6 @@
 """The result of a call. Using it in any way waits for it, and from then on it acts as its value."""
 
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -31,9 +32,10 @@ class Future:
     _tessel_value: Any
     _tessel_version: int
 
-    def __del__(self) -> None:
+    def __del__(self, hooks: type[Hooks] = Hooks) -> None:
+        # Futures may outlive this module's globals, at the interpreter's exit.
         if version := self._tessel_version:
-            Hooks.drop(version)
+            hooks.drop(version)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(value_of(self), name)
@@ -46,6 +48,8 @@ class Future:
 set_version: Callable[[Future, int], None] = vars(Future)["_tessel_version"].__set__
 set_value: Callable[[Future, Any], None] = vars(Future)["_tessel_value"].__set__
 set_loan: Callable[[Future, Any], None] = vars(Future)["_tessel_loan"].__set__
+get_version = operator.attrgetter("_tessel_version")
+get_value = operator.attrgetter("_tessel_value")
 
 
 def make_future(version: int, loan: object = None) -> Future:

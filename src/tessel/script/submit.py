@@ -27,7 +27,7 @@ from tessel.script.replays import Replays
 from tessel.script.sites import Site, Sites
 from tessel.values import builtin, tree
 from tessel.values.calls import PackedTask, Packer
-from tessel.values.marks import Recorder, Slot
+from tessel.values.marks import Recorder, Ref, Slot
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -41,6 +41,7 @@ _PATH_MODES = {
     Mode.READ_WRITE_DIR: tree.READ | tree.WRITE | tree.DIRECTORY,
 }
 _ACCUMULATE, _READ_WRITE = Mode.ACCUMULATE, Mode.READ_WRITE
+_new = tuple.__new__
 
 
 class Form:
@@ -95,12 +96,12 @@ class Submitter:
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> tuple[int, Any, bool] | None:
         """The short way. Return None if it does not apply."""
-        positional: Any = list(args)
+        positional: Any = [*args]
         keywords: Any = dict(kwargs) if kwargs else None
         # This may sync, so it comes before the look at what is pending.
         files = self._describe(form, positional, keywords) if form.paths else None
         if form.sole is None:
-            return self._send(form, site, tuple(positional), keywords, (), files), (), False
+            return self._send(form, site, positional, keywords, (), files), (), False
         key, _, mode, depth = form.sole
         box = positional if type(key) is int else keywords
         item = box[key]
@@ -109,7 +110,7 @@ class Submitter:
         if type(item) is Future and (version := item._tessel_version):
             if mode is _ACCUMULATE or item._tessel_value is not PENDING or item._tessel_loan:
                 return None
-            ticket = self._send(form, site, tuple(positional), keywords, (version,), files)
+            ticket = self._send(form, site, positional, keywords, (version,), files)
             set_version(item, ticket + 1 + form.results)
             self._link.drop(version)
             return ticket, (item,), False
@@ -118,12 +119,13 @@ class Submitter:
             return None
         if mode is _ACCUMULATE and cell.logs:  # With logs waiting, no read of it can go unseen.
             box[key] = recorder = Recorder()
-            ticket = self._send(form, site, tuple(positional), keywords, ([recorder],), files)
+            ticket = self._send(form, site, positional, keywords, ([recorder],), files)
             if self.replays.add(cell, ticket + 1 + form.results, site):
                 self.replays.submit_due([cell])
         elif mode is _READ_WRITE and not cell.logs:
             self._reader.continued, version = cell, cell.version
-            ticket = self._send(form, site, tuple(positional), keywords, (version,), files)
+            box[key] = _new(Ref, (version, 0))
+            ticket = self._send(form, site, positional, keywords, (version,), files)
             cell.version = ticket + 1 + form.results
             self._link.drop(version)
         else:
@@ -182,9 +184,7 @@ class Submitter:
         description, outputs = self._files.describe(uses, inputs)
         return description, inputs, outputs
 
-    def _send(
-        self, form: Form, site: Site, args: tuple[Any, ...], kwargs: Any, writes: Any, files: Any
-    ) -> int:
+    def _send(self, form: Form, site: Site, args: Any, kwargs: Any, writes: Any, files: Any) -> int:
         self._before_call()
         ticket = form.packed.submit(site.number, args, kwargs, writes, files)
         if files:

@@ -1,25 +1,39 @@
 """Waiting for versions, and turning them into the script's own values."""
 
+import operator
 import threading
+from collections import deque
+from itertools import repeat
 from typing import Any
 
 from tessel.script.aliases import Aliases
 from tessel.script.calls import Caller
 from tessel.script.cell import Cell
-from tessel.script.containers import Search
+from tessel.script.containers import ATOMS, Search
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.future import PENDING, Future, set_loan, set_value, set_version, value_of
+from tessel.script.future import (
+    PENDING,
+    Future,
+    get_value,
+    get_version,
+    set_loan,
+    set_value,
+    set_version,
+    value_of,
+)
 from tessel.script.link import Link, Value
 from tessel.script.objects import Objects
 from tessel.script.output import Output
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
-from tessel.values.codec import decode, is_shared
+from tessel.values.codec import decode, decode_atoms, is_shared
 from tessel.wire.script import Report
 
 _FETCH_AT_ONCE = 65536
+#: Fewer futures than this are quicker to handle one by one.
+_MANY = 8
 
 
 class Waiter:
@@ -42,6 +56,9 @@ class Waiter:
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
+        items = value[0] if type(value) is tuple and len(value) == 1 else value
+        if type(items) is list and len(items) >= _MANY:
+            self._sync_results(items, explicit)
         search = Search(paths=paths and self._files.active, thorough=explicit)
         search.add((value,))
         while waiting := [*search.futures, *search.trapped]:
@@ -53,6 +70,15 @@ class Waiter:
             self._files.sync_many(search.paths)
             self._output.catch_up()
         return search.fill(value) if search.met_future else value
+
+    def _sync_results(self, items: list[Any], explicit: bool) -> None:
+        """If a list has only pending results, do the first round of its search in bulk."""
+        if {Future}.issuperset(map(type, items)) and all(map(get_version, items)):
+            self.update(items[:], [], partial=explicit)
+            if {Future}.issuperset(map(type, items)):  # Another thread may have changed it.
+                values = list(map(get_value, items))
+                if ATOMS.issuperset(map(type, values)):
+                    items[: len(values)] = values
 
     def resolve(self, futures: list[Future]) -> None:
         self.update(futures, [])
@@ -69,7 +95,9 @@ class Waiter:
         cannot go on with old contents. With `partial`, it gets what the task left in it.
         """
         failed = self._fetch_futures(futures)
-        if trapped := [*trapped, *(f for f in futures if id(f) in self.objects.held)]:
+        if held := self.objects.held:
+            trapped = [*trapped, *(f for f in futures if id(f) in held)]
+        if trapped:
             with self._lock:
                 blocked = self._update_cells(self.objects.cells_behind(trapped), partial=partial)
                 failed += blocked
@@ -134,16 +162,37 @@ class Waiter:
     def _fetch_futures(self, futures: list[Future]) -> list[Report]:
         failed: list[Report] = []
         for start in range(0, len(futures), _FETCH_AT_ONCE):
-            batch = [f for f in futures[start : start + _FETCH_AT_ONCE] if f._tessel_version]
-            versions = [future._tessel_version for future in batch]
-            if versions:
+            batch = list(filter(get_version, futures[start : start + _FETCH_AT_ONCE]))
+            if versions := list(map(get_version, batch)):
                 values = self._link.fetch(versions)
                 with self._lock:
                     try:
-                        self._settle(batch, versions, values, failed)
+                        if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
+                            self._settle(batch, versions, values, failed)
                     finally:
                         self.aliases.contents.clear()
         return failed
+
+    def _settle_atoms(
+        self, futures: list[Future], versions: list[int], values: list[Value]
+    ) -> bool:
+        """Do what `_settle` would, in bulk, if each future is new and each value is an atom."""
+        if (
+            list(map(get_version, futures)) != versions
+            or len(set(versions)) < len(versions)
+            or not all(map(operator.is_, map(get_value, futures), repeat(PENDING)))
+            or (atoms := decode_atoms(values)) is None
+        ):
+            return False
+        steps = zip(
+            map(set_value, futures, atoms),
+            map(set_version, futures, repeat(0)),
+            map(self._link.drop, versions),
+            map(set_loan, futures, repeat(None)),
+            strict=True,
+        )
+        deque(steps, maxlen=0)
+        return True
 
     def _settle(
         self, futures: list[Future], versions: list[int], values: list[Value], failed: list[Report]

@@ -24,6 +24,7 @@ from tessel.values.arrays import INLINE_BYTES
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
+from tessel.values.flat import flatten
 from tessel.values.kinds import Code, parameter_name
 from tessel.values.marks import Blob, Unchanged
 from tessel.values.modules import library_folders
@@ -35,7 +36,9 @@ from tessel.wire.work import Kind
 _MAX_INLINE_BYTES = 4096
 _LARGE_ARRAY_BYTES = 64 * 1024
 _MAX_STATES = 16  #: For one task. Further process states travel with each call.
+_MAX_PASSING = 8
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
+_NO_FILES = None, (), 0
 _all_atoms = ATOMS.issuperset
 
 Files = tuple[Any, list[int], int]
@@ -124,6 +127,8 @@ class Program:
         self.reach: Reach
         self._packer = packer
         self._roots: dict[str, None] = {}
+        self._passing: set[str] = set()  # Roots that calls brought, and that may be dropped.
+        self._retired: set[str] = set()
         self._kinds: dict[bytes, int] = {}  # By process state.
         self._key: str | None = None
         if type(function) is FunctionType:
@@ -138,6 +143,21 @@ class Program:
         self.reach = Reach(list(self._roots), self._packer.refer, portable=self.takes_versions)
         self.holds, self.state = self.reach.holds, None
         self._kinds.clear()
+
+    def widen(self, found: list[str]) -> None:
+        """Reach the definitions in a call's values, in place of those that only old calls had.
+
+        Otherwise each class that a loop makes would be scanned and sent again with every later one.
+        One that comes back stays, so a script that takes turns with many is not scanned for ever.
+        """
+        found = [*found, *process.current().definitions]
+        if len(self._passing) > _MAX_PASSING:
+            for key in self._passing.difference(found):
+                del self._roots[key]
+            self._retired |= self._passing
+            self._passing.clear()
+        self._passing.update(k for k in found if k not in self._roots and k not in self._retired)
+        self.rescan(found)
 
     def select(self, state: process.State) -> bool:
         """Make `kind` right for a process state. Return False if calls must bring the state."""
@@ -188,7 +208,7 @@ class PackedTask:
     def submit(
         self,
         site: int,
-        args: tuple[Any, ...],
+        args: Sequence[Any],
         kwargs: dict[str, Any] | None = None,
         writes: Sequence[int | list[Any]] = (),
         files: Files | None = None,
@@ -202,15 +222,17 @@ class PackedTask:
         if not program.holds():
             program.rescan()
         state = process.current()
-        if (
-            not (writes or files or kwargs or program.reach.dynamic)
-            and self._may_be_plain
-            and _all_atoms(map(type, args))
-            and state is program.state
-        ):
-            data = marshal.dumps(tuple(args), MARSHAL_VERSION)
-            if len(data) <= _MAX_INLINE_BYTES:
-                return self._send(program.kind, site, data, [], self._results)
+        if state is program.state and self._function is None:
+            if (
+                not (writes or files or kwargs or program.reach.dynamic)
+                and self._may_be_plain
+                and _all_atoms(map(type, args))
+            ):
+                data = marshal.dumps(tuple(args), MARSHAL_VERSION)
+                if len(data) <= _MAX_INLINE_BYTES:
+                    return self._send(program.kind, site, data, [], self._results)
+            elif ticket := self._submit_flat(site, args, kwargs, writes, files):
+                return ticket
         if state.definitions and not program.reach.covered.issuperset(state.definitions):
             program.rescan(state.definitions)
         try:
@@ -219,7 +241,7 @@ class PackedTask:
         except RecursionError:
             raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
         encoder, call, written_objects, written_inputs = encoded
-        description, inputs, file_outputs = files or (None, (), 0)
+        description, inputs, file_outputs = files or _NO_FILES
         known = state is program.state or program.select(state)
         file_inputs = len(inputs)
         inputs = [*inputs, *encoder.positions]
@@ -244,8 +266,57 @@ class PackedTask:
         outputs = self._results + len(writes) + file_outputs
         return self._send(program.kind, site, data, inputs, outputs)
 
+    def _submit_flat(
+        self,
+        site: int,
+        args: Sequence[Any],
+        kwargs: dict[str, Any] | None,
+        writes: Sequence[Any],
+        files: Files | None,
+    ) -> int:
+        """Submit the same bytes as the rest of `submit` would, or return 0 if that is needed."""
+        found, refer = self._program.reach, self._packer.refer
+        positions: dict[int, int] = {}
+        groups, bound, positional, keywords = [], [], [*args], None
+        for group in writes:
+            if type(group) is not int:
+                return 0
+            groups.append(positions.setdefault(group, len(positions)))
+        written_inputs = len(positions)
+        if kwargs or found.dynamic:
+            bound = [definitions.read(*place) for place in found.dynamic.values()]
+            values = [*bound, *args, *(kwargs or {}).values()]
+            if not flatten(values, positions, refer):
+                return 0
+            first, last = len(bound), len(bound) + len(args)
+            bound, positional = values[:first], values[first:last]
+            keywords = dict(zip(kwargs, values[last:], strict=True)) if kwargs else None
+        elif not flatten(positional, positions, refer):
+            return 0
+        if positions and found.epoch != catalog.epoch:
+            return 0
+        description, inputs, file_outputs = files or _NO_FILES
+        call = [
+            groups,
+            bound,
+            None,
+            positional,
+            keywords,
+            None,
+            None,
+            description,
+            len(inputs),
+            written_inputs,
+            None,
+        ]
+        data = codec.dumps(call)
+        if len(data) > _MAX_INLINE_BYTES:
+            return 0
+        outputs = self._results + len(writes) + file_outputs
+        return self._send(self._program.kind, site, data, [*inputs, *positions], outputs)
+
     def _encode(
-        self, args: tuple[Any, ...], kwargs: dict[str, Any] | None, writes: Sequence[Any]
+        self, args: Sequence[Any], kwargs: dict[str, Any] | None, writes: Sequence[Any]
     ) -> tuple[Encoder, list[Any], int, int] | None:
         """Encode a call, or return None after widening the program so that it can be."""
         program = self._program
@@ -295,10 +366,10 @@ class PackedTask:
             stale |= program.reach.epoch != catalog.epoch
             program.takes_versions = True
         if stale:
-            program.rescan(encoder.found)
+            program.widen(encoder.found)
         return stale
 
-    def _name_of(self, value: Any, args: tuple[Any, ...], kwargs: dict[str, Any] | None) -> str:
+    def _name_of(self, value: Any, args: Sequence[Any], kwargs: dict[str, Any] | None) -> str:
         function = self._function or self._program.function
         names = [parameter_name(function, at) for at, arg in enumerate(args) if arg is value]
         names += [name for name, arg in (kwargs or {}).items() if arg is value]

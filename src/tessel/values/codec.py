@@ -7,6 +7,7 @@ large blocks. Blocks are aligned, so that arrays can use them where they lie.
 
 import marshal
 import math
+import operator
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -27,6 +28,7 @@ _ALIGNMENT = 64
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
 _MAPPED_BYTES = 64 * 1024
 checksum: Callable[[Any], int] = xxhash.xxh3_64_intdigest
+_form, _after_form = operator.itemgetter(0), operator.itemgetter(slice(1, None))
 TOO_DEEP = "it is nested too deeply, or is made from itself"
 
 
@@ -170,6 +172,14 @@ def decode(data: Buffer, into: Sequence[Any] = ()) -> list[Any]:
         return GroupDecoder(data, into).group
     array = _decode_array(data)
     return [array if not into or into[0] is None else overwrite(into[0], array)]
+
+
+def decode_atoms(groups: list[Any]) -> list[Any] | None:
+    """Return the atom of each group, all at once, or None unless each is one atom in `bytes`."""
+    if set(map(type, groups)) != {bytes} or set(map(_form, groups)) != set(ATOM_FORM):
+        return None
+    as_list = b"[" + len(groups).to_bytes(4, "little") + b"".join(map(_after_form, groups))
+    return marshal.loads(as_list)  # type: ignore[no-any-return]
 
 
 def is_shared(data: Buffer) -> bool:

@@ -26,7 +26,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, definitions, imports, places, singletons
+from tessel.values import codec, definitions, guard, imports, places, singletons
 from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
@@ -316,7 +316,7 @@ class Reach:
         tables += [vars(catalog.objects[key]) for key in self._modules]
         if _ANY_GLOBAL & self.words:
             tables += [owner.names for owner in owners if type(owner) is Namespace]
-        return places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
+        return guard.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
 
 
 def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
