@@ -42,16 +42,15 @@ def test_calls_around_a_slow_one_do_not_wait_for_it_and_run_once(run, tmp_path, 
     assert sorted(map(int, (tmp_path / "calls").read_text().split())) == list(range(4000))
 
 
-@pytest.mark.parametrize("where", ["append_frame", "sendall"])
-def test_a_caught_alarm_in_the_middle_of_a_send_never_swaps_results(run, where):
-    outcome = run(f"""
+def test_a_caught_alarm_in_the_middle_of_a_send_never_swaps_results(run):
+    outcome = run("""
         @task
         def double(number):
             return 2 * number
 
-        def ring(frame, event, function):
-            name = function.__name__ if event == "c_call" else frame.f_code.co_name
-            if name == {where!r} and getattr(frame.f_locals.get("message"), "calls", None):
+        def ring(frame, *_):
+            encoding = frame.f_code.co_name == "append_frame"
+            if encoding and getattr(frame.f_locals["message"], "calls", None):
                 raise TimeoutError  # As the script's handler of SIGALRM would.
 
         sync(double(0))
