@@ -1,5 +1,6 @@
 """The invariants, judged from what workers computed, what disks hold and what the ledger says."""
 
+import contextlib
 from collections import defaultdict
 
 from tessel.master.ledger import read_batches
@@ -25,6 +26,8 @@ class Checker:
         self._pieces = []
         self._run = self._expected = None
         self._erased = set()
+        self._harmed = set()  # Extents of which a fault has taken a synced copy.
+        self._epochs = {}  # Of the run that recorded each ticket.
 
     @property
     def _redoing(self):
@@ -55,8 +58,12 @@ class Checker:
             self._world.clock.after(0, self._check_erased)
         self._erased.add(pack)
 
-    def damaged(self):
-        """A fault has changed a disk."""
+    @contextlib.contextmanager
+    def damaging(self):
+        """A fault changes a disk."""
+        before = {extent: self.copies(extent) for extent in self._holders}
+        yield
+        self._harmed.update(e for e, copies in before.items() if self.copies(e) < copies)
         self.data_destroyed |= any(not self.copies(extent) for extent in self.live.values())
 
     def copies(self, extent):
@@ -128,11 +135,14 @@ class Checker:
     def _recorded(self, unit):
         for number, extent in enumerate(unit.extents, unit.first_extent):
             assert len(self._holders[extent]) >= 2, "a task is done with fewer than two copies"
+            assert self.copies(extent) >= 2 or extent in self._harmed, "a copy went before done"
             self.live[number] = self._by_pack[extent.pack][number] = extent
-            self.data_destroyed |= not self.copies(extent) and self._world.has_damaged
+            self.data_destroyed |= not self.copies(extent) and extent in self._harmed
         assert not unit.redone or self._redoing, "a done task ran again"
         for fingerprint, ticket in zip(unit.fingerprints, unit.tickets, strict=True):
-            assert self._redoing or ticket not in self._done, "a task is done twice"
+            assert self.edited or ticket not in self._done, "a task is done twice"
+            assert self._epochs.get(ticket) != self._run.job.epoch, "done twice in one run"
+            self._epochs[ticket] = self._run.job.epoch
             if fingerprint:
                 self._done[ticket] = fingerprint
             else:
@@ -162,7 +172,11 @@ class Checker:
         del self._by_pack[extent.pack][number]
         for version in [v for v, place in self._places.items() if place == number]:
             del self._places[version]
-            if self._redoing or isinstance(run.expected_values[version], int):
+            if isinstance(run.expected_values[version], int):
+                continue
+            producer = max(t for t in run.program.calls if t <= version)
+            graph = run.master.graph
+            if self.edited and self._epochs[producer] < graph.versions.epoch[version]:
                 continue
             assert version in run.dropped - run.synced, "the script can still name a freed version"
             for ticket, call in run.program.calls.items():
@@ -174,5 +188,5 @@ class Checker:
             for extent in self._by_pack[pack].values():
                 if not self.copies(extent):
                     # After a disk fault, the master may count on a copy that is no longer there.
-                    assert self._world.has_damaged, "the last copy of a done output was erased"
+                    assert extent in self._harmed, "the last copy of a done output was erased"
                     self.data_destroyed = True

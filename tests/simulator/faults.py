@@ -45,8 +45,8 @@ class Faults:
         world = self._world
         world.nodes[name].kill(silently)
         if harm:
-            harm(world.drives[name])
-            world.checker.damaged()
+            with world.checker.damaging():
+                harm(world.drives[name])
         yield self._spell()
         world.start_node(name)
 
@@ -92,8 +92,8 @@ class Faults:
 
     def fault_rot(self, name):
         self._world.has_damaged = self.rot_unnoticed = True
-        self._world.drives[name].corrupt(self._random)
-        self._world.checker.damaged()
+        with self._world.checker.damaging():
+            self._world.drives[name].corrupt(self._random)
         yield 0
 
     def fault_full_disk(self, name):

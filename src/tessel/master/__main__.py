@@ -1,10 +1,10 @@
 """The master as a process: a child of the script, which ends when the script does."""
 
 import asyncio
-import contextlib
 import gc
 import getpass
 import resource
+import signal
 import socket
 import sys
 import tempfile
@@ -19,6 +19,7 @@ from tessel.master.dialer import Dialer
 from tessel.master.hosts import Halt, Host
 from tessel.master.master import Master, Spool
 from tessel.master.observer import Observer
+from tessel.master.stderr import StderrRelay
 from tessel.store.disk import Disk
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
@@ -42,6 +43,7 @@ class MasterProcess:
         self._folder = folder
         self._loop = asyncio.get_running_loop()
         self._master: Master | None = None
+        self._stderr = StderrRelay()
         self._early: list[script.ToMaster] = []
         self._advancing = self._stopped = False
         self._tasks: set[asyncio.Task[None]] = set()
@@ -54,6 +56,8 @@ class MasterProcess:
             connection.on_message, connection.on_close = self._on_script, gone.set
 
         await adopt(sock, script.ToMaster, opened)
+        for number in signal.SIGTERM, signal.SIGHUP:
+            self._loop.add_signal_handler(number, gone.set)
         await gone.wait()
 
     def to_script(self, message: Message) -> None:
@@ -75,9 +79,7 @@ class MasterProcess:
 
     def on_node(self, host: Host, message: nodes.FromNode) -> None:
         if isinstance(message, nodes.Stderr):
-            with contextlib.suppress(OSError):
-                sys.stderr.buffer.write(message.data)
-                sys.stderr.buffer.flush()
+            self._stderr.write(message.data)
         else:
             self._event(Master.on_node, host, message)
 
@@ -169,6 +171,7 @@ class MasterProcess:
             self._stopped = True
             await self._heads.finish(self._job)
             await self._dialer.discard()
+        await self._stderr.drain()
         self.to_script(script.Answer(end.request))
 
     def _event(self, handler: Callable[..., None], *arguments: Any) -> None:

@@ -17,6 +17,29 @@ _SPARE_BYTES = 256 * 2**20
 _MIN_CHARGE_BYTES = 4096
 
 
+class _Spares:
+    """Blobs that are no longer in use, oldest first."""
+
+    def __init__(self, limit: int) -> None:
+        self._limit, self._bytes = limit, 0
+        self._sizes: dict[int, int] = {}
+
+    def add(self, blob: int, size: int) -> list[int]:
+        """Return the blobs that have to go."""
+        self._sizes[blob] = max(size, _MIN_CHARGE_BYTES)
+        self._bytes += self._sizes[blob]
+        leaving: list[int] = []
+        if self._bytes > self._limit:
+            for old in list(self._sizes):
+                if self._bytes > self._limit // 2:
+                    self.discard(old)
+                    leaving.append(old)
+        return leaving
+
+    def discard(self, blob: int) -> None:
+        self._bytes -= self._sizes.pop(blob, 0)
+
+
 class Blobs(Table):
     """Row `n` is the blob that the script calls `-n`."""
 
@@ -28,14 +51,15 @@ class Blobs(Table):
     def __init__(self, pack: int, extents: Extents, shelf: Shelf) -> None:
         super().__init__()
         self.on_unused: Callable[[int], None] = lambda extent: None
-        self.keep_all = False  #: While resuming: an edit further on may need any of them.
+        self.resuming = False
         self.backlog_bytes = 0  #: Of blobs that only unfinished tasks still need.
         self._extents, self._shelf = extents, shelf
         self._allocator = Allocator(pack)
         self._count = 1
         self._backlog: set[int] = set()
-        self._spare: dict[int, int] = {}  # Unused blobs and their sizes, oldest first.
-        self._spare_bytes = 0
+        self._spares = _Spares(_SPARE_BYTES)
+        # An edit further on in a resumed script may need any blob of the skipped tasks.
+        self._skipped = _Spares(shelf.disk.free_bytes() // 2)
 
     def put(self, part: Part) -> None:
         extent = self._allocator.place(part)
@@ -54,7 +78,8 @@ class Blobs(Table):
 
     def acquire(self, blob: int) -> None:
         self.references[-blob] += 1
-        self._spare_bytes -= self._spare.pop(blob, 0)
+        self._spares.discard(blob)
+        self._skipped.discard(blob)
 
     def drop(self, blob: int) -> None:
         """The script can no longer name the blob."""
@@ -70,19 +95,9 @@ class Blobs(Table):
         if blob in self._backlog:
             self._backlog.remove(blob)
             self.backlog_bytes -= self._size(blob)
-        if not self.keep_all:
-            self._spare[blob] = max(self._size(blob), _MIN_CHARGE_BYTES)
-            self._spare_bytes += self._spare[blob]
-            if self._spare_bytes > _SPARE_BYTES:
-                self._erase_oldest()
+        for old in (self._skipped if self.resuming else self._spares).add(blob, self._size(blob)):
+            self._shelf.erase(self._extents[self.extent[-old]])
+            self._extents.references[self.extent[-old]] = FREED
 
     def _size(self, blob: int) -> int:
         return self._extents.size[self.extent[-blob]]
-
-    def _erase_oldest(self) -> None:
-        for blob in list(self._spare):
-            self._spare_bytes -= self._spare.pop(blob)
-            self._shelf.erase(self._extents[self.extent[-blob]])
-            self._extents.references[self.extent[-blob]] = FREED
-            if self._spare_bytes <= _SPARE_BYTES // 2:
-                return

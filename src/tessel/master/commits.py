@@ -244,9 +244,10 @@ class Commits:
         unit.stage = Stage.RECORDING
         self._close(unit)
         batch, lineage, columns = self._ledger.batch, self._lineage, self._graph.tasks
-        tasks, redone = unit.tasks, []
+        tasks, again, redone = unit.tasks, [], []
         if revived := lineage.revived:
-            redone = [(task, lineage.unchecked_outputs(task)) for task in tasks if task in revived]
+            again = [task for task in tasks if task in revived]
+            redone = lineage.vouch(again)
             tasks = [task for task in tasks if task not in revived]
         fingerprints = gather(columns.fingerprint, tasks)
         if unit.failed:
@@ -257,7 +258,7 @@ class Commits:
                 tasks, fingerprints, *places, redone, unit.numbers.start, unit.extents, unit.stored
             )
         )
-        self._ledger.then(partial(self._done, unit, [task for task, _ in redone]))
+        self._ledger.then(partial(self._done, unit, again))
 
     def _done(self, unit: Unit, redone: list[int]) -> None:
         graph, versions = self._graph, self._graph.versions

@@ -337,6 +337,8 @@ class Copies:
                 self._forget(pack, host)
                 self.changed(pack)
             self._drained.add(host)
+            if self.caretaker:
+                host.send(Free([e for pack in packs for e in self._live(pack)], [], 0))
             host.send(Vacate())
 
     def _retry_waiting(self) -> None:

@@ -11,6 +11,7 @@ from functools import partial
 
 from tessel.master.copies import Copies
 from tessel.master.graph import Graph
+from tessel.master.hosts import Halt
 from tessel.master.lineage import Lineage
 from tessel.master.tables import DONE, FAILED
 from tessel.store.shelf import Shelf
@@ -71,6 +72,8 @@ class Deliveries:
 
     def answer(self, now: float) -> list[int]:
         """Send the values that can be sent. Return the requests that this completes."""
+        if error := self._transfers.write_error:
+            raise Halt(f"cannot write to TMPDIR ({error}). Make room, and run the same command.")
         self._now = now
         finished = [request for request in self.requests if self._advance(request)]
         for request in finished:
@@ -194,8 +197,6 @@ class Deliveries:
 
     def _pulled(self, extent: int, missing: list[Extent]) -> None:
         del self._pulling[extent]
-        if self._transfers.write_error:
-            raise self._transfers.write_error
         if missing and any(extent in borrowed for borrowed in self._borrowed.values()):
             self._pulling[extent] = self._now + _RETRY_SECONDS
             self.doubt(extent)

@@ -22,6 +22,7 @@ _NOTICE_SECONDS = 5.0
 class _Group:
     members: list[int]
     unchecked: set[int]  # The members that have yet to run.
+    vouched: bool = False
 
 
 @dataclass
@@ -98,6 +99,15 @@ class Lineage:
         revived = self.revived
         return not revived or not any(revived[t].unchecked for t in tasks if t in revived)
 
+    def vouch(self, tasks: list[int]) -> list[tuple[int, list[int]]]:
+        """The first of a group to commit speaks for all, in case the master then dies."""
+        checked = set(tasks)
+        for group in {self.revived[task] for task in tasks}:
+            if not group.vouched:
+                group.vouched = True
+                checked.update(m for m in group.members if self.revived.get(m) is group)
+        return [(task, self.unchecked_outputs(task)) for task in sorted(checked)]
+
     def unchecked_outputs(self, task: int) -> list[int]:
         return [version for version in self._graph.outputs(task) if version not in self.expected]
 
@@ -149,7 +159,8 @@ class Lineage:
                 if not graph.blobs.exists(version):
                     raise Halt(
                         f"{graph.describe(task)} has to run again, and needs a value that only the"
-                        " script can supply. Run the same command again."
+                        " script can supply. Run the same command again. If this comes back,"
+                        " give TMPDIR more room, or use --fresh."
                     )
                 graph.blobs.acquire(version)
                 continue
@@ -174,5 +185,6 @@ class Lineage:
         )
         if small is not large:
             large.members += small.members
+            large.vouched = False
             large.unchecked |= small.unchecked
             self.revived.update({m: large for m in small.members if self.revived.get(m) is small})

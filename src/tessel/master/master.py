@@ -29,7 +29,7 @@ from tessel.wire.framing import Address, Message
 from tessel.wire.heads import JobRecord
 from tessel.wire.work import Define
 
-FULL_DISK_SECONDS = 60.0  #: With nothing done for this long because disks are full, the job stops.
+STUCK_SECONDS = 60.0
 _LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
 _TICK_SECONDS = 0.09
 _MAX_BLOB_BACKLOG_BYTES = 2 * 2**30
@@ -92,7 +92,7 @@ class Master:
         self._progress = script.Progress(1, [], 0)
         self._appended_at = self._reported_at = self._ticked_at = now
         self._awaited_notes = 0
-        self._full_since: tuple[float, int] | None = None  # And how many tasks were done then.
+        self._setbacks = now, now, -1  # The first and the latest, and the tasks done by then.
 
     def on_script(self, message: script.ToMaster) -> None:
         graph = self.graph
@@ -148,6 +148,13 @@ class Master:
                 self.dispatcher.on_returned(host, message, self.now)
                 if message.cause is nodes.Cause.FULL:
                     self._on_full_disk(f"{host.member.name}: {message.detail}")
+                elif message.missing and message.missing.pack not in self.copies.packs:
+                    address = "{}:{}".format(*self._spool.address)
+                    self._on_setback(
+                        f"node {host.member.name} cannot fetch the script's values from {address}."
+                        " Nodes must be able to connect to this machine, and nothing may remove"
+                        " Tessel's files from its TMPDIR."
+                    )
                 self.roster.refresh(host, self.now)
             case nodes.Stranded(pack):
                 self._writers.on_stranded(pack, self.now)
@@ -159,7 +166,10 @@ class Master:
             case nodes.Held():
                 self.copies.on_held(host, message, self.now)
             case nodes.Usage():
+                was_low = host.low_on_space
                 self.roster.on_usage(host, message, self.now)
+                if host.low_on_space and not was_low:
+                    self._writers.spare(host)
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
 
@@ -225,13 +235,21 @@ class Master:
         self._world.to_script(script.Answer(request))
 
     def _on_full_disk(self, detail: str) -> None:
-        if self._full_since is None or self._full_since[1] != self.commits.executed:
-            self._full_since = self.now, self.commits.executed
-        elif self.now - self._full_since[0] > FULL_DISK_SECONDS:
-            raise Halt(
-                f"the nodes' disks are full ({detail}), and nothing that could free space can run."
-                " Make room or add nodes, then run the same command to resume."
-            )
+        self._on_setback(
+            f"the nodes' disks are full ({detail}), and nothing that could free space can run."
+            " Make room or add nodes, then run the same command to resume."
+        )
+
+    def _on_setback(self, reason: str) -> None:
+        """Stop the job if setbacks keep coming, with nothing done or under way."""
+        now, executed = self.now, self.commits.executed
+        first, last, executed_then = self._setbacks
+        if executed != executed_then or now - last > STUCK_SECONDS / 2:
+            first = now
+        self._setbacks = first, now, executed
+        units = self.dispatcher.units.values()
+        if now - first > STUCK_SECONDS and all(unit.sent_at > first for unit in units):
+            raise Halt(reason)
 
     def _notify(self, text: str) -> None:
         self._world.to_script(script.Notice(text))

@@ -57,7 +57,7 @@ class Resume:
             if references[number] > 0:
                 extents.release(number)
         if self._end_task:
-            graph.recorded, graph.blobs.keep_all = self._compare, True
+            graph.recorded, graph.blobs.resuming = self._compare, True
 
     def _load_unit(self, unit: Done, epoch: int) -> None:
         tasks, versions = self._graph.tasks, self._graph.versions
@@ -98,7 +98,7 @@ class Resume:
         graph, tickets = self._graph, self._graph.tasks.ticket
         first = tickets[rows.start]
         if rows.start >= self._end_task and first >= self._end_version:
-            graph.recorded, graph.blobs.keep_all = None, False
+            graph.recorded, graph.blobs.resuming = None, False
             return None
         recorded = gather(graph.tasks.fingerprint, rows)
         owners = gather(graph.versions.producer, range(first, tickets[rows.stop]))

@@ -16,10 +16,18 @@ class Space:
         self.expected_bytes = 0  #: Of the units that nodes have.
         self._copies = copies
         self._capacity: dict[Host, int] = {}  # What the job could have on each, reserves apart.
+        self._low: set[Host] = set()
         self._total = 0
 
     @property
+    def cramped(self) -> bool:
+        """Whether new outputs could not be stored twice without some node's reserve."""
+        return bool(self._low) and len(self._capacity) - len(self._low) < 2
+
+    @property
     def tight(self) -> bool:
+        if self.cramped:
+            return True
         used = max(self.stored_bytes, 2 * self._copies.live_bytes)
         return (
             bool(self._capacity) and used + _COPIES_IN_FLIGHT * self.expected_bytes >= self._total
@@ -32,10 +40,12 @@ class Space:
 
     def set_room(self, host: Host, room: int) -> None:
         host.low_on_space = room < 0
+        (self._low.add if room < 0 else self._low.discard)(host)
         self._total -= self._capacity.get(host, 0)
         self._capacity[host] = host.stored_bytes + max(room, 0)
         self._total += self._capacity[host]
 
     def leave(self, host: Host) -> None:
         self.set_stored(host, 0)
+        self._low.discard(host)
         self._total -= self._capacity.pop(host, 0)

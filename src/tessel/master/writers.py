@@ -50,8 +50,8 @@ class Writers:
         return True
 
     def wrote(self, host: Host, extents: list[Extent]) -> None:
-        writing = self._writing[host]
-        if writing.pack.number == extents[-1].pack:
+        writing = self._writing.get(host)
+        if writing and writing.pack.number == extents[-1].pack:
             writing.size += sum([extent.size for extent in extents])
             if writing.size > _MAX_BYTES or extents[-1].offset > _MAX_LOG_BYTES:
                 writing.due = True
@@ -84,9 +84,13 @@ class Writers:
             del self._unsealed[number]
             pack = self._copies.packs[number]
             pack.sealed = pack.untidy = True
+        self.spare(host)
+        return [self._copies.packs[number] for number in orphans]
+
+    def spare(self, host: Host) -> None:
+        """Have those who write to the host choose their partners again."""
         for writing in self._writing.values():
             writing.due |= writing.partner is host
-        return [self._copies.packs[number] for number in orphans]
 
     def join(self, newcomer: Host) -> None:
         for host, writing in self._writing.items():

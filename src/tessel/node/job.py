@@ -16,6 +16,7 @@ class JobData:
         self.shelf = Shelf(disk)
         self.transfers = Transfers(job, self.shelf, network)
         self.epoch, self.position = disk.load_mark()
+        self.released = False  #: A caretaker has found that the ledger needs none of it.
         # Packs that a master has settled. A writer that it gave up on may still be sending.
         self._sealed: set[int] = set()
 

@@ -1,5 +1,6 @@
 """A node's decisions, apart from its sockets, files and processes: who may do what to which job."""
 
+import logging
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
@@ -12,6 +13,9 @@ from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
 from tessel.wire.framing import ProtocolError
 from tessel.wire.heads import Member, NodeStatus
+from tessel.wire.work import LARGE_BYTES
+
+log = logging.getLogger(__name__)
 
 
 class Machine(Protocol):
@@ -52,8 +56,10 @@ class Node:
                 session.on_message(message)
         elif line in self._caretakers and isinstance(message, wire.Hold):
             self._caretakers[line].hold(message, line.send, trim=False)
+        elif line in self._caretakers and isinstance(message, wire.Free):
+            self._caretakers[line].free(message)
         elif line in self._caretakers and isinstance(message, wire.Vacate):
-            self._caretakers[line].vacate()
+            self._caretakers[line].released = True
         else:
             raise ProtocolError(
                 f"{type(message).__name__} from a peer that is not the job's master"
@@ -79,31 +85,39 @@ class Node:
 
     def status(self) -> NodeStatus:
         sent = self._sent_bytes + sum(data.transfers.sent_bytes for data in self._jobs.values())
-        return NodeStatus(self._stored_bytes(), sent, self._cores.busy_cores, list(self._jobs))
+        needed = sum(data.shelf.stored_bytes for data in self._jobs.values() if not data.released)
+        return NodeStatus(needed, sent, self._cores.busy_cores, list(self._jobs))
 
     def _stored_bytes(self) -> int:
         return sum(data.shelf.stored_bytes for data in self._jobs.values())
 
-    def _data(self, job: str) -> JobData:
-        if job not in self._jobs:
-            self._jobs[job] = JobData(job, self._machine.open_disk(job), self._network)
+    def _data(self, job: str) -> JobData | None:
+        """Return None if the job has finished, or if there isn't even room for its folder."""
+        if job not in self._jobs and job not in self._finished:
+            try:
+                self._jobs[job] = JobData(job, self._machine.open_disk(job), self._network)
+            except OSError as error:
+                log.warning("cannot take job %s: %s", job, error)
+                return None
             self._jobs[job].transfers.tick(self._now)
-        return self._jobs[job]
+        return self._jobs.get(job)
 
     def _serve_peer(self, line: Line, message: wire.Read | wire.Keep) -> None:
-        answer = partial(_reply, line, message.request)
-        if message.job in self._finished:
+        answer, data = partial(_reply, line, message.request), self._data(message.job)
+        if data is None:
             answer(None)
         elif isinstance(message, wire.Read):
-            self._data(message.job).transfers.serve(message, answer)
+            data.transfers.serve(message, answer)
         else:
-            self._data(message.job).keep(message, answer)
+            data.keep(message, answer)
+            if any(extent.size >= LARGE_BYTES for extent in message.extents):
+                self._report(self._sessions.values())  # The next tick may be too late.
 
     def _attach(self, line: Line, attach: wire.Attach) -> None:
-        if attach.job in self._finished or attach.node != self._name:
+        data = self._data(attach.job)
+        if data is None or attach.node != self._name:
             line.close()
             return
-        data = self._data(attach.job)
         if attach.setup is None and any(other.data is data for other in self._sessions.values()):
             line.close()  # The job has a master, which would never learn of a caretaker's copies.
             return
@@ -114,6 +128,8 @@ class Node:
             line.close()
         else:
             self._disconnect(data)
+            log.info("job %s of %s attached, in epoch %d", attach.job, attach.user, attach.epoch)
+            data.released = False
             data.obey(attach.epoch, data.position)
             self._sessions[line] = Session(
                 attach,

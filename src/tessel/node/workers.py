@@ -52,7 +52,7 @@ class _Worker:
 
 class WorkerPool:
     def __init__(self, session: Session, root: Path) -> None:
-        self._session, self._root = session, root
+        self._session, self._root, self._folder = session, root, root
         self._loop = asyncio.get_running_loop()
         self._definitions: list[Define] = []
         self._numbers = itertools.count()
@@ -96,6 +96,7 @@ class WorkerPool:
     def _fork(self) -> _Worker:
         control = self._control or self._start_template()
         worker = _Worker(next(self._numbers))
+        (self._folder / str(worker.number)).mkdir()
         ours, theirs = socket.socketpair()
         # If the template has died, reading its socket will tell.
         with theirs, contextlib.suppress(ConnectionError):
@@ -122,7 +123,7 @@ class WorkerPool:
     def _start_template(self) -> socket.socket:
         setup = self._session.attach.setup
         assert setup is not None
-        folder = Path(tempfile.mkdtemp(dir=self._root))
+        folder = self._folder = Path(tempfile.mkdtemp(dir=self._root))
         (folder / "setup").write_bytes(msgspec.msgpack.encode(setup))
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:

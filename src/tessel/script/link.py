@@ -6,12 +6,13 @@ messages. Nothing here knows what a value means: see `tessel.wire.work` for vers
 """
 
 import itertools
+import shutil
 import socket
 import subprocess
 import sys
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
@@ -83,8 +84,8 @@ class Link:
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
         #: only after the last `submit` that reads it. Safe in `__del__` and on any thread.
         self.drop: Callable[[int], None] = self._dropped.append
-        self._kinds, self._sites = itertools.count(), itertools.count()
-        self._blobs, self._requests = itertools.count(-1, -1), itertools.count()
+        self._sent: Counter[type] = Counter()
+        self._requests = itertools.count()
         self._window, self._taken, self._released = window, 0, 0
         self._flush_at = 0  # The value of `_taken` at which the batch must leave.
         self._ready: wire.Ready | None = None
@@ -119,21 +120,17 @@ class Link:
 
     def define(self, kind: Kind) -> int:
         """Introduce a task function, and return its number."""
-        number = next(self._kinds)
-        self._send(Define(number, kind))
-        return number
+        return self._send(Define(self._sent[Define], kind))
 
     def site(self, file: str, line: int) -> int:
         """Introduce a line that calls tasks, and return its number."""
-        self._send(wire.Site(file, line))
-        return next(self._sites)
+        return self._send(wire.Site(file, line))
 
     def put(self, buffers: Sequence[Buffer]) -> int:
         """Snapshot the joined buffers as a blob, and return its number, to be dropped in time."""
         part = make_part(buffers, self.ready().spool)
-        self._send(wire.Put(part))
         self._flush_at = 0  # Blobs count against the window too, so look at it again.
-        return next(self._blobs)
+        return -1 - self._send(wire.Put(part))
 
     def submit(
         self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int
@@ -146,16 +143,16 @@ class Link:
         """
         if self._taken >= self._flush_at:
             self._make_room()
-        if len(arguments) > MAX_ARGUMENT_BYTES:
+        size = len(arguments)
+        if size > MAX_ARGUMENT_BYTES:
             raise ValueError(f"a call's arguments are limited to {MAX_ARGUMENT_BYTES} bytes")
-        calls = self._calls
-        calls.append((kind, site, arguments, inputs, outputs))
-        ticket = self.next_ticket
+        cost = _FIXED_COST + size + INPUT_BYTES * len(inputs) + _OUTPUT_COST * outputs
+        # A signal handler can raise only after a call, so none can come between these lines.
+        calls, ticket = self._calls, self.next_ticket
         self.next_ticket = ticket + outputs + 1
         self.submitted += 1
-        self._taken += (
-            _FIXED_COST + len(arguments) + INPUT_BYTES * len(inputs) + _OUTPUT_COST * outputs
-        )
+        self._taken += cost
+        calls.append((kind, site, arguments, inputs, outputs))
         if len(calls) == 1:
             self._unsent.set()
         return ticket
@@ -212,18 +209,13 @@ class Link:
                 raise
         finally:
             self._channel.socket.shutdown(socket.SHUT_RDWR)
-            self._master.wait()
+            if self._master.wait() and self._ready:
+                shutil.rmtree(self._ready.spool, ignore_errors=True)
         return self._summary
 
     def flush(self) -> None:
         """Send the calls and drops that are waiting for a batch."""
-        with self._sending:
-            # Drops are taken first, so that none can overtake a call that reads its version.
-            dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
-            calls = self._calls[:]
-            del self._calls[: len(calls)]
-            if calls or dropped:
-                self._send(wire.Submit(calls, dropped))
+        self._send(None, after_batch=True)
 
     def _make_room(self) -> None:
         self.flush()
@@ -234,8 +226,7 @@ class Link:
         self._flush_at = min(self._taken + _BATCH_BYTES, self._released + self._window)
 
     def _ask(self, message: Message, request: int) -> None:
-        self.flush()
-        self._send(message)
+        self._send(message, after_batch=True)
         self._wait(lambda: request in self._answered)
         self._answered.remove(request)
 
@@ -251,16 +242,29 @@ class Link:
         if not condition():
             raise JobStopped(self._stopped)
 
-    def _send(self, message: Message) -> None:
+    def _send(self, message: Message | None, *, after_batch: bool = False) -> int:
+        """Return how many messages of this type went before, which is how both ends number them."""
         with self._sending:
+            before = self._sent[type(message)]
             try:
-                self._channel.send(message)
+                self._sent[type(message)] = before + 1
+                messages = self._take_batch() if after_batch else []
+                self._channel.send(*messages, *filter(None, [message]))
             except ConnectionError:
-                return  # The master has gone. The next wait says why.
-            except KeyboardInterrupt:
-                # Half a frame may have left, so nothing more can follow it.
+                pass  # The master has gone. The next wait says why.
+            except BaseException as error:
+                # Calls or half a frame may be lost, and the two ends would number the rest apart.
+                self._stopped = f"{error!r} cut a message short; run the same command to resume"
                 self._channel.socket.shutdown(socket.SHUT_RDWR)
                 raise
+        return before
+
+    def _take_batch(self) -> list[Message]:
+        # Drops are taken first, so that none can overtake a call that reads its version.
+        dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
+        calls = self._calls[:]
+        del self._calls[: len(calls)]
+        return [wire.Submit(calls, dropped)] if calls or dropped else []
 
     def _flush_when_idle(self) -> None:
         while self._stopped is None:

@@ -15,6 +15,7 @@ from typing import TypeVar
 
 from tessel.store.layout import PAGE_BYTES, pages
 from tessel.store.parts import checksum_all
+from tessel.wire.connection import pulse
 from tessel.wire.nodes import Extent
 from tessel.wire.work import LARGE_BYTES
 
@@ -49,6 +50,9 @@ class Disk:
         stems = (name.partition(".")[0] for name in os.listdir(self._folder))
         return {int(stem) for stem in stems if stem.isdigit()}
 
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self._folder).free
+
     def usage(self, packs: Collection[int]) -> dict[int, int]:
         """Return the bytes that each of the packs takes."""
         used = dict.fromkeys(packs, 0)
@@ -63,6 +67,7 @@ class Disk:
         return self._log(extent.pack), extent.offset
 
     def write(self, extent: Extent, position: int, data: bytes) -> None:
+        pulse()
         path, offset = self.locate(extent)
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
@@ -183,6 +188,7 @@ class Disk:
 
     def _unlink(self, path: str) -> None:
         """Remove the name now. Freeing the blocks is slow, and waits for the last close."""
+        pulse()
         self._named.discard(path)
         with contextlib.suppress(FileNotFoundError):
             descriptor = os.open(path, os.O_RDONLY)

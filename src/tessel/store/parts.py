@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import resource
 import tempfile
 import weakref
 from collections.abc import Iterable, Sequence
@@ -15,8 +16,6 @@ from tessel.wire.work import LARGE_BYTES, Part
 
 Buffer = bytes | bytearray | memoryview  #: Flat, with one byte an item.
 
-# Each mapping keeps a descriptor open, and a script's process is often allowed only 1,024.
-_MAX_MAPPINGS = 256
 _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 checksum = xxhash.xxh3_64_intdigest
@@ -69,7 +68,7 @@ def read_private(path: str, start: int, size: int) -> memoryview:
     Large ranges are mapped, not copied. A range that starts an extent is aligned to 64 bytes.
     """
     with open(path, "rb", buffering=0) as file:
-        if size >= LARGE_BYTES and len(_mappings) < _MAX_MAPPINGS:
+        if size >= LARGE_BYTES and _may_map():
             mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
             _mappings.add(mapping)
             return memoryview(mapping)[start : start + size]
@@ -81,3 +80,8 @@ def read_private(path: str, start: int, size: int) -> memoryview:
         ):
             filled += count
         return view
+
+
+def _may_map() -> bool:
+    """Each mapping keeps a descriptor open, and a process is often allowed only 1,024."""
+    return len(_mappings) < resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4

@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import sys
 import traceback
 from collections.abc import Coroutine
 from typing import Any, NoReturn
@@ -14,14 +13,10 @@ def _crash(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     error = context.get("exception")
     if error is None or "transport" in context:  # The network's errors close their connection.
         return
-    traceback.print_exception(error)
-    _exit(70)
-
-
-def _exit(status: int) -> NoReturn:
-    # Members are built to be killed, so there is nothing to wait for, least of all a stuck disk.
-    sys.stderr.flush()
-    os._exit(status)
+    try:
+        traceback.print_exception(error)
+    finally:  # The log may be on the very disk that failed.
+        os._exit(70)
 
 
 def run_and_exit(main: Coroutine[Any, Any, None]) -> NoReturn:
@@ -30,7 +25,8 @@ def run_and_exit(main: Coroutine[Any, Any, None]) -> NoReturn:
     async def guarded() -> None:
         asyncio.get_running_loop().set_exception_handler(_crash)
         await main
-        _exit(0)
+        # Members are built to be killed, so there is nothing to wait for, least of all a disk.
+        os._exit(0)
 
     uvloop.run(guarded())
     raise AssertionError("unreachable")

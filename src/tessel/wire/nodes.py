@@ -95,7 +95,11 @@ class Free(Message):
 
 
 class Vacate(Message):
-    """To a draining node: all that it has of the job is safe elsewhere, so erase it."""
+    """To a draining node: all that the sender knows it to have of the job is safe elsewhere.
+
+    From a master, that is everything, and the node erases it. From a caretaker it only ends the
+    wait: a paused master may yet commit what the ledger lacks.
+    """
 
 
 class Discard(Message):

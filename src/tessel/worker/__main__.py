@@ -85,7 +85,6 @@ class Template:
             for sock in self._node, self._wake, self._waker:
                 sock.close()
             folder = self._folder / str(worker)
-            folder.mkdir()
             Worker(socket.socket(fileno=descriptor), folder, self._folder).serve()
         except BaseException:
             traceback.print_exc()

@@ -38,7 +38,7 @@ class Worker:
         self._channel = Channel(node, Define | Work)
         self._executor = Executor(folder)
         self._outbox = str(outbox)
-        self._verified: set[tuple[str, int]] = set()
+        self._trusted: dict[str, float] = {}
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()
@@ -66,7 +66,7 @@ class Worker:
                     unit.current = index
                 return unit.current == index
 
-        inputs = Inputs(body, work.extents, self._verified)
+        inputs = Inputs(body, work.extents, self._trusted)
         try:
             try:
                 seconds, failed = self._executor.run(

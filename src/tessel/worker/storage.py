@@ -1,14 +1,15 @@
 """A unit's view of the node's store: where its inputs are, and where its outputs go."""
 
 import math
-import os
+import time
 from collections.abc import Sequence
 
 from tessel.store.parts import Buffer, checksum, make_part, move_to_part, read_private, remove_files
 from tessel.wire.work import LARGE_BYTES, SMALL_BYTES, Body, Part, Stored
 
+_COSTLY_BYTES, _TRUST_SECONDS = 64 * 2**20, 5.0
 _MAX_REMEMBERED = 4096
-_MAX_MESSAGE_BYTES = 16 * 2**20  # Past this, even modest outputs reach the node as files.
+_MAX_MESSAGE_BYTES = 128 * 2**20  # Past this, even modest outputs reach the node as files.
 
 
 class CorruptInput(BaseException):
@@ -22,10 +23,10 @@ class Inputs:
     """The stored versions that a unit reads."""
 
     def __init__(
-        self, body: Body, extents: list[tuple[str, int]], verified: set[tuple[str, int]]
+        self, body: Body, extents: list[tuple[str, int]], trusted: dict[str, float]
     ) -> None:
         self._inline, self._places, self._extents = body.inline, body.places, extents
-        self._verified = verified  # Large files that this process has checked already.
+        self._trusted = trusted  # Files that this process has checked, and until when that counts.
 
     def identity(self, version: int) -> tuple[int, int]:
         """Return a key for caches. A version's number is not one: a lost attempt may differ."""
@@ -40,16 +41,16 @@ class Inputs:
         extent, start, size, expected = self._places[version]
         path, offset = self._extents[extent]
         try:
-            file = (path, os.stat(path).st_ctime_ns) if size >= LARGE_BYTES else None
             view = read_private(path, offset + start, size)
         except (FileNotFoundError, ValueError) as error:  # ValueError: the file is empty.
             raise CorruptInput(extent) from error
-        if len(view) != size or (file not in self._verified and checksum(view) != expected):
+        trusted = size >= LARGE_BYTES and time.monotonic() < self._trusted.get(path, 0.0)
+        if len(view) != size or not (trusted or checksum(view) == expected):
             raise CorruptInput(extent)
-        if file:
-            if len(self._verified) > _MAX_REMEMBERED:
-                self._verified.clear()
-            self._verified.add(file)
+        if size >= _COSTLY_BYTES and not trusted:
+            if len(self._trusted) > _MAX_REMEMBERED:
+                self._trusted.clear()
+            self._trusted[path] = time.monotonic() + _TRUST_SECONDS
         return view if size > SMALL_BYTES else bytes(view)
 
 
