@@ -21,5 +21,10 @@ inside its unit has none. The options:
 A lost extent stays live in the ledger until its replacement is done. Otherwise a job that stops on an
 irreproducible task would tell the returning node to erase the only copy.
 
-One case is wasteful. If the master dies between the commits of a group's members, the later ones look
-older than their input on resume, and run again with all that follows them.
+**A fault that was first excused.** If the master died between the commits of a group's members, the
+later ones looked older than their input on resume, and ran again with all that followed them. The
+simulator flagged it (seed 8999), and it was taken for mere waste, so the checker was taught to allow
+it. Review showed otherwise: no checksum is compared on that path, so a random task further on could
+differ from what the earlier run had synced. The first member to commit now vouches for all, and the
+checker is stricter than it first was. With the master killed at those moments, 5 of 300 seeds failed
+before, and 0 of 1,000 after.
