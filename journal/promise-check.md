@@ -59,13 +59,13 @@ tasks again, so with random tasks a resume could show other values, or stop.
 | 10 | About 1 resume in 20 runs done tasks again. | Reference counts, and so garbage, shaped a call's arguments. | 240bfcc, 2b1fa04; old garbage can still do it once collections pass their time budget |
 | 11 | After a power cut, a resume is refused. | The log lost the line of a file set aside a second time. | a06fd3e |
 | 12 | After a power cut, a `WriteDir` task and all after it run again. | The published folder and its log lines are not synced, so it is probably taken for the user's, and read. | **open** |
-| 13 | With only old disks left, a resumed job waits for ever, with nothing running. | Unknown; lineage was remaking lost outputs. Seen once, at 1d0e70a. | **open** |
+| 13 | With only old disks left, a resumed job waits for ever, with nothing running. | Unknown; lineage was remaking lost outputs. Seen once, at 1d0e70a, by `test_the_only_disks_left_are_old`; 8 later tries did not repeat it. | **open** |
 
 Bugs 6, 7, 11 and 12 showed only under real loss of power.
 
 ## Counts
 
-On one machine. Earlier runs, which found the bugs above, had about 1,900 more faults.
+On one machine. Earlier runs, which found the bugs above, had over 1,500 more faults.
 
 | Commit | Options | Faults | Jobs | Runs | Attempts | Extents audited | Seconds | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -76,8 +76,8 @@ On one machine. Earlier runs, which found the bugs above, had about 1,900 more f
 The short check, with the doctored histories, takes 52 s on two cores.
 
 On virtual machines: three heads with etcd and TLS, one machine for the scripts, and the rest nodes.
-Rounds 1, 3 and 4 had one seeded plan of 38 faults: 17 losses of power (of one node or head, of all
-nodes, all heads, the scripts' machine, or everything), 18 partitions and 3 pauses. Round 2 destroyed
+Rounds 1, 3 and 4 had one seeded plan of 38 faults: 18 losses of power (of one node or head, of all
+nodes, all heads, the scripts' machine, or everything), 17 partitions and 3 pauses. Round 2 destroyed
 three nodes and a head, replaced the head, and had 4 losses of power, 2 partitions, a lossy link and a
 slow disk; it left out moves to another folder, because bug 5 was open.
 
