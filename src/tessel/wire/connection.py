@@ -12,9 +12,11 @@ import logging
 import os
 import socket
 import ssl
+import time
+import weakref
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, cast
+from typing import Any, ClassVar, cast
 
 from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
 
@@ -145,6 +147,8 @@ class Connection(asyncio.Protocol):
         self._writable.set()
 
     def _open(self) -> None:
+        if self._key is not None:
+            _Pulse.connections.add(self)
         self._on_open(self)
         self.opened.set()
 
@@ -187,6 +191,20 @@ class Connection(asyncio.Protocol):
         if self._handshake is None:
             self.send(KeepAlive())
         self._loop.call_later(KEEP_ALIVE_SECONDS, self._beat)
+
+
+class _Pulse:
+    connections: ClassVar[weakref.WeakSet[Connection]] = weakref.WeakSet()
+    due = 0.0
+
+
+def pulse() -> None:
+    """Call often during work that may keep the event loop busy, so as not to be taken for dead."""
+    if time.monotonic() >= _Pulse.due:
+        _Pulse.due = time.monotonic() + KEEP_ALIVE_SECONDS
+        for connection in _Pulse.connections:
+            connection.send(KeepAlive())
+            connection.flush()
 
 
 OnOpen = Callable[[Connection], None]

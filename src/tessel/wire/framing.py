@@ -78,10 +78,12 @@ class Channel:
         self.socket = sock
         self._reader = FrameReader(expected)
 
-    def send(self, message: Message) -> None:
-        frame = bytearray()
-        append_frame(frame, message)
-        self.socket.sendall(frame)
+    def send(self, *messages: Message) -> None:
+        frames = bytearray()
+        for message in messages:
+            append_frame(frames, message)
+        if frames:
+            self.socket.sendall(frames)
 
     def __iter__(self) -> Iterator[Any]:
         """Yield messages until the other end closes."""
