@@ -10,9 +10,9 @@ from functools import partial
 from tests.simulator.world import simulate
 
 
-def attempt(nodes, seed):
+def attempt(options, seed):
     try:
-        world = simulate(seed, nodes)
+        world = simulate(seed, options.nodes, options.faults)
     except Exception as error:
         frame = traceback.extract_tb(error.__traceback__)[-1]
         return seed, f"{frame.name}:{frame.lineno} {type(error).__name__} {str(error)[:90]}", None
@@ -26,11 +26,12 @@ def main():
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--nodes", type=int, help="default: 2 to 6, by seed")
     parser.add_argument("--jobs", type=int, help="processes; default: one a core")
+    parser.add_argument("--faults", nargs="+", default=(), help="only these, such as kill_node")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
     total, failures = Counter(), {}
     with ProcessPoolExecutor(options.jobs) as pool:
-        for seed, failure, tally in pool.map(partial(attempt, options.nodes), seeds):
+        for seed, failure, tally in pool.map(partial(attempt, options), seeds):
             total.update(tally)
             if failure:
                 failures.setdefault(failure, []).append(seed)

@@ -4,7 +4,7 @@ from collections import Counter
 
 
 class Faults:
-    def __init__(self, world):
+    def __init__(self, world, only=()):
         self._world, self._random = world, world.random
         self.active = 0
         self.counts = Counter()
@@ -12,6 +12,8 @@ class Faults:
         self._busy = set()
         everything = [getattr(self, name) for name in dir(self) if name.startswith("fault_")]
         self._menu = self._random.sample(everything, self._random.randint(1, len(everything)))
+        if only:
+            self._menu = [getattr(self, f"fault_{name}") for name in only]
 
     def begin(self, seconds):
         count = self._random.choice([1, 3, 8, 20]) + len(self._world.nodes) // 50
@@ -51,7 +53,6 @@ class Faults:
         world.start_node(name)
 
     def _damage(self, name, harm):
-        self._world.has_damaged = True
         yield from self._outage(name, harm, silently=self._random.random() < 0.5)
 
     def _cut(self, *links):
@@ -87,11 +88,21 @@ class Faults:
         yield self._spell()
         yield from self._damage(name, lambda drive: drive.restore(snapshot))
 
+    def fault_all_disks_old(self, name):
+        world = self._world
+        snapshots = {other: drive.snapshot() for other, drive in world.drives.items()}
+        yield self._spell()
+        for other in [other for other in world.nodes if other == name or other not in self._busy]:
+            world.nodes[other].kill()
+            with world.checker.damaging():
+                world.drives[other].restore(snapshots[other])
+            world.start_node(other)
+
     def fault_corrupt_disk(self, name):
         yield from self._damage(name, lambda drive: drive.corrupt(self._random))
 
     def fault_rot(self, name):
-        self._world.has_damaged = self.rot_unnoticed = True
+        self.rot_unnoticed = True
         with self._world.checker.damaging():
             self._world.drives[name].corrupt(self._random)
         yield 0

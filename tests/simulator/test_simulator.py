@@ -22,6 +22,13 @@ def test_the_promises_hold_through_random_faults(first):
     assert "finished" in outcomes
 
 
+@pytest.mark.parametrize("first", range(0, 40, 10))
+def test_lost_outputs_are_made_again_or_the_job_stops(first):
+    faults = "all_disks_old", "rot", "kill_master"
+    worlds = [simulate(seed, faults=faults) for seed in range(first, first + 10)]
+    assert any(world.checker.data_destroyed for world in worlds)
+
+
 def test_a_returning_node_keeps_the_only_copy_of_what_three_others_lack():
     extents = Extents()
     copies, sent = Copies(extents, ("master", 0)), []

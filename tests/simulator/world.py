@@ -28,7 +28,7 @@ _CALM_SECONDS = 600.0
 
 
 class World:
-    def __init__(self, seed, folder, nodes=None):
+    def __init__(self, seed, folder, nodes=None, faults=()):
         self.random = random.Random(seed)
         self.folder, self.clock = Path(folder), Clock()
         count = nodes or self.random.choice([2, 3, 4, 6])
@@ -37,7 +37,6 @@ class World:
         self.tick_seconds = 0.1 if count < 100 else 1.0
         self.listeners, self.programs, self.nodes = {}, {}, {}
         self.cuts, self.slow = Counter(), Counter()
-        self.has_damaged = False
         self.heads, self.checker = Heads(self), Checker(self)
         self.drives = {str(n): Drive(self.folder / str(n)) for n in range(count)}
         self._ports = itertools.count(1)
@@ -49,7 +48,7 @@ class World:
         )
         self.run = self.caretaker = None
         self.store_bytes = self.random.choice([50_000, 10**9, 10**9])
-        self.faults = Faults(self)
+        self.faults = Faults(self, faults)
 
     def latency(self, process):
         return self.random.expovariate(1) * (0.05 if self.slow[process.name] else 0.001)
@@ -129,8 +128,8 @@ def scaled_down():
         yield
 
 
-def simulate(seed, nodes=None):
+def simulate(seed, nodes=None, faults=()):
     with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
-        world = World(seed, folder, nodes)
+        world = World(seed, folder, nodes, faults)
         world.outcome = world.play()
         return world

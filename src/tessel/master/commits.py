@@ -169,7 +169,7 @@ class Commits:
             lineage.give_up(unit.tasks[-1], "failed")
         for version, _, _, _, checksum in unit.stored:
             lineage.check(version, checksum)
-        # An output that was never lost stays where it is.
+        # A report that was never lost stands.
         unit.stored = [stored for stored in unit.stored if not versions.extent[stored[0]]]
         for task in unit.tasks:
             if task in lineage.revived:

@@ -47,6 +47,8 @@ class Graph:
         self.released = 0  #: Bytes of the window.
         self.reporting: list[int] = []  #: A heap of the tasks that printed or failed.
         self.crashes: dict[int, str] = {}
+        #: Versions that lineage made again with no checksum to compare, and in which epoch.
+        self.remade: dict[int, int] = {}
         self._settled = 1
 
         #: Called when a task becomes ready, other than by being submitted.
@@ -55,6 +57,8 @@ class Graph:
         self.on_chained: Callable[[int], None] = lambda task: None
         #: Called when a new task reads a version that was freed or never stored.
         self.on_gone: Callable[[int], None] = lambda version: None
+        #: Called when a skipped task read a version that has been remade since.
+        self.on_unproven: Callable[[int], None] = lambda task: None
         #: While an earlier run's records go on: given a batch's rows and fingerprints before they
         #: replace those records, it returns a test of whether a call with its inputs is done.
         self.recorded: Callable[[range, list[int]], Skips | None] | None = None
@@ -256,6 +260,8 @@ class Graph:
         self.unfinished[self.tasks.kind[task]] -= 1
         if self.versions.size[self.tasks.ticket[task]]:
             heapq.heappush(self.reporting, task)
+        if self.remade and any(self.remade.get(v, 0) > self.tasks.epoch[task] for v in inputs):
+            self.on_unproven(task)
 
     def _link(self, edge: int, task: int, version: int) -> None:
         edges, last_edge = self.edges, self.versions.last_edge

@@ -41,7 +41,7 @@ class Lineage:
         self.absences: dict[int, _Absence] = {}  # By extent.
         self._replaced: dict[int, int] = {}  # Lost extents, kept in case their nodes come back.
         self._announced = False
-        graph.on_gone = self.need
+        graph.on_gone, graph.on_unproven = self.need, self._redo
 
     def await_extent(self, extent: int, version: int, now: float, task: int = 0) -> None:
         """No node in reach has the version. Park its reader until one does, or it is made again."""
@@ -65,20 +65,7 @@ class Lineage:
 
     def need(self, version: int) -> None:
         """Revive the done task behind an unavailable version."""
-        graph, versions = self._graph, self._graph.versions
-        if graph.tasks.state[versions.producer[version]] != DONE:
-            return
-        if not self._announced:
-            self._announced = True
-            producer = graph.describe(versions.producer[version])
-            self._notify(f"{producer} runs again: its output is needed, and is no longer stored")
-        todo = [(versions.producer[version], 0)]
-        while todo:
-            task, companion = todo.pop()
-            if graph.tasks.state[task] == DONE:
-                todo += self._revive(task)
-            if companion and task in self.revived:
-                self._join(task, companion)
+        self._redo(self._graph.versions.producer[version])
 
     def check(self, version: int, checksum: int) -> None:
         if self.expected.get(version, checksum) != checksum:
@@ -146,6 +133,22 @@ class Lineage:
             self.need(version)
         # Otherwise its task is on its way to the ledger, and we shall be asked again.
 
+    def _redo(self, first: int) -> None:
+        graph = self._graph
+        if graph.tasks.state[first] != DONE:
+            return
+        if not self._announced:
+            self._announced = True
+            producer = graph.describe(first)
+            self._notify(f"{producer} runs again: its output is needed, and is no longer stored")
+        todo = [(first, 0)]
+        while todo:
+            task, companion = todo.pop()
+            if graph.tasks.state[task] == DONE:
+                todo += self._revive(task)
+            if companion and task in self.revived:
+                self._join(task, companion)
+
     def _revive(self, task: int) -> list[tuple[int, int]]:
         """Return the tasks to revive next, each with the task whose group it must join, or 0."""
         graph, versions, state = self._graph, self._graph.versions, self._graph.tasks.state
@@ -169,11 +172,13 @@ class Lineage:
             if not versions.extent[version]:
                 more.append((versions.producer[version], 0 if versions.checksum[version] else task))
         for version in graph.outputs(task):
+            if versions.extent[version]:
+                # It may be lost too. Found out later, that would leave the group waiting on itself.
+                self._replaced[version] = graph.withdraw(version)
             if versions.checksum[version]:
                 self.expected[version] = versions.checksum[version]
             else:
-                # A recorded reader that the script has yet to submit again can't be skipped now.
-                versions.epoch[version] = self._epoch
+                graph.remade[version] = self._epoch
                 more += [(r, task) for r in graph.readers(version) if state[r] == DONE]
         graph.tasks.waiting[task] = missing
         graph.requeue(task)

@@ -77,8 +77,7 @@ class Resume:
             self._load_over(unit, epoch)
         for task, unchecked in unit.redone:
             tasks.epoch[task] = epoch
-            for version in unchecked:
-                versions.epoch[version] = epoch
+            self._graph.remade.update(dict.fromkeys(unchecked, epoch))
         for version, part, start, size, checksum in unit.stored:
             versions.extent[version], versions.start[version] = unit.first_extent + part, start
             versions.size[version], versions.checksum[version] = size, checksum
