@@ -28,3 +28,10 @@ it. Review showed otherwise: no checksum is compared on that path, so a random t
 differ from what the earlier run had synced. The first member to commit now vouches for all, and the
 checker is stricter than it first was. With the master killed at those moments, 5 of 300 seeds failed
 before, and 0 of 1,000 after.
+
+**Two more, from losing every disk at once.** A run on real processes hung with every disk put back in
+time. A new simulated fault reproduced it in 2 seeds of 1,200: a revived task kept its other outputs,
+one of those turned out to be lost too, and a member of its own group was waiting for it. A revived
+task now remakes all of its outputs. That exposed the next: a reader of a remade output that the
+resumed script had not yet submitted was run again as new, unchecked. It is now skipped, then revived
+and checked like the rest. After both, 2,500 such seeds pass.
