@@ -1,107 +1,76 @@
 """Outputs that share an object with an argument, as when a task returns its own parameter.
 
 Line by line, a change to the shared object shows on both sides. Here the two are copies. That is
-harmless until one of them changes while the script still has both, and then it is an error.
+harmless until one of them changes while the script still has the other, and then it is an error.
 
 Only the worker can tell that something is shared, so each call *lends* its mutable arguments until
 its report is in. A report of sharing makes a *link*, which is checked when the result is synced,
-and again at each barrier and at the end.
+and again at each barrier and at the end. A link ends when a writer reports that it has *released*
+the object, unchanged: it replaced the entry, or copied from it.
+
+By the time of a check the script may have dropped a side. Keeping every side would keep every
+version, so only the first calls of each site are *watched*: a side that a task writes is kept, one
+of the script's own leaves its last fingerprint, and chains of links are joined end to end.
 """
 
-import array
-import re
+import collections
 import weakref
-from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, NamedTuple
 
-from tessel.script.containers import ATOMS
+from tessel.script.copies import Chains, Contents, Copy, Link
 from tessel.script.future import Future, set_loan, set_value
-from tessel.script.kept import Keeper, Kept
+from tessel.script.kept import Keeper
 from tessel.script.link import Link as Line
+from tessel.script.loans import Handle, Loan, Watch, Watches, gone, own_fingerprint
 from tessel.script.plan import is_fixed, unwrap
 from tessel.script.sites import Site
-from tessel.values.codec import fingerprint
-from tessel.values.errors import TaskMisuse
-from tessel.values.kinds import parameter_name
-from tessel.values.members import mutable_objects
-from tessel.values.report import Shared
+from tessel.values import hooks
+from tessel.values.releases import MAX_FOLLOWED
+from tessel.values.report import Part, Shared, TaskReport
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
 
-#: Gives an object, or None once the script has let go of it.
-Handle = Callable[[], Any]
+__all__ = ["Aliases", "Loan"]
+
 _FIRST_PRUNE = 64
-_FRESH = True, False  # A result that was just fetched cannot have changed.
-
-
-def _gone() -> None:
-    return None
-
-
-class Loan:
-    """The arguments of one call, or of a run of calls from one site with the same ones."""
-
-    __slots__ = ("arguments", "keywords", "results", "site", "tickets", "written")
-
-    def __init__(self, site: Site, arguments: list[Handle], keywords: tuple[str, ...]) -> None:
-        self.site, self.arguments, self.keywords = site, arguments, keywords
-        self.tickets = array.array("q")  #: Only of calls that write.
-        self.results: list[Handle] = []  #: Only of a call that has several.
-        self.written: list[Handle] = []
-
-    def is_for(self, values: tuple[Any, ...]) -> bool:
-        if self.results or len(self.arguments) != len(values):
-            return False
-        for handle, value in zip(self.arguments, values):  # noqa: B905
-            if handle is _gone:
-                if type(value) not in ATOMS and not is_fixed(value):
-                    return False
-            elif handle() is not value:
-                return False
-        return True
-
-    def find(self, shared: Shared) -> Handle:
-        """Return the other side of what a worker reported."""
-        outputs = [*(self.results or [_gone]), *self.written]
-        if shared.partner is not None and shared.partner < len(outputs):
-            return outputs[shared.partner]
-        count = len(self.arguments) - len(self.keywords)
-        names = [parameter_name(self.site.function, position) for position in range(count)]
-        for name, argument in zip([*names, *self.keywords], self.arguments, strict=True):
-            if name == shared.parameter:
-                return argument
-        if found := re.fullmatch(r"the global `(\w+)`", shared.parameter):
-            value = getattr(self.site.function, "__globals__", {}).get(found[1])
-            return lambda: value
-        return _gone
-
-
-class Link(NamedTuple):
-    holder: Handle
-    source: Handle
-    shared: Shared
-    site: Site
-    version: int  #: A future with a version up to this one has not been written since the call.
-    may_lack: bool = False  #: The holder may have copied the object, or replaced it.
 
 
 class Aliases:
     def __init__(self, line: Line, waiter: "Waiter") -> None:
-        #: Site and sharing, by ticket. Filled on the link's thread.
-        self.reported: dict[int, tuple[Site, list[Shared]]] = {}
-        self.offers: set[int] = set()  #: Those whose sharing is with an accumulator's log.
-        self._line, self._waiter = line, waiter
-        self._keeper = Keeper(waiter.objects.references_to)
-        #: Loans to look at once settled: with a result that a task went on to use, or with None.
-        self._due: list[tuple[Loan, Handle | None, int]] = []
+        self.contents = Contents(line, waiter)
+        self._line = line
+        self._keeper = Keeper(waiter.objects.references_to, own_fingerprint)
+        self._watches, self._chains = Watches(self._keeper), Chains()
+        hooks.let_go, hooks.is_followed = self._keeper.sweep, self._keeper.is_watched
+        # These five are filled on the link's thread.
+        self._reported: dict[int, tuple[Site, list[Shared]]] = {}  # By ticket.
+        self._sharing_sites: set[Site] = set()
+        self._shared_fingerprints: set[int] = set()
+        self._releases: dict[int, list[tuple[int, int]]] = {}  # By ticket.
+        self._new_releases: collections.deque[int] = collections.deque()
+        self._due: list[Due] = []
         self._latest: dict[tuple[Site, int], Loan] = {}  # By the id of the first written object.
+        self._read: set[int] = set()  # Versions of the results among those due.
         self._links: list[Link] = []
+        #: The ticket of the last release, by a handle's id and a fingerprint.
+        self._released: dict[tuple[int, int], tuple[int, Handle]] = {}
         self._prune_at = _FIRST_PRUNE
         self._checking = False
-        self._read: set[int] = set()  # Versions of the results among those due.
-        #: Fingerprints of the objects inside a value, by its id, while the script is not running.
-        self.contents: dict[int, tuple[object, set[int], Iterator[int]]] = {}
+
+    def take_report(self, ticket: int, site: Site, report: TaskReport) -> None:
+        if report.shared:
+            self._reported[ticket] = site, report.shared
+            self._sharing_sites.add(site)
+            for shared in report.shared:
+                self._shared_fingerprints.update(*(part[:2] for part in shared.parts))
+        if report.released:
+            self._releases[ticket] = report.released
+            self._new_releases.append(ticket)
+        while self._new_releases and self._new_releases[0] < self._line.settled:
+            oldest = self._new_releases.popleft()
+            if not any(found in self._shared_fingerprints for _, found in self._releases[oldest]):
+                del self._releases[oldest]
 
     def lend(
         self, site: Site, values: tuple[Any, ...], keywords: Any, written: Any, ticket: int
@@ -110,12 +79,13 @@ class Aliases:
         key = site, id(written[0]) if written else 0
         loan = self._latest.get(key)
         if loan is None or not loan.is_for(values):
-            loan = self._latest[key] = Loan(site, list(map(self._handle, values)), tuple(keywords))
+            loan = Loan(site, list(map(self._handle, values)), tuple(keywords))
+            if not self._watches.consider(loan, ticket):
+                self._latest[key] = loan
         if written:
             loan.tickets.append(ticket)
             if not loan.written:
-                loan.written = list(map(self._handle, written))
-                self._add_due(loan, None, 0)
+                self._note_writer(loan, written)
         return loan
 
     def lend_results(self, loan: Loan, results: tuple[Future, ...]) -> None:
@@ -123,17 +93,29 @@ class Aliases:
         for result in results:
             set_loan(result, loan)
 
+    def note_replay(self, accumulator: object, site: Site, ticket: int) -> None:
+        """A replay has no result, and releases what the accumulator did not keep."""
+        loan = Loan(site, [], ())
+        loan.tickets.append(ticket)
+        self._note_writer(loan, [accumulator])
+
     def note_write(self, result: Future) -> None:
         """A task is about to get a result to write. It is kept, in case an argument changes too."""
         loan = result._tessel_loan
         set_loan(result, None)
-        if any(handle() is not None for handle in (*loan.arguments, *loan.results)):
-            self._add_due(loan, lambda: result, result._tessel_version)
+        self._watches.note_use(result, loan)
+        if loan.watch or any(handle() is not None for handle in (*loan.arguments, *loan.results)):
+            keeper = Watch()
+            keeper.pins[0] = result
+            self._add_due(Due(loan, weakref.ref(result), result._tessel_version, (keeper,)))
 
     def note_read(self, result: Future) -> None:
+        loan = result._tessel_loan
+        if loan.watch is not None:
+            self._watches.note_use(result, loan)
         if (version := result._tessel_version) not in self._read:
             self._read.add(version)
-            self._add_due(result._tessel_loan, weakref.ref(result), version)
+            self._add_due(Due(loan, weakref.ref(result), version))
 
     def on_sync(self, result: Future, version: int, loan: Loan | None) -> None:
         """A result that is known to share something has been fetched."""
@@ -143,143 +125,187 @@ class Aliases:
         site, sharing = found
         loan = loan or Loan(site, [], ())
         for shared in sharing:
-            source = loan.find(shared)
-            if shared.whole and source() is not None:
+            if shared.whole and (source := loan.find(shared, self._handle))() is not None:
                 set_value(result, source())
-            elif not self._is_intact(
-                link := Link(self._handle(result), source, shared, site, version), _FRESH
-            ):
-                raise _refusal(link)
-            else:
-                self._links.append(link)
-        if len(self._links) > self._prune_at:
+                return
+        holder = self._handle(result)
+        if self._watches.note_sync(holder, loan) or len(self._links) > self._prune_at:
             self._prune()
+        links = self._links_to(holder, loan, sharing, version)
+        self._links += links
+        for link in links:
+            if link.holder.side is holder and self._has_changed(link.source):
+                raise link.refusal()
 
     def check(self) -> None:
         """Raise if a shared object has changed. Every task must have settled."""
+        self._keeper.sweep()
         self._prune()
         links, self._links = self._links, []
-        # When a site stores something in an object again, what it stored before may have gone.
-        newest = {(id(link.holder()), link.site, link.shared.parameter): link for link in links}
-        named = [self._named(link) for link in links]
-        for link, sides in zip(links, named, strict=True):
-            is_newest = newest.get((id(link.holder()), link.site, link.shared.parameter)) is link
-            if not self._is_intact(link if is_newest else link._replace(may_lack=True), sides):
-                raise _refusal(link)
+        newest = {(id(link.holder.side), link.site, link.parameter): link for link in links}
+        seen = [[self._may_be_seen(copy, link) for copy in link[:2]] for link in links]
+        try:
+            for link, (holder_seen, source_seen) in zip(links, seen, strict=True):
+                latest = newest[id(link.holder.side), link.site, link.parameter].holder.since
+                if self._disagrees(link, holder_seen, source_seen, link.holder.since < latest):
+                    raise link.refusal()
+        finally:
+            self.contents.clear()
         self._links += links
-        self.contents.clear()
+
+    def forget(self, instance: object) -> None:
+        """Give up the reference to an object, whose owner needs to have the only one."""
+        self._keeper.forget(instance)
 
     def _handle(self, value: Any) -> Handle:
         value = unwrap(value)
         if type(value) is Future:
             return weakref.ref(value)
-        return _gone if is_fixed(value) and type(value) is not tuple else self._keeper.keep(value)
+        return gone if is_fixed(value) and type(value) is not tuple else self._keeper.keep(value)
 
-    def _add_due(self, loan: Loan, result: Handle | None, version: int) -> None:
-        self._due.append((loan, result, version))
+    def _note_writer(self, loan: Loan, written: Any) -> None:
+        loan.written = list(map(self._handle, written))
+        self._watches.note_writer(loan)
+        self._add_due(Due(loan, None, 0))
+
+    def _add_due(self, due: "Due") -> None:
+        self._due.append(due)
         if len(self._due) > self._prune_at:
             self._prune()
 
     def _prune(self) -> None:
-        """Turn settled loans into links, and forget those of which one side has gone."""
-        settled, due = self._line.settled, self._due
+        """Turn settled loans into links, and forget those that can no longer matter."""
+        settled, waiting = self._line.settled, self._due
         self._due, self._latest, self._read = [], {}, set()
-        for loan, result, version in due:
-            if result is not None and result() is None:
+        for due in waiting:
+            loan, result, version, _ = due
+            sides = loan.written if result is None else [result]
+            if loan.watch is None and all(side() is None for side in sides):
                 continue
             if (version or loan.tickets[-1]) < settled:
-                self._links += self._links_of(loan, result, version)
-            elif sum(handle() is not None for handle in loan.arguments) + bool(version) > 1:
-                self._due.append((loan, result, version))
+                self._settle(due)
+            elif (
+                result is None
+                or loan.watch
+                or any(side() is not None for side in (*loan.arguments, *loan.results))
+            ):
+                self._due.append(due)
                 self._read.add(version)
-                if result is None:
+                if result is None and loan.arguments and loan.watch is None:
                     self._latest[loan.site, id(loan.written[0]())] = loan
-        self._links = [link for link in self._links if not _has_lapsed(link)]
+        self._watches.close_settled(settled, self._sharing_sites)
+        self._links = [link for link in self._links if self._may_matter(link)]
         self._prune_at = _FIRST_PRUNE + 2 * (len(self._due) + len(self._links))
 
-    def _links_of(self, loan: Loan, result: Handle | None, version: int) -> Iterator[Link]:
-        if not self.reported:
+    def _settle(self, due: "Due") -> None:
+        loan, result, version, watches = due
+        if not self._reported:
             return
         if result is not None:
-            for shared in (self._sharing_of(version) or (None, []))[1]:
-                yield Link(result, loan.find(shared), shared, loan.site, version)
+            sharing = (self._sharing_of(version) or (None, []))[1]
+            self._links += self._links_to(result, loan, sharing, version, watches)
             return
-        first_written, seen = len(loan.results) or 1, set()
+        first_written = (len(loan.results) or 1) if loan.arguments else 0
+        newest: dict[str, tuple[Shared, int]] = {}
         for ticket in loan.tickets:
-            for shared in self.reported.get(ticket, (None, []))[1]:
-                if (
-                    0 <= shared.output - first_written < len(loan.written)
-                    and repr(shared) not in seen
-                ):
-                    seen.add(repr(shared))
-                    holder = loan.written[shared.output - first_written]
-                    yield Link(
-                        holder, loan.find(shared), shared, loan.site, ticket, ticket in self.offers
-                    )
+            for index, found in self._releases.get(ticket, ()):
+                if index < len(loan.written):
+                    self._released[id(loan.written[index]), found] = ticket, loan.written[index]
+            for shared in self._reported.get(ticket, (None, []))[1]:
+                newest[repr(shared)] = shared, ticket
+        for shared, ticket in newest.values():
+            if 0 <= (index := shared.output - first_written) < len(loan.written):
+                self._links += self._links_to(loan.written[index], loan, [shared], ticket)
+
+    def _links_to(
+        self,
+        holder: Handle,
+        loan: Loan,
+        sharing: list[Shared],
+        since: int,
+        watches: tuple[Watch, ...] = (),
+    ) -> list[Link]:
+        watch, links = loan.watch, []
+        for shared in sharing:
+            side = loan.find(shared, self._handle)
+            parts = watch.parts.get(id(side), []) if watch else []
+            for ours, theirs, position, window in shared.parts:
+                if len(parts) == shared.count > 0:
+                    source = Copy(parts[position], theirs, since, True, window)
+                else:
+                    source = Copy(side, theirs, since, window is not None, window)
+                evidence = (*watches, watch) if watch else watches
+                link = Link(
+                    Copy(holder, ours, since), source, loan.site, shared.parameter, evidence
+                )
+                links.append(link)
+                if watch is not None:
+                    links += self._chains.extend(link)
+        return links
 
     def _sharing_of(self, version: int) -> tuple[Site, list[Shared]] | None:
         for ticket in range(version - 1, max(0, version - 1024), -1):
-            if ticket in self.reported:
-                site, sharing = self.reported[ticket]
+            if ticket in self._reported:
+                site, sharing = self._reported[ticket]
                 output = version - ticket - 1
                 mirrored = [_mirror(shared) for shared in sharing if shared.partner == output]
                 return site, [shared for shared in sharing if shared.output == output] + mirrored
         return None
 
-    def _is_intact(self, link: Link, named: tuple[bool, ...]) -> bool:
-        """A change on one side matters if the script still has the other."""
-        if _has_lapsed(link) or self._checking:
+    def _may_matter(self, link: Link) -> bool:
+        if self._is_released(link.holder) or self._is_released(link.source):
+            return False
+        return link.was_read_stale() or any(
+            changed.may_differ() and (other.side() is not None or link.has_witness(other))
+            for changed, other in (link[:2], link[1::-1])
+        )
+
+    def _may_be_seen(self, copy: Copy, link: Link) -> bool:
+        return link.has_witness(copy) or self._watches.is_named(copy.side)
+
+    def _disagrees(self, link: Link, holder_seen: bool, source_seen: bool, is_old: bool) -> bool:
+        if link.was_read_stale():
             return True
-        holder_named, source_named = named
-        ours, theirs = list(zip(*link.shared.parts, strict=True)) or [
-            (),
-            (link.shared.fingerprint,),
-        ]
+        if (holder := unwrap(link.holder.side())) is unwrap(link.source.side()) is not None:
+            return False
+        # In a holder too large for a worker to follow, a site's later store may have replaced it.
+        if is_old and holder is not None and self.contents.count(link.holder) > MAX_FOLLOWED:  # noqa: SIM102
+            if not self.contents.is_unchanged(link.holder):
+                return False
+        changed = (source_seen and self._has_changed(link.holder)) or (
+            holder_seen and self._has_changed(link.source)
+        )
+        return changed and self._may_matter(link)
+
+    def _has_changed(self, copy: Copy) -> bool:
+        if self._checking:
+            return False
         self._checking = True  # Syncing one side must not check the other in turn.
         try:
-            if unwrap(link.holder()) is unwrap(link.source()):
-                return True
-            if link.may_lack and not self._holds(link.holder(), ours, link.version):
-                return True
-            if source_named and not self._holds(link.holder(), ours, link.version):
+            if self._is_released(copy) or self.contents.is_unchanged(copy):
                 return False
-            return not holder_named or self._holds(link.source(), theirs, link.version)
         finally:
             self._checking = False
+        self._line.wait()
+        self._prune()
+        return not self._is_released(copy)
 
-    def _named(self, link: Link) -> tuple[bool, ...]:
-        sides = link.holder, link.source
-        return tuple(not isinstance(side, Kept) or self._keeper.is_named(side) for side in sides)
+    def _is_released(self, copy: Copy) -> bool:
+        found = self._released.get((id(copy.side), copy.fingerprint))
+        return found is not None and found[0] > copy.since
 
-    def _holds(self, side: Any, fingerprints: tuple[int, ...], version: int) -> bool:
-        if type(side) is Future and side._tessel_version and side._tessel_version <= version:
-            return True
-        if id(side) not in self.contents:
-            parts = mutable_objects([self._waiter.sync(side, paths=False)])
-            self.contents[id(side)] = side, set(), map(fingerprint, parts)
-        _, found, rest = self.contents[id(side)]
-        while not found.issuperset(fingerprints) and (more := next(rest, None)) is not None:
-            found.add(more)
-        return found.issuperset(fingerprints)
+
+class Due(NamedTuple):
+    """A loan to look at once it has settled."""
+
+    loan: Loan
+    result: Handle | None  #: One that a task went on to use, or None for what the calls write.
+    version: int
+    watches: tuple[Watch, ...] = ()
 
 
 def _mirror(shared: Shared) -> Shared:
-    parts = [(second, first) for first, second in shared.parts]
+    parts: list[Part] = [(theirs, ours, 0, None) for ours, theirs, _, _ in shared.parts]
     return shared._replace(
-        output=shared.partner or 0, partner=shared.output, parts=parts, whole=False
+        output=shared.partner or 0, partner=shared.output, parts=parts, whole=False, count=0
     )
-
-
-def _has_lapsed(link: Link) -> bool:
-    return link.holder() is None or link.source() is None
-
-
-def _refusal(link: Link) -> TaskMisuse:
-    name = link.shared.parameter
-    error = TaskMisuse(
-        f"{link.site.name} returned or stored an object that {name if ' ' in name else f'`{name}`'}"
-        " also holds, and one of the two has changed it since. Line by line the change would show"
-        " in both, but here they are copies. Have the task return or store a copy (`x.copy()`)"
-    )
-    error.add_note(f"The task {link.site.name} was called here:\n{link.site}")
-    return error

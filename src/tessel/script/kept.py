@@ -10,10 +10,12 @@ _YOUNG, _FIRST_SWEEP = 4, 8
 class Kept:
     """Call it to get the object, or None once nothing else refers to that."""
 
-    __slots__ = ("instance",)
+    __slots__ = ("instance", "is_watched", "last")
 
     def __init__(self, instance: object) -> None:
         self.instance = instance
+        self.is_watched = False
+        self.last: int | None = None  #: If it is watched, its fingerprint when it went.
 
     def __call__(self) -> object:
         return self.instance
@@ -22,14 +24,16 @@ class Kept:
 class Keeper:
     """It sweeps by counts alone: what it holds shows in reference counts, and so in calls."""
 
-    def __init__(self, own_references: Callable[[int], int]) -> None:
+    def __init__(
+        self, own_references: Callable[[int], int], fingerprint: Callable[[object], int | None]
+    ) -> None:
         """`own_references` tells, by id, how often the rest of Tessel refers to an object."""
-        self._own_references = own_references
+        self._own_references, self._fingerprint = own_references, fingerprint
         self._kept: dict[int, Kept] = {}
         self._young: collections.deque[Kept] = collections.deque()
         self._sweep_at = _FIRST_SWEEP
 
-    def keep(self, instance: object) -> Kept:
+    def keep(self, instance: object, *, watched: bool = False) -> Kept:
         key = id(instance)
         if (kept := self._kept.get(key)) is None:
             kept = self._kept[key] = Kept(instance)
@@ -38,7 +42,16 @@ class Keeper:
                 self._empty_if_unnamed(self._young.popleft())
             if len(self._kept) > self._sweep_at:
                 self.sweep()
+        kept.is_watched |= watched
         return kept
+
+    def forget(self, instance: object) -> None:
+        if (kept := self._kept.pop(id(instance), None)) is not None:
+            kept.last = self._fingerprint(instance) if kept.is_watched else None
+            kept.instance = None
+
+    def is_watched(self, key: int) -> bool:
+        return key in self._kept and self._kept[key].is_watched
 
     def sweep(self) -> None:
         for kept in list(self._kept.values()):
@@ -51,5 +64,4 @@ class Keeper:
 
     def _empty_if_unnamed(self, kept: Kept) -> None:
         if kept.instance is not None and not self.is_named(kept):
-            del self._kept[id(kept.instance)]
-            kept.instance = None
+            self.forget(kept.instance)

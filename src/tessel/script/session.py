@@ -193,12 +193,8 @@ class Session(engine.Engine):
                 failed.append(report.ticket)
             if report.data:
                 content, site = read_report(report.data), self._sites.by_number[report.site]
-                if (content.shared or content.offered) and self._waiter is not None:
-                    self._waiter.aliases.reported[report.ticket] = (
-                        site,
-                        content.shared + content.offered,
-                    )
-                    self._waiter.aliases.offers.update([report.ticket] if content.offered else ())
+                if (content.shared or content.released) and self._waiter is not None:
+                    self._waiter.aliases.take_report(report.ticket, site, content)
                 if content.seeded or content.drew:
                     self._draws.take_report(report.ticket, site, content.seeded, content.drew)
                 if content.printed:
@@ -224,6 +220,7 @@ class Session(engine.Engine):
             raise RuntimeError(f"a task's result or write was never synced, and {reason}")
 
         self._link.fetch = refuse  # type: ignore[method-assign]
+        Hooks.drop = id  # type: ignore[assignment]  # Built in, so it still works at shutdown.
         engine.current = engine.Engine()
 
     def _figures(self, summary: Summary) -> dict[str, float]:

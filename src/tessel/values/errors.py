@@ -32,3 +32,7 @@ def misuse(message: str) -> TaskMisuse:
     """Return an error to raise inside a task, and remember it."""
     raised.append(TaskMisuse(message))
     return raised[-1]
+
+
+def refuse(message: str) -> None:
+    raise CannotTravel(message)

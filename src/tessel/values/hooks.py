@@ -12,3 +12,9 @@ original_code: Callable[[CodeType], CodeType] = lambda code: code  # noqa: E731
 
 #: Told of each large read array that a call had to hash, with an `Unchanged` mark for it.
 large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731
+
+#: Drops the script side's references to objects that the script no longer has.
+let_go: Callable[[], None] = lambda: None  # noqa: E731
+
+#: Says, by id, whether the script side follows an object through the tasks that write its holder.
+is_followed: Callable[[int], bool] = lambda key: False  # noqa: E731

@@ -2,7 +2,6 @@
 
 import gc
 import sys
-import time
 from collections import Counter
 from collections.abc import Callable
 from types import CellType, FunctionType
@@ -10,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.values import hooks
 from tessel.values.codec import TOO_DEEP
 from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
@@ -17,8 +17,8 @@ from tessel.values.marks import Ref
 from tessel.values.reducers import own_dict
 
 _STOPPED = Ref(0)
-_FREE_SECONDS, _COLLECTING_SHARE = 0.5, 0.1
-_seconds_collecting = 0.0
+_TRIALS, _SMALL = 8, 1024
+_times_shared: Counter[type] = Counter()
 
 
 def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]:
@@ -39,10 +39,14 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
 
     inside = mutable_objects(roots, refer)
     given = set(map(id, roots))
-    held = _held_outside(inside) - given
-    if held and gc.isenabled():
-        _collect_garbage()
-        held &= _held_outside(inside)
+    kind = type(roots[0])
+    if _times_shared[kind] >= _TRIALS and len(inside) <= _SMALL:
+        held = set(map(id, inside))
+    elif held := _held_outside(inside) - given:
+        followed = set(filter(hooks.is_followed, held))
+        held = followed | (
+            _without_garbage(held - followed, inside, kind) if held > followed else held
+        )
     listed = [
         value
         for value in inside
@@ -62,19 +66,19 @@ def _held_outside(inside: list[Any]) -> set[int]:
     return {key for key, count in pairs if count - own > references[key]}
 
 
-def _collect_garbage() -> None:
-    """Remove references from garbage, or a resumed run's calls would depend on its timing.
+def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
+    """Return a set that does not depend on when garbage was collected, as a call's bytes must not.
 
-    Full collections are slow, so past a budget only young garbage goes. Old garbage can then make
-    a resumed run repeat some tasks, but never changes a result.
+    Only a full collection makes a count exact, and it is slow. So once objects of one kind have
+    really been shared a few times, `members` lists all that is in the small ones without counting.
     """
-    global _seconds_collecting
-    began = time.thread_time()
-    if _seconds_collecting < _FREE_SECONDS + _COLLECTING_SHARE * began:
-        gc.collect()
-        _seconds_collecting += time.thread_time() - began
-    else:
-        gc.collect(1)
+    for generation in (1, 2) if gc.isenabled() else ():
+        gc.collect(generation)
+        hooks.let_go()
+        if not (held := held & _held_outside(inside)):
+            return held
+    _times_shared[kind] += 1
+    return held
 
 
 def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> list[Any]:

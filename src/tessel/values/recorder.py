@@ -16,12 +16,13 @@ import io
 import marshal
 import operator
 import sys
+from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
 
-from tessel.values import codec
+from tessel.values import codec, releases
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
@@ -72,13 +73,15 @@ class Recording:
         self._unused[len(self._steps)] = f".{key}" if name == "getattr" else f"[{key!r}]"
         return part
 
-    def finish(self) -> bytes:
-        """Return the log."""
+    def finish(self, borrowed: Any) -> bytes:
+        """Return the log. `borrowed` has the offered objects that an argument holds too."""
         for group, slots, data in list(self._logged.values()):
             if (now := b"".join(codec.encode(group))) != data:
                 self._steps.append(("refresh", [(_VALUE, slots, now)], {}))
         if self._unused:
             raise _look(f"reads {next(iter(self._unused.values()))}")
+        if borrowed:
+            self._steps.append(("borrowed", [self._slots[id(item)] for item in borrowed], {}))
         return codec.dumps(self._steps)
 
     def _note_error_state(self) -> None:
@@ -158,8 +161,8 @@ def start() -> Handle:
     return Recording().handle
 
 
-def finish(handle: Handle) -> bytes:
-    return _fields(handle)[0].finish()
+def finish(handle: Handle, borrowed: Any = ()) -> bytes:
+    return _fields(handle)[0].finish(borrowed)
 
 
 def offered(handle: Handle) -> list[Any]:
@@ -186,15 +189,20 @@ def map_operands(log: bytes, encode: Callable[[list[Any]], bytes]) -> bytes:
 
 def replay(target: Any, *logs: bytes) -> None:
     """Apply logs to the accumulator, in order."""
+    borrowed: list[Any] = []
     for number, log in enumerate(logs):
         try:
             with np.errstate(**_USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
-                _Replay(target).run(log)
+                borrowed += _Replay(target).run(log)
             if printed.tell():  # It could not be put back among the task's own lines.
                 raise _look("calls a method that prints")
         except Exception as error:
             vars(error)["tessel_log"] = number  # So that the script can name the call.
             raise
+    if borrowed:
+        offered = Counter(map(codec.fingerprint, borrowed))
+        declined = Counter(releases.released(borrowed, []))
+        releases.declined += [found for found in declined if declined[found] >= offered[found]]
 
 
 class _Replay:
@@ -202,11 +210,15 @@ class _Replay:
         self._handles = [target]
         self._slots: dict[int | None, Any] = {}
 
-    def run(self, log: bytes) -> None:
+    def run(self, log: bytes) -> list[Any]:
+        """Return the operands that were borrowed from an argument."""
         operand = self._operand
         for name, operands, keywords in marshal.loads(log):
+            if name == "borrowed":
+                return [self._slots[slot] for slot in sorted(set(operands))]
             named = {key: operand(value) for key, value in keywords.items()}
             self._handles.append(_OPERATIONS[name](*map(operand, operands), **named))
+        return []
 
     def _operand(self, operand: Any) -> Any:
         if type(operand) is not tuple:

@@ -7,7 +7,12 @@ from typing import Any, NamedTuple
 
 from tessel.values.nodes import MARSHAL_VERSION
 
-_FORMAT = 1
+_FORMAT = 2
+#: An array's shape and strides, and the offset, shape, strides and dtype of a view of it.
+Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int, ...], str]
+#: Two objects that meet: the fingerprints of the output's and of the argument's, the position of
+#: that among the argument's objects, and the part of it that is meant, if not all.
+Part = tuple[int, int, int, Window | None]
 
 
 class Shared(NamedTuple):
@@ -16,9 +21,9 @@ class Shared(NamedTuple):
     output: int
     parameter: str
     whole: bool  #: The output is that very object.
-    fingerprint: int  #: Of the argument, as the task left it.
+    count: int  #: How many mutable objects a read argument has, or 0.
     partner: int | None  #: The argument's own output, if the task writes it; or another result.
-    parts: list[tuple[int, int]]  #: Fingerprints of some objects that meet: the output's, its own.
+    parts: list[Part]
 
 
 class Failure(NamedTuple):
@@ -38,14 +43,14 @@ class TaskReport:
         drew: tuple[str, ...] = (),
         shared: Any = (),
         failure: Any = None,
-        offered: Any = (),
+        released: Any = (),
     ) -> None:
         self.printed, self.files = printed, files
         self.seeded = seeded  #: Modules whose global generator the task seeded.
         self.drew = drew  #: Modules whose global generator it drew from without seeding it.
         self.shared = [Shared(*fields) for fields in shared]
-        #: Like `shared`, for what a log hands to its accumulator, which may keep it or not.
-        self.offered = [Shared(*fields) for fields in offered]
+        #: Objects that a written argument no longer holds: its index, and their fingerprints.
+        self.released: list[tuple[int, int]] = list(released)
         self.failure = failure and Failure(*failure)
 
     def dump(self) -> bytes:
@@ -57,7 +62,7 @@ class TaskReport:
             self.drew,
             shared,
             failure,
-            list(map(tuple, self.offered)),
+            self.released,
         )
         return marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
 

@@ -115,6 +115,10 @@ class Arguments(Decoder):
                 del self._kept[key]
                 self._compare_input(kept)
 
+    def forget_written(self) -> None:
+        """Let go of the objects inside the written arguments, so that counts show who has them."""
+        self.objects[: self._own] = [None] * self._own
+
     def may_have_kept(self) -> bool:
         """Return whether anything new refers to an object that the task may only read."""
         return bool(self._held) and any(

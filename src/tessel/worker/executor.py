@@ -13,7 +13,17 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from tessel.values import blanks, codec, errors, generators, hooks, process, recorder, setup
+from tessel.values import (
+    blanks,
+    codec,
+    errors,
+    generators,
+    hooks,
+    process,
+    recorder,
+    releases,
+    setup,
+)
 from tessel.values.errors import CannotTravel
 from tessel.values.generators import GENERATORS
 from tessel.values.imports import Finder
@@ -25,7 +35,7 @@ from tessel.worker.arguments import Arguments
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.sandbox import Sandbox
-from tessel.worker.sharing import assume_sharing, find_offers, find_sharing, may_share
+from tessel.worker.sharing import assume_sharing, describe, find_offers, find_sharing, may_share
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.versions import Versions
 
@@ -41,6 +51,10 @@ def prepare(job: Setup) -> None:
     """Get a job's template process ready to fork workers, or refuse this node for the job."""
     hooks.in_worker = True
     setup.adopt(job)
+
+
+def _inner_objects(group: list[Any]) -> list[Any]:
+    return [] if type(group[0]) is recorder.Handle else releases.inner_objects(group[0])
 
 
 class Executor:
@@ -131,16 +145,17 @@ class Executor:
             return
         arguments = self._prepare(call, program, parts)
         function = program.function if arguments.function is None else arguments.function
+        inner = list(map(_inner_objects, arguments.writes))
         result = self._call(program, function, arguments.args, arguments.kwargs)
         if self._in_sandbox:
             self._leave_sandbox(failed=False)
         arguments.verify()
         for blank in self._blanks:
             blanks.require_written(blank, arguments.name_of(blank))
-        groups = [*self._results(program, result), *map(self._written, arguments.writes)]
+        groups = self._results(program, result)
         del result
-        if arguments.writes and (offered := find_offers(arguments, groups, program.results)):
-            self._reporting().offered = offered
+        if inner:
+            self._finish_writes(arguments, groups, inner)
         self._store(call, program, groups, self._sharing(call, program, arguments, groups))
 
     def _attempt_plain(self, call: Call, program: Program, args: tuple[Any, ...]) -> None:
@@ -246,11 +261,28 @@ class Executor:
             raise ValueError(f"the task declares returns={program.results}, but returned {got}")
         return [[value] for value in values]
 
-    def _written(self, group: list[Any]) -> list[Any]:
+    def _finish_writes(
+        self, arguments: Arguments, groups: list[list[Any]], inner: list[list[Any]]
+    ) -> None:
+        """Add the written groups to the results, and report what they took in and let go of."""
+        results = len(groups)
+        offers = find_offers(arguments, results)
+        for index, group in enumerate(arguments.writes):
+            meetings = [pairs for key, pairs in offers.items() if key[0] == results + index]
+            groups.append(self._written(group, [ours for pairs in meetings for ours, _ in pairs]))
+            if inner[index] or releases.declined:
+                arguments.forget_written()
+                if gone := [*releases.released(inner[index], group), *releases.declined]:
+                    self._reporting().released += [(index, found) for found in gone]
+                releases.declined.clear()
+        if offers:
+            self._reporting().shared += describe(arguments, groups, offers)
+
+    def _written(self, group: list[Any], borrowed: Any = ()) -> list[Any]:
         """Return what to store for a written group: for an accumulator, the log."""
         if type(group[0]) is not recorder.Handle:
             return group
-        log = recorder.finish(group[0])
+        log = recorder.finish(group[0], borrowed)
         if self._has_files and self._sandbox.marker in log:
             log = recorder.map_operands(log, self._encode_now)
         return [log]
@@ -271,7 +303,7 @@ class Executor:
         else:
             shared = find_sharing(arguments, groups, reads=kept)
         if shared:
-            self._reporting().shared = shared
+            self._reporting().shared += shared
         return shared
 
     def _store(

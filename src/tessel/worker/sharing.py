@@ -15,10 +15,12 @@ import numpy as np
 from tessel.values import arrays, codec, recorder
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.report import Shared
+from tessel.values.report import Part, Shared
+from tessel.values.windows import through, window_of
 from tessel.worker.arguments import Arguments
 
-_MAX_PARTS = 8
+_MAX_PARTS = 256
+_WINDOW_BYTES = 64 * 1024
 _OWN_REFERENCES = 2  # The group's, and that of the call which counts them.
 
 #: For an output, and another output or the name of a read value: the objects of each that meet.
@@ -50,7 +52,7 @@ def find_sharing(arguments: Arguments, groups: list[list[Any]], *, reads: bool) 
     contents: dict[Any, list[Any]] = {
         index: mutable_objects(group) for index, group in enumerate(groups) if may_share(group)
     }
-    return _describe(arguments, groups, _meetings(contents | (arguments.reads() if reads else {})))
+    return describe(arguments, groups, _meetings(contents | (arguments.reads() if reads else {})))
 
 
 def assume_sharing(arguments: Arguments, groups: list[list[Any]], output: int) -> list[Shared]:
@@ -65,10 +67,10 @@ def assume_sharing(arguments: Arguments, groups: list[list[Any]], output: int) -
         held = held or [v for v in objects if isinstance(v, np.ndarray) and id(v.base) in kept]
         if held:
             meetings[output, name] = [(value, value) for value in held]
-    return _describe(arguments, groups, meetings)
+    return describe(arguments, groups, meetings)
 
 
-def find_offers(arguments: Arguments, groups: list[list[Any]], results: int) -> list[Shared]:
+def find_offers(arguments: Arguments, results: int) -> Meetings:
     """Return the read objects that the task handed to an accumulator."""
     offers = {
         index: list({id(value): value for value in recorder.offered(group[0])}.values())
@@ -76,9 +78,8 @@ def find_offers(arguments: Arguments, groups: list[list[Any]], results: int) -> 
         if type(group[0]) is recorder.Handle and recorder.offered(group[0])
     }
     if not offers or not arguments.may_have_kept():
-        return []
-    meetings = _meetings(offers | arguments.reads())
-    return _describe(arguments, groups, {k: v for k, v in meetings.items() if type(k[1]) is str})
+        return {}
+    return {k: v for k, v in _meetings(offers | arguments.reads()).items() if type(k[1]) is str}
 
 
 def _meetings(contents: dict[Any, list[Any]]) -> Meetings:
@@ -101,7 +102,7 @@ def _meetings(contents: dict[Any, list[Any]]) -> Meetings:
     return {(a, b): parts for (a, b), parts in found.items() if type(a) is int and a != b}
 
 
-def _describe(arguments: Arguments, groups: list[list[Any]], meetings: Meetings) -> list[Shared]:
+def describe(arguments: Arguments, groups: list[list[Any]], meetings: Meetings) -> list[Shared]:
     if not meetings:
         return []
     values = {name: value for name, value, _ in arguments.named()}
@@ -112,14 +113,21 @@ def _describe(arguments: Arguments, groups: list[list[Any]], meetings: Meetings)
     def digest(value: Any) -> int:
         return digests.get(id(value)) or digests.setdefault(id(value), compute(value))
 
-    shared = []
+    def part(ours: Any, theirs: Any, positions: dict[int, int]) -> Part:
+        # Of a large array, only what the view shows matters.
+        is_large = positions and ours is not theirs and theirs.nbytes >= _WINDOW_BYTES
+        window = window_of(ours, theirs) if is_large and theirs is value else None
+        shown = digest(theirs) if window is None else compute(through(theirs, window))
+        return digest(ours), shown, positions.get(id(theirs), 0), window
+
+    shared, reads = [], arguments.reads()
     for (output, other), objects in meetings.items():
         if isinstance(other, int):
-            value, partner = groups[other][0], other
+            value, partner, inside = groups[other][0], other, []
             name = next((names[id(m)] for m in groups[other] if id(m) in names), f"output {other}")
         else:
-            value, partner, name = values[other], None, other
-        parts = [(digest(ours), digest(theirs)) for ours, theirs in objects[:_MAX_PARTS]]
-        whole = groups[output][0] is value
-        shared.append(Shared(output, name, whole, digest(value), partner, parts))
+            value, partner, name, inside = values[other], None, other, reads[other]
+        positions = {id(item): position for position, item in enumerate(inside)}
+        parts = [part(ours, theirs, positions) for ours, theirs in objects[:_MAX_PARTS]]
+        shared.append(Shared(output, name, groups[output][0] is value, len(inside), partner, parts))
     return shared

@@ -13,6 +13,8 @@ from typing import Any
 import numpy as np
 
 from tessel.values import codec
+from tessel.values.errors import CannotTravel, refuse
+from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
 from tessel.wire.work import LARGE_BYTES, Call
 from tessel.worker.storage import Inputs, Outputs
@@ -123,7 +125,11 @@ class Versions:
     def end(self) -> None:
         """Store the unstored outputs that a call which did not run would read."""
         for version, group in self._live.items():
-            self._outputs.add(version, codec.encode(group))
+            try:
+                pieces = codec.encode(group)
+            except CannotTravel as error:  # The call that reads it will fail with this.
+                pieces = codec.encode([Apply(refuse, str(error.within("another task's output")))])
+            self._outputs.add(version, pieces)
         for version, data in self._local.items():
             self._kept.pop(self._key(version), None)
             if version in self.unstored:
