@@ -1,7 +1,9 @@
 """The user's files when a run is killed, paused or overtaken."""
 
 import os
+import re
 import signal
+from pathlib import Path
 
 import psutil
 import pytest
@@ -149,6 +151,38 @@ def test_edit_between_runs_is_respected(cluster, work):
         running.wait()
     (work / "state").write_text("edited")
     assert finish(cluster, work).files["state"][1] == b"edited1"
+
+
+@pytest.mark.parametrize("stop", ["interrupt", "kill"])
+def test_edit_while_the_run_is_alive_is_not_rolled_back(stop, cluster, work):
+    with start_paused(cluster, work, 'append("state", "1"); barrier(); pause()') as running:
+        (work / "state").write_text("edited")
+        getattr(running, stop)()
+        running.wait()
+    (work / "../hold").unlink()
+    refused = cluster.runner.run(work)
+    assert (refused.status, refused.files["state"][1]) == (1, b"edited")
+    os.remove(re.search(r"original back from (\S+),", refused.stderr)[1])
+    assert finish(cluster, work).files["state"][1] == b"edited1"
+
+
+def test_edit_that_could_be_the_scripts_own_is_saved(cluster, work):
+    lines = 'append("state", "1"); print(2, end="", file=open("state", "a"), flush=True); pause()'
+    with start_paused(cluster, work, lines) as running:
+        (work / "state").write_text("edited")
+        running.interrupt()
+        running.wait()
+    outcome = finish(cluster, work)
+    assert outcome.files["state"][1] == b"012"
+    assert Path(re.search(r"is now in (\S+)", outcome.stderr)[1]).read_text() == "edited"
+
+
+def test_published_folder_is_recognised_after_a_power_cut(cluster, work):
+    lines = 'fill("a"); barrier(); append("a/a", "b"); barrier(); pause()'
+    with start_paused(cluster, work, lines) as running:
+        kill_with_watcher(running)
+    outcome = finish(cluster, work)
+    assert (outcome.report["executed"], outcome.files["a/a"][1]) == (0, b"ab")
 
 
 def test_published_folders_do_not_make_their_tasks_run_again(cluster, work):

@@ -113,6 +113,16 @@ class Disk:
     def saw_write(self, path: str) -> None:
         self._first_use.setdefault(hash(path), _REPLACED)
 
+    def saw_change(self, path: str) -> None:
+        """The script, or a library or program that it calls, may change what is at or in `path`."""
+        if "journal" not in self.__dict__ or not (originals := self.journal.originals):
+            return
+        affected = originals.keys() & {path, *parents(path)}
+        if len(self.journal.touched) < len(originals) and is_folder(path or "/"):
+            affected.update(each for each in list(originals) if each.startswith(path + "/"))
+        for each in affected - self.journal.touched:
+            self.journal.record("touched", each)
+
     def is_task_input(self, path: str) -> bool:
         return self._use(path) == _READ_BY_TASK
 
@@ -164,8 +174,13 @@ class Disk:
             self._link.fence()
             originals = self.journal.originals
             self._keep([path for path in paths if not self._is_kept(path) and self._was_seen(path)])
+            above = {
+                folder for path in paths for folder in parents(path) if self._has_state(folder)
+            }
+            # These change in several steps, so the run may die before their new state is noted.
+            for path in {*above, *(self._unguarded.keys() & paths)} - self.journal.touched:
+                self.journal.record("touched", path)
             yield
-            above = {folder for path in paths for folder in parents(path) if folder in originals}
             for folder in above:
                 self.journal.note_state(folder)
             if replaced := [*above, *(path for path in paths if path in originals)]:
@@ -173,7 +188,8 @@ class Disk:
                 for folder in {os.path.dirname(path) for path in replaced}:
                     with suppress(FileNotFoundError):
                         sync_path(folder)
-                self._receipts.update(replaced)
+                if replaced := [path for path in replaced if path in originals]:
+                    self._receipts.update(replaced)
 
     def publish(self, path: str, layers: list[tuple[str, tree.Tree]], guarded: bool) -> None:
         """Put the first tree at `path`, with the others at their places under it."""
@@ -249,6 +265,10 @@ class Disk:
         """Whether the original of `path` is kept, alone or in that of a folder above it."""
         return not self.journal.originals.keys().isdisjoint((path, *parents(path)))
 
+    def _has_state(self, path: str) -> bool:
+        """Whether a later run must recognise what this one leaves at `path`."""
+        return path in self.journal.originals or path in self.journal.states
+
     def _was_seen(self, path: str) -> bool:
         """Whether the run would go differently if it found the new content of `path` at once."""
         if self._use(path):
@@ -272,10 +292,14 @@ class Disk:
             journal.record("made", path)
         self._first_use[hash(path)] = _REPLACED
         self.made_earlier.discard(path)
-        if self._is_kept(path):
+        if (
+            any(map(self._has_state, parents(path)))
+            or self._has_state(path)
+            or path in journal.made
+        ):
             # After a power cut, the next run must be able to tell this content from a user's edit.
             sync_tree(staged)
-        if path in journal.originals:
+        if path in journal.originals or path in journal.made:
             journal.note_state(path, staged)
             journal.sync()
         if guarded:
@@ -291,7 +315,7 @@ class Disk:
             journal.record("settled", path)
             if journal.originals.get(path) != old:
                 tree.remove(old)
-        if path in journal.made or (path in journal.originals and not guarded):
+        if self._has_state(path) and not guarded:
             journal.note_state(path)
 
     def _make_folders(self, folder: str) -> None:

@@ -9,7 +9,8 @@ as the first run did, and no update is applied twice.
 
 Each step is logged before it is taken. When a run ends, its journal is *sealed*: what was set aside
 goes back, and the state of each overwritten path is noted, so that a later edit by the user is
-recognised and respected. If the script is killed, a watching shell runs this module to seal it. If
+recognised and respected. One made while the run was alive stops the next run, unless the script may
+have made it: then it is rolled back, and saved. If the script is killed, a watching shell runs this module to seal it. If
 that dies too, the job's next run does it, or any job that meets a placeholder.
 
 The log is not synced for each file set aside, so a power cut may lose lines. Nothing is lost with
@@ -24,6 +25,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
@@ -102,6 +104,9 @@ class Journal:
         self.made: set[str] = set()  #: Folders and files with unusual permissions that it created.
         #: Of those two kinds, as this job left them: the last two, as a rename may have been lost.
         self.states: dict[str, list[str]] = {}
+        self.touched: set[str] = set()  #: Originals' paths that the script itself may have changed.
+        #: Those that changed while the run was alive, but not by its publishing.
+        self._changed: set[str] = set()
         self._stashes: list[str] = []
         self._litter: set[str] = set()
         self._sealed = self._died = False
@@ -210,10 +215,18 @@ class Journal:
         for path in reversed(list(self.aside)):
             self.put_back(path)
         for path in unedited:
+            if path in self.originals and not self._is_accounted_for(path):
+                self.record("changed", path)
+                if path not in self.touched:
+                    continue
             self.note_state(path)
         if self._ended_ns:
             self.record("sealed")
         self.sync()
+
+    def _is_accounted_for(self, path: str) -> bool:
+        known = [*self.states.get(path, ()), _state(self.originals[path])]
+        return not exists(path) or _state(path) in known
 
     def needed(self) -> bool:
         """Whether a resumed run would have any use for this journal."""
@@ -226,20 +239,33 @@ class Journal:
         folders = same & self.originals.keys()
         same |= {path for path in self.originals if not folders.isdisjoint(_folders_above(path))}
         for path, item in self.originals.items():
-            if self._sealed or path in same or not (exists(item) and exists(path)):
+            is_clear = path in same or (self._sealed and path not in self._changed - self.touched)
+            if is_clear or not (exists(item) and exists(path)) or _state(path) == _state(item):
                 continue
-            if _state(path) != _state(item):
-                raise RuntimeError(
-                    f"an earlier run of this job was cut off while changing {path}. To resume, "
-                    f"move its original back from {item}, or delete that to keep what is there"
-                )
+            what = "was alive when something else changed"
+            raise RuntimeError(
+                f"an earlier run of this job {what if self._sealed else 'was cut off while changing'}"
+                f" {path}. To resume, move its original back from {item}, or delete that to keep"
+                " what is there"
+            )
         for path, item in reversed(self.originals.items()):
             if (path in same or not exists(path)) and (not item or exists(item)):
+                if path in self._changed and exists(path):
+                    self._save(path)
                 tree.remove(path)
                 if item:
                     os.makedirs(os.path.dirname(path), exist_ok=True)
                     shutil.move(item, path)
         return self.made & same
+
+    def _save(self, path: str) -> None:
+        """The script has changed this, but the user may have too."""
+        folder = os.path.normpath(f"{self.file}/../../../rolled-back")
+        os.makedirs(folder, 0o700, exist_ok=True)
+        saved = f"{tempfile.mkdtemp(dir=folder)}/{os.path.basename(path)}"
+        shutil.move(path, saved)
+        sync_tree(saved)
+        print(f"tessel: what the last run left in {path} is now in {saved}", file=sys.stderr)
 
     def close(self, *, delete: bool) -> None:
         if self._log is None:
@@ -310,6 +336,10 @@ class Journal:
                 self.made.add(path)
             case "state":
                 self.states[path] = [*self.states.get(path, [])[-1:], detail]
+            case "touched":
+                self.touched.add(path)
+            case "changed":
+                self._changed.add(path)
             case "stash":
                 self._stashes.append(path)
             case "litter":

@@ -88,9 +88,9 @@ class Watcher:
             "os.link": on(self._link, 0, 1, 2, 3),
             "os.symlink": on(self._symlink, 1, 2),
             "os.truncate": lambda arguments: self._open(arguments[0], os.O_RDWR),
-            "os.chmod": on(look, 0, 2),
+            "os.chmod": on(self._restamp, 0, 2),
             "os.chown": on(look, 0, 3),
-            "os.utime": on(look, 0, 3),
+            "os.utime": on(self._restamp, 0, 3),
             "sqlite3.connect": lambda arguments: self._open(_plain_part(arguments[0]), os.O_RDWR),
             "mmap.__new__": on(self._map, 0, 2),
             "tessel.umask": lambda arguments: setattr(self._disk, "umask", arguments[0] & 0o777),
@@ -107,6 +107,8 @@ class Watcher:
         names = [name for path in paths if (name := self._name(_plain_part(path)))]
         if self._bring(names, CONTENTS):
             self.sync(paths)  # What was published may be a link to another pending path.
+        for name in names:
+            self._disk.saw_change(name.real)
 
     def _name(self, path: Any, folder: int | None = None) -> Name | None:
         """Resolve an argument, or return None if it is nothing that a task could be writing."""
@@ -173,6 +175,10 @@ class Watcher:
             if flags & _WRITING:
                 self._changing(name.real, leaving=False)
 
+    def _restamp(self, path: object, folder: int | None) -> None:
+        if name := self._look(ITSELF, path, folder):
+            self._disk.saw_change(name.real)
+
     def _ask(self, path: object, folder: int | None) -> None:
         name = self._look(ITSELF, path, folder)
         if name and not name.real.startswith(self._scratch.root):
@@ -197,6 +203,7 @@ class Watcher:
     def _make_folder(self, path: object, folder: int) -> None:
         if name := self._look(ITSELF, path, folder):
             self._disk.made_earlier.discard(name.real)
+            self._disk.saw_change(name.real)
 
     def _change_directory(self, path: object) -> None:
         self._look(ITSELF, path)
@@ -221,7 +228,7 @@ class Watcher:
         self._symlink(target, folder)
 
     def _symlink(self, path: object, folder: int) -> None:
-        self._look(ITSELF, path, folder)
+        self._restamp(path, folder)
         self._names.forget()
 
     def _changing(self, path: str, *, leaving: bool) -> None:
@@ -232,6 +239,7 @@ class Watcher:
                 if leaving:
                     self._snapshots.forget(path)
         self._disk.saw_write(path)
+        self._disk.saw_change(path)
 
     def _map(self, descriptor: int, access: int) -> None:
         if descriptor >= 0 and access in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE):
@@ -244,4 +252,5 @@ class Watcher:
         self.sync(re.findall(re.escape(root) + r"\d+", told) if root in told else ())
         with self._lock:
             self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
+        self._disk.saw_change("")
         self._names.forget()
