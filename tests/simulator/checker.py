@@ -151,6 +151,9 @@ class Checker:
             for version in self._run.program.calls[ticket].inputs:
                 producer = max((t for t in self._run.program.calls if t < version), default=0)
                 assert version < 0 or producer in self._done, "a task is done before its input"
+        for ticket, end in zip(unit.tickets, unit.ends, strict=True):
+            for version in range(ticket, end):  # What an earlier record stored is not this one's.
+                self._places.pop(version, None)
         for version, part, _, _, value in unit.stored:
             self._places[version] = unit.first_extent + part
             if self._run.program.varies and version not in self._run.program.calls:

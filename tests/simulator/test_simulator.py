@@ -1,5 +1,8 @@
 """Every promise under simulated faults, and proof that the checks can fail."""
 
+import re
+from unittest import mock
+
 import pytest
 
 from tessel.master import commits
@@ -11,15 +14,28 @@ from tessel.master.resume import Resume
 from tessel.node.writer import PackWriter
 from tessel.records.jobs import Jobs
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Extent, Held, Hold
+from tessel.wire.nodes import Attach, Attached, Extent, Held, Hold, pack_number
+from tessel.wire.work import Setup
 from tests.simulator.disks import SimulatedDisk
-from tests.simulator.world import simulate
+from tests.simulator.nodes import NodeProcess
+from tests.simulator.world import World, simulate
 
 
 @pytest.mark.parametrize("first", range(0, 300, 10))
 def test_the_promises_hold_through_random_faults(first):
     outcomes = [simulate(seed).outcome for seed in range(first, first + 10)]
     assert "finished" in outcomes
+
+
+def test_a_replaced_master_cannot_erase_a_later_run_from_a_node_that_lost_its_mark(tmp_path):
+    world = World(0, tmp_path)
+    drive = world.drives["0"]
+    drive.restore({f"{drive.folder}/job/{pack_number(2, 1)}.log": b"done"})
+    node, heard = NodeProcess(world, "0", drive, 99).node, []
+    line = mock.Mock(send=heard.append)
+    node.on_message(line, Attach("job", "user", 1, Setup({}, b""), "0"))
+    assert heard == [Attached([pack_number(2, 1)], 2, 0)]
+    line.close.assert_called_once()
 
 
 @pytest.mark.parametrize("first", range(0, 40, 10))
@@ -106,6 +122,10 @@ def skip_whatever_the_inputs(patch):
 )
 def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
     plant(monkeypatch)
-    with pytest.raises(AssertionError, match=complaint):
-        for seed in range(300):
+    for seed in range(300):
+        try:
             simulate(seed)
+        except AssertionError as error:  # Another invariant may break first.
+            if re.search(complaint, str(error)):
+                return
+    pytest.fail("no seed drew the complaint")

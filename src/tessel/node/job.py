@@ -34,8 +34,8 @@ class JobData:
     def packs(self) -> list[int]:
         return sorted(self.shelf.packs() | self.transfers.packs())
 
-    def vacate(self) -> None:
-        self.transfers.free([], self.packs())
+    def vacate(self, epoch: int) -> None:
+        self.transfers.free([], [pack for pack in self.packs() if pack_epoch(pack) <= epoch])
 
     def keep(self, request: Keep, answer: Answer) -> None:
         """Mirror a round of another node's outcomes."""

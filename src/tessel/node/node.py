@@ -13,6 +13,7 @@ from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
 from tessel.wire.framing import ProtocolError
 from tessel.wire.heads import Member, NodeStatus
+from tessel.wire.nodes import pack_epoch
 from tessel.wire.work import LARGE_BYTES
 
 log = logging.getLogger(__name__)
@@ -121,7 +122,11 @@ class Node:
         if attach.setup is None and any(other.data is data for other in self._sessions.values()):
             line.close()  # The job has a master, which would never learn of a caretaker's copies.
             return
-        line.send(wire.Attached(data.packs(), data.epoch, data.position))
+        # The mark is not synced, but a pack says which epoch made it. Without this, a replaced
+        # master could take a later run's packs for garbage.
+        packs = data.packs()
+        data.obey(max(map(pack_epoch, packs), default=0), data.position)
+        line.send(wire.Attached(packs, data.epoch, data.position))
         if attach.setup is None:
             self._caretakers[line] = data
         elif attach.epoch < data.epoch:

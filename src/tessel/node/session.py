@@ -90,7 +90,7 @@ class Session:
                     self._later,
                 )
             case wire.Vacate():
-                self.data.vacate()
+                self.data.vacate(self.attach.epoch)
             case wire.Hold():
                 self.data.hold(message, self.line.send, trim=True)
 
