@@ -68,8 +68,8 @@ class Caller:
         self._link, self._waiter, self._sites, self._lock = link, waiter, sites, lock
         self._submit, self._packer = waiter.submitter.submit, waiter.submitter.packer
         self._lend = waiter.aliases.lend
-        self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
-        self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
+        self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}), [0])
+        self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE), [0, 1])
         self._helpers = 0
         self._has_noticed = False
 
@@ -89,16 +89,15 @@ class Caller:
             key = (len(args), *kwargs) if kwargs else len(args)
             form = prepared.forms.get(key)
             if form is None:
-                form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
+                shape, keys = task.shape(args, kwargs), [*range(len(args)), *kwargs]
+                form = Form(prepared.packed, prepared.results, shape, keys)
                 prepared.forms[key] = form
             for generator in GENERATORS:
                 if generator.moved() or generator.reseeded:
                     self._waiter.draws.look(self._link.next_ticket)
             ticket, written, must_wait = self._submit(form, site, args, kwargs)
             loan = None
-            if (prepared.lends or (written and key != 1)) and (
-                written or kwargs or not _all_atoms(map(type, args))
-            ):
+            if written or (prepared.lends and (kwargs or not _all_atoms(map(type, args)))):
                 values = (*args, *kwargs.values()) if kwargs else args
                 loan = self._lend(site, values, kwargs, written, ticket)
             result: Any

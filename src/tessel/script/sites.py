@@ -26,6 +26,11 @@ class Around(enum.Enum):
     TRY = enum.auto()
     LOOP = enum.auto()
     NOTHING = enum.auto()
+    MODULE = enum.auto()  #: Nothing, at the top level: whatever imports it is not looked at.
+
+
+_TRY, _NOTHING = Around.TRY, Around.NOTHING
+_UNKNOWN = None, _NOTHING
 
 
 class Site:
@@ -34,8 +39,8 @@ class Site:
         self.code, self.file, self.line = frame.f_code, frame.f_code.co_filename, frame.f_lineno
         #: Whether calls give plain values. A library would not know what to do with a future.
         self.is_direct = not sources.is_users(self.file)
-        is_script = self.code.co_name == "<module>" and around is Around.NOTHING
-        self.may_wait = self.is_direct or not (around is Around.LOOP or is_script)
+        self.around = around
+        self.may_wait = self.is_direct or around in (_TRY, _NOTHING)
         self.function: object = None  #: What it called last.
         self._waits = 0
         self.most_references = 0  #: To any written container so far; see `tessel.script.escapes`.
@@ -72,6 +77,8 @@ class Sites:
         # Code objects are slow to hash, so they go by id, and are kept alive by the values.
         self._sites: dict[tuple[int, int, str], Site] = {}
         self._around: dict[tuple[int, int], tuple[Around, CodeType]] = {}
+        # By offset alone, since `id` raises an audit event.
+        self._latest: dict[int, tuple[CodeType | None, Around]] = {}
 
     def find(self, frame: FrameType, name: str) -> Site:
         key = id(frame.f_code), frame.f_lasti, name
@@ -82,21 +89,21 @@ class Sites:
         return self._sites[key]
 
     def must_wait(self, site: Site, caller: FrameType) -> bool:
-        if site.is_direct or not self._is_in_try(caller):
-            return site.is_direct
+        if site.is_direct:
+            return True
+        around, frame = site.around, caller.f_back
+        while around is _NOTHING and frame is not None:
+            code, around = self._latest.get(frame.f_lasti, _UNKNOWN)
+            if code is not frame.f_code:
+                code, around = self._latest[frame.f_lasti] = frame.f_code, self._around_frame(frame)
+            frame = frame.f_back
+        if around is not _TRY:
+            return False
         site.advise_if_repeated(
             f"each call of {site.name} waits, so that the `try` around it can catch its exception."
             " To run them in parallel, put the `try` around tessel.sync instead."
         )
         return True
-
-    def _is_in_try(self, frame: FrameType | None) -> bool:
-        while frame is not None:
-            around = self._around_frame(frame)
-            if around is not Around.NOTHING or frame.f_code.co_name == "<module>":
-                return around is Around.TRY
-            frame = frame.f_back
-        return False
 
     def may_be_caught(self) -> bool:
         """Say whether any `try` of the user's is around the code that is running."""
@@ -120,6 +127,8 @@ class Sites:
                 line, _, column, _ = next(itertools.islice(code.co_positions(), key[1] // 2, None))
                 place = line or frame.f_lineno, column or 0
                 around = _around(sources.tree_of(code.co_filename), place, Around.NOTHING)
+            if around is _NOTHING and code.co_name == "<module>":
+                around = Around.MODULE
             self._around[key] = around, code
         return self._around[key][0]
 

@@ -4,6 +4,7 @@ Nearly every call only reads, or writes one thing that an earlier task made or w
 short way. All others, and any of those that meets an alias, are planned by `tessel.script.plan`.
 """
 
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from tessel.script.cell import Cell
@@ -27,7 +28,8 @@ from tessel.script.replays import Replays
 from tessel.script.sites import Site, Sites
 from tessel.values import builtin, tree
 from tessel.values.calls import PackedTask, Packer
-from tessel.values.marks import Recorder, Ref, Slot
+from tessel.values.flat import FlatCalls
+from tessel.values.marks import Recorder, Slot
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -41,25 +43,34 @@ _PATH_MODES = {
     Mode.READ_WRITE_DIR: tree.READ | tree.WRITE | tree.DIRECTORY,
 }
 _ACCUMULATE, _READ_WRITE = Mode.ACCUMULATE, Mode.READ_WRITE
-_new = tuple.__new__
 
 
 class Form:
     """A task, and one shape of call."""
 
-    __slots__ = ("is_simple", "only_reads", "packed", "paths", "results", "shape", "sole")
-
-    def __init__(self, packed: PackedTask, results: int, shape: Shape) -> None:
+    def __init__(
+        self, packed: PackedTask, results: int, shape: Shape, keys: Sequence[int | str]
+    ) -> None:
+        """`keys` has the position or keyword of each argument."""
         self.packed, self.results, self.shape = packed, results, shape
-        self.paths = [
-            (use.key, _PATH_MODES[use.mode], Slot(index)) for index, use in enumerate(shape.paths)
-        ]
+        self.paths = [(use.key, _PATH_MODES[use.mode]) for use in shape.paths]
+        self.slots = {use.key: Slot(index) for index, use in enumerate(shape.paths)}
         self.only_reads = not (shape.objects or shape.paths)
         #: Whether it writes one object at most, and every argument with a mode is given as it is.
         self.is_simple = len(shape.objects) <= 1 and not (
             shape.more_args or shape.more_kwargs or shape.tuples
         )
         self.sole = shape.objects[0] if shape.objects else None
+        self.flat = FlatCalls(packed, keys, list(self.slots), self.sole and self.sole.key)
+
+
+def _replaced(
+    args: tuple[Any, ...], kwargs: dict[str, Any], marks: Mapping[Any, object]
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    positional, keywords = [*args], {**kwargs}
+    for key, mark in marks.items():
+        (positional if type(key) is int else keywords)[key] = mark
+    return tuple(positional), keywords
 
 
 class Submitter:
@@ -71,8 +82,8 @@ class Submitter:
         self._reader = Reader(waiter.objects, waiter.aliases.note_read)
         self.packer = Packer(link, self._reader.refer)
         replay = self.packer.task(builtin.replay, results=0)
-        self.replays = Replays(link, replay, sites, output)
-        self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE))
+        self.replays = Replays(link, replay, sites, output, waiter.aliases.note_replay)
+        self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE), [0])
 
     def submit(
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
@@ -82,7 +93,8 @@ class Submitter:
         try:
             if form.only_reads:
                 self._before_call()
-                return form.packed.submit(site.number, args, kwargs), (), False
+                ticket = form.flat.submit(site.number, args, kwargs)
+                return ticket or form.packed.submit(site.number, args, kwargs), (), False
             if form.is_simple and (done := self._continue(form, site, args, kwargs)):
                 return done
         except Replan:
@@ -96,21 +108,18 @@ class Submitter:
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> tuple[int, Any, bool] | None:
         """The short way. Return None if it does not apply."""
-        positional: Any = [*args]
-        keywords: Any = dict(kwargs) if kwargs else None
         # This may sync, so it comes before the look at what is pending.
-        files = self._describe(form, positional, keywords) if form.paths else None
+        files = self._describe(form, args, kwargs) if form.paths else None
         if form.sole is None:
-            return self._send(form, site, positional, keywords, (), files), (), False
+            return self._send_short(form, site, args, kwargs, 0, files), (), False
         key, _, mode, depth = form.sole
-        box = positional if type(key) is int else keywords
-        item = box[key]
+        item = args[key] if type(key) is int else kwargs[key]  # type: ignore[index]
         if depth:
             return None
         if type(item) is Future and (version := item._tessel_version):
             if mode is _ACCUMULATE or item._tessel_value is not PENDING or item._tessel_loan:
                 return None
-            ticket = self._send(form, site, positional, keywords, (version,), files)
+            ticket = self._send_short(form, site, args, kwargs, version, files)
             set_version(item, ticket + 1 + form.results)
             self._link.drop(version)
             return ticket, (item,), False
@@ -118,14 +127,14 @@ class Submitter:
         if held is None or (cell := held.cell) is None or held.index or cell.covered:
             return None
         if mode is _ACCUMULATE and cell.logs:  # With logs waiting, no read of it can go unseen.
-            box[key] = recorder = Recorder()
-            ticket = self._send(form, site, positional, keywords, ([recorder],), files)
+            recorder = Recorder()
+            marked = _replaced(args, kwargs, {**form.slots, key: recorder})
+            ticket = self._send(form, site, *marked, ([recorder],), files)
             if self.replays.add(cell, ticket + 1 + form.results, site):
                 self.replays.submit_due([cell])
         elif mode is _READ_WRITE and not cell.logs:
             self._reader.continued, version = cell, cell.version
-            box[key] = _new(Ref, (version, 0))
-            ticket = self._send(form, site, positional, keywords, (version,), files)
+            ticket = self._send_short(form, site, args, kwargs, version, files)
             cell.version = ticket + 1 + form.results
             self._link.drop(version)
         else:
@@ -166,6 +175,7 @@ class Submitter:
     ) -> tuple[int, Plan]:
         given = form.shape.spread(args, kwargs)
         files = self._describe(form, given, given) if form.paths else None
+        given.update(form.slots)
         plan = Plan(self._objects, aliased)
         for key, _, mode, depth in form.shape.objects:
             given[key] = for_each_written(given[key], mode, depth, plan.write)
@@ -174,21 +184,30 @@ class Submitter:
         return self._send(form, site, *form.shape.gather(given), plan.writes, files), plan
 
     def _describe(self, form: Form, positional: Any, keywords: Any) -> tuple[bytes, list[int], int]:
-        """Take the paths out of a call's arguments."""
         uses = []
-        inputs: list[int] = []
-        for key, mode, slot in form.paths:
-            box = positional if type(key) is int else keywords
-            uses.append((mode, box[key]))
-            box[key] = slot
-        description, outputs = self._files.describe(uses, inputs)
-        return description, inputs, outputs
+        for key, mode in form.paths:
+            uses.append((mode, positional[key] if type(key) is int else keywords[key]))
+        return self._files.describe(uses)
+
+    def _send_short(
+        self, form: Form, site: Site, args: tuple[Any, ...], kwargs: Any, version: int, files: Any
+    ) -> int:
+        """Send a call that still has its paths, and that writes `version` unless that is 0."""
+        self._before_call()
+        if not (ticket := form.flat.submit(site.number, args, kwargs, version, files)):
+            if files:
+                args, kwargs = _replaced(args, kwargs, form.slots)
+            writes = (version,) if version else ()
+            ticket = form.packed.submit(site.number, args, kwargs, writes, files)
+        if files:
+            self._files.commit(ticket, self._link.next_ticket)
+        return ticket
 
     def _send(self, form: Form, site: Site, args: Any, kwargs: Any, writes: Any, files: Any) -> int:
         self._before_call()
         ticket = form.packed.submit(site.number, args, kwargs, writes, files)
         if files:
-            self._files.commit(ticket, self._link.next_ticket - ticket - 1)
+            self._files.commit(ticket, self._link.next_ticket)
         return ticket
 
     def _rename(self, plan: Plan, first: int, site: Site) -> bool:

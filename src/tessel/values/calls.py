@@ -1,7 +1,7 @@
 """Turning a task call into a kind, argument bytes and inputs.
 
-A call with one result and only atoms for arguments is those atoms, as a marshalled tuple. Any
-other is a list:
+A call with one result and only atoms for arguments is those atoms, as a marshalled tuple (see
+`flat`). Any other is a list:
 
     written groups, dynamic places, function, positional arguments, keyword arguments,
     array table, blocks, file description, file inputs, written inputs, process state
@@ -12,7 +12,6 @@ large goes into a blob, which is sent only once for as long as its contents recu
 """
 
 import dataclasses
-import marshal
 import os
 import sys
 from collections.abc import Callable, Sequence
@@ -24,22 +23,20 @@ from tessel.values.arrays import INLINE_BYTES
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
-from tessel.values.flat import flatten
 from tessel.values.kinds import Code, parameter_name
 from tessel.values.marks import Blob, Unchanged
 from tessel.values.modules import library_folders
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
+from tessel.values.nodes import ATOMS, Node
 from tessel.values.reach import Reach
 from tessel.values.reducers import is_compiled_function
 from tessel.wire.work import Kind
 
-_MAX_INLINE_BYTES = 4096
+MAX_INLINE_BYTES = 4096
 _LARGE_ARRAY_BYTES = 64 * 1024
 _MAX_STATES = 16  #: For one task. Further process states travel with each call.
 _MAX_PASSING = 8
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
-_NO_FILES = None, (), 0
-_all_atoms = ATOMS.issuperset
+NO_FILES = None, (), 0
 
 Files = tuple[Any, list[int], int]
 
@@ -197,13 +194,11 @@ class Program:
 
 
 class PackedTask:
-    __slots__ = ("_function", "_may_be_plain", "_packer", "_program", "_results", "_send")
+    __slots__ = ("function", "packer", "program")
 
     def __init__(self, packer: Packer, program: Program, function: Any) -> None:
-        self._packer, self._program, self._function = packer, program, function
-        self._results, self._send = program.options.results, packer.link.submit
-        options = program.options
-        self._may_be_plain = function is None and options.results == 1 and not options.split
+        """`function` is None unless each call must bring it."""
+        self.packer, self.program, self.function = packer, program, function
 
     def submit(
         self,
@@ -218,21 +213,10 @@ class PackedTask:
         An item of `writes` is an input version that the task changes, or a new group of objects.
         `files` is the sandbox's description, its input versions and its number of outputs.
         """
-        program = self._program
+        program = self.program
         if not program.holds():
             program.rescan()
         state = process.current()
-        if state is program.state and self._function is None:
-            if (
-                not (writes or files or kwargs or program.reach.dynamic)
-                and self._may_be_plain
-                and _all_atoms(map(type, args))
-            ):
-                data = marshal.dumps(tuple(args), MARSHAL_VERSION)
-                if len(data) <= _MAX_INLINE_BYTES:
-                    return self._send(program.kind, site, data, [], self._results)
-            elif ticket := self._submit_flat(site, args, kwargs, writes, files):
-                return ticket
         if state.definitions and not program.reach.covered.issuperset(state.definitions):
             program.rescan(state.definitions)
         try:
@@ -241,7 +225,7 @@ class PackedTask:
         except RecursionError:
             raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
         encoder, call, written_objects, written_inputs = encoded
-        description, inputs, file_outputs = files or _NO_FILES
+        description, inputs, file_outputs = files or NO_FILES
         known = state is program.state or program.select(state)
         file_inputs = len(inputs)
         inputs = [*inputs, *encoder.positions]
@@ -258,69 +242,20 @@ class PackedTask:
             None if known else state.data,
         )
         data = codec.dumps(call)
-        if len(data) > _MAX_INLINE_BYTES:
+        if len(data) > MAX_INLINE_BYTES:
             self._spill(call, blobs, len(inputs))
             data = codec.dumps(call)
         if blobs:
             inputs += [blob.version for blob in blobs]
-        outputs = self._results + len(writes) + file_outputs
-        return self._send(program.kind, site, data, inputs, outputs)
-
-    def _submit_flat(
-        self,
-        site: int,
-        args: Sequence[Any],
-        kwargs: dict[str, Any] | None,
-        writes: Sequence[Any],
-        files: Files | None,
-    ) -> int:
-        """Submit the same bytes as the rest of `submit` would, or return 0 if that is needed."""
-        found, refer = self._program.reach, self._packer.refer
-        positions: dict[int, int] = {}
-        groups, bound, positional, keywords = [], [], [*args], None
-        for group in writes:
-            if type(group) is not int:
-                return 0
-            groups.append(positions.setdefault(group, len(positions)))
-        written_inputs = len(positions)
-        if kwargs or found.dynamic:
-            bound = [definitions.read(*place) for place in found.dynamic.values()]
-            values = [*bound, *args, *(kwargs or {}).values()]
-            if not flatten(values, positions, refer):
-                return 0
-            first, last = len(bound), len(bound) + len(args)
-            bound, positional = values[:first], values[first:last]
-            keywords = dict(zip(kwargs, values[last:], strict=True)) if kwargs else None
-        elif not flatten(positional, positions, refer):
-            return 0
-        if positions and found.epoch != catalog.epoch:
-            return 0
-        description, inputs, file_outputs = files or _NO_FILES
-        call = [
-            groups,
-            bound,
-            None,
-            positional,
-            keywords,
-            None,
-            None,
-            description,
-            len(inputs),
-            written_inputs,
-            None,
-        ]
-        data = codec.dumps(call)
-        if len(data) > _MAX_INLINE_BYTES:
-            return 0
-        outputs = self._results + len(writes) + file_outputs
-        return self._send(self._program.kind, site, data, [*inputs, *positions], outputs)
+        outputs = program.options.results + len(writes) + file_outputs
+        return self.packer.link.submit(program.kind, site, data, inputs, outputs)
 
     def _encode(
         self, args: Sequence[Any], kwargs: dict[str, Any] | None, writes: Sequence[Any]
     ) -> tuple[Encoder, list[Any], int, int] | None:
         """Encode a call, or return None after widening the program so that it can be."""
-        program = self._program
-        encoder = Encoder(self._packer.refer)
+        program = self.program
+        encoder = Encoder(self.packer.refer)
         node, positions, found = encoder.node, encoder.positions, program.reach
         groups: list[Any] = []
         bound, positional, keywords = [], [], None
@@ -340,7 +275,7 @@ class PackedTask:
                 reach.strand(key, definitions.read(*place), error)
                 program.rescan()
                 return None
-        value = self._function
+        value = self.function
         try:
             function = None if value is None else node(value)
             for value in args:
@@ -357,7 +292,7 @@ class PackedTask:
 
     def _widen(self, encoder: Encoder) -> bool:
         """Make the program reach all the code that this call's values may bring."""
-        program = self._program
+        program = self.program
         stale = not program.reach.covered.issuperset(encoder.found)
         if stale:
             for key in encoder.found:
@@ -370,10 +305,10 @@ class PackedTask:
         return stale
 
     def _name_of(self, value: Any, args: Sequence[Any], kwargs: dict[str, Any] | None) -> str:
-        function = self._function or self._program.function
+        function = self.function or self.program.function
         names = [parameter_name(function, at) for at, arg in enumerate(args) if arg is value]
         names += [name for name, arg in (kwargs or {}).items() if arg is value]
-        return f"in the call of {self._program.name}, {names[0] if names else 'a closure variable'}"
+        return f"in the call of {self.program.name}, {names[0] if names else 'a closure variable'}"
 
     def _move_blocks(
         self,
@@ -393,7 +328,7 @@ class PackedTask:
             if type(block) is Unchanged:
                 blobs.append(block.blob)
                 continue
-            blobs.append(self._packer.blob(block.data, recurring=number >= written))
+            blobs.append(self.packer.blob(block.data, recurring=number >= written))
             large = number >= written and len(block) >= _LARGE_ARRAY_BYTES
             if large and encoder.objects[number] is array and not _is_sealed(encoder, number):
                 hooks.large_array(array, Unchanged(blobs[-1], array.dtype, geometry))
@@ -405,7 +340,7 @@ class PackedTask:
             data = codec.dumps(node)
             if len(data) < INLINE_BYTES:
                 return node
-            blobs.append(self._packer.blob(data))
+            blobs.append(self.packer.blob(data))
             return nodes.SPILLED, first + len(blobs) - 1
 
         groups, bound, function, positional, keywords = call[:5]

@@ -105,9 +105,11 @@ def has_table(definition: Any) -> bool:
 
 def table(definition: Any) -> Mapping[str, Any]:
     """Return the live mapping that holds a definition's named places."""
-    if type(definition) is Namespace:
-        return definition.names
-    return definition.__dict__ if has_table(definition) else {}
+    cls = type(definition)
+    if cls is Namespace:
+        return definition.names  # type: ignore[no-any-return]
+    is_usual = cls is type or cls is FunctionType
+    return definition.__dict__ if is_usual or has_table(definition) else {}
 
 
 def is_field(owner: Any, name: str) -> bool:

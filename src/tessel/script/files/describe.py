@@ -80,16 +80,16 @@ class Describer:
         self._linked: list[str] = []
         self.writes: list[tuple[Name, int]] = []
 
-    def describe(self, uses: list[tuple[int, object]], inputs: list[int]) -> bytes:
-        self._inputs, self.writes = inputs, []
-        self._directory = ""
+    def describe(self, uses: list[tuple[int, object]]) -> tuple[bytes, list[int], int]:
+        self._inputs, self.writes, self._directory = [], [], ""
         self._linked.clear()
         arguments = []
         for mode, value in uses:
             arguments.append(self._argument(mode, value))
         if self._linked:
             arguments += self._linked_files()
-        return marshal.dumps((self._disk.umask, self._directory, arguments), 2)
+        description = marshal.dumps((self._disk.umask, self._directory, arguments), 2)
+        return description, self._inputs, len(self.writes)
 
     def commit(self, ticket: int, end: int) -> None:
         """Enter the call's writes. `end` is the first version that is not the call's."""

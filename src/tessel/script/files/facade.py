@@ -71,19 +71,19 @@ class Files:
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
 
-    def describe(self, uses: list[tuple[int, object]], inputs: list[int]) -> tuple[bytes, int]:
-        """Return a call's description and its number of file outputs, and add its inputs."""
+    def describe(self, uses: list[tuple[int, object]]) -> tuple[bytes, list[int], int]:
+        """Return a call's description, its file inputs and its number of file outputs."""
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
-            return self._describer.describe(uses, inputs), len(self._describer.writes)
+            return self._describer.describe(uses)
 
-    def commit(self, ticket: int, outputs: int) -> None:
-        """Enter the writes of the call that was described last, and has now been submitted."""
+    def commit(self, ticket: int, end: int) -> None:
+        """Enter the writes of the call that was described last, whose versions stop at `end`."""
         with self._lock:
             if self._describer.writes:
                 self.active = True
-                self._describer.commit(ticket, ticket + outputs + 1)
+                self._describer.commit(ticket, end)
                 if len(self._table.entries) > self._publish_at:
                     self._publish_oldest()
             while self._unneeded:
