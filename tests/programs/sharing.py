@@ -22,6 +22,14 @@ def change(target: ReadWrite[dict], key, n):
     target[key] += [n]
 
 @task
+def replace(target: ReadWrite[dict], key, n):
+    target[key] = box(n)[key]
+
+@task
+def add(target: Accumulate[dict], key, n):
+    target[key] += [n]
+
+@task
 def bump(part: ReadWrite[object], n):
     part += [n]
 
@@ -58,6 +66,9 @@ a, b, c = box(1), box(2), make(3)
 """
 CHANGES = [
     "change({x}, {key}, {n})",
+    "replace({x}, {key}, {n})",
+    "add({x}, {key}, {n})",
+    "{x}[{key}] = box({n})[{key}]",
     "bump({x}[{key}], {n})",
     "{x}[{key}] += [{n}]",
     "{x} = advance({x}, {n})",

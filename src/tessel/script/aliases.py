@@ -14,8 +14,12 @@ of the script's own leaves its last fingerprint, and chains of links are joined 
 """
 
 import collections
+import gc
+import sys
 import weakref
 from typing import TYPE_CHECKING, Any, NamedTuple
+
+import numpy as np
 
 from tessel.script.copies import Chains, Contents, Copy, Link
 from tessel.script.future import Future, set_loan, set_value
@@ -34,6 +38,7 @@ if TYPE_CHECKING:
 __all__ = ["Aliases", "Loan"]
 
 _FIRST_PRUNE = 64
+_RESIZE_REFERENCES = 4  # The script's, the gate's, that of `forget`, and one while counting.
 
 
 class Aliases:
@@ -154,8 +159,12 @@ class Aliases:
         self._links += links
 
     def forget(self, instance: object) -> None:
-        """Give up the reference to an object, whose owner needs to have the only one."""
-        self._keeper.forget(instance)
+        """Give up every reference to an array, whose owner needs to have the only one."""
+        if type(instance) is np.ndarray:
+            self._watches.unpin(instance)
+            self._keeper.forget(instance)
+            if sys.getrefcount(instance) > _RESIZE_REFERENCES:
+                gc.collect()
 
     def _handle(self, value: Any) -> Handle:
         value = unwrap(value)
@@ -230,7 +239,7 @@ class Aliases:
             side = loan.find(shared, self._handle)
             parts = watch.parts.get(id(side), []) if watch else []
             for ours, theirs, position, window in shared.parts:
-                if len(parts) == shared.count > 0:
+                if len(parts) == shared.size > 0:
                     source = Copy(parts[position], theirs, since, True, window)
                 else:
                     source = Copy(side, theirs, since, window is not None, window)
@@ -307,5 +316,5 @@ class Due(NamedTuple):
 def _mirror(shared: Shared) -> Shared:
     parts: list[Part] = [(theirs, ours, 0, None) for ours, theirs, _, _ in shared.parts]
     return shared._replace(
-        output=shared.partner or 0, partner=shared.output, parts=parts, whole=False, count=0
+        output=shared.partner or 0, partner=shared.output, parts=parts, whole=False, size=0
     )

@@ -5,13 +5,15 @@ writes an array, the heap is searched once, and from then on `native.Births` lis
 Views are filed by the object that owns their memory. Scripts that write no array pay nothing.
 """
 
+import _imp
+import functools
 import gc
 import inspect
 import os
 import sys
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import numpy as np
@@ -47,11 +49,14 @@ class Census:
         self._tidy_at, self._subclasses = _SLACK, -1
         threading.Thread(target=self._tidy_forever, name="tessel", daemon=True).start()
         os.register_at_fork(after_in_child=self._stop)
+        self._loading, self._has_gaps, self._is_stopped = 0, False, False
+        for name in "create_dynamic", "exec_dynamic":
+            setattr(_imp, name, functools.partial(self._load_compiled, getattr(_imp, name)))
 
     def take_views(self, owner: object) -> list[Any]:
         """Return the live views of `owner`'s memory that are new or were given back."""
         with self._lock:
-            if self._count_subclasses() != self._subclasses:
+            if self._has_gaps or self._count_subclasses() != self._subclasses:
                 self._watch_new_classes()
                 self._subclasses = self._count_subclasses()
             for births in self._births.values():
@@ -90,15 +95,18 @@ class Census:
 
     def _watch_new_classes(self) -> None:
         new = {cls for cls in _family(np.ndarray) if cls not in self._births}
-        if new:
-            for cls in new:
-                self._births[cls] = native.Births(cls)
-            for array in search_heap(new):
-                listed = self._births[native.real_type(array)].addresses
-                listed.append(id(array))
-            for cls in new:  # Another thread may have made some meanwhile.
-                listed = self._births[cls].addresses
-                listed[: len(listed)] = dict.fromkeys(listed)
+        for cls in new:
+            self._births[cls] = native.Births(cls)
+            if self._loading:
+                self._births[cls].pause()
+        classes = set(self._births) if self._has_gaps else new
+        self._has_gaps = bool(self._loading)
+        for array in search_heap(classes) if classes else ():
+            if id(array) not in self._filed:
+                self._births[native.real_type(array)].addresses.append(id(array))
+        for cls in classes:  # Some were listed already.
+            listed = self._births[cls].addresses
+            listed[: len(listed)] = dict.fromkeys(listed)
 
     def _tidy_forever(self) -> None:
         while True:
@@ -121,7 +129,25 @@ class Census:
             births.addresses.extend(self._take_living(births))
         return len(self._filed) + sum(len(births.addresses) for births in self._births.values())
 
+    def _load_compiled(self, load: Callable[..., Any], *args: Any) -> Any:
+        """A compiled module may derive a class from `ndarray`, which would inherit the hooks."""
+        if self._is_stopped:
+            return load(*args)
+        with self._lock:
+            self._loading += 1
+            self._has_gaps = True
+            for births in self._births.values():
+                births.pause()
+        try:
+            return load(*args)
+        finally:
+            with self._lock:
+                self._loading -= 1
+                for births in () if self._loading else self._births.values():
+                    births.resume()
+
     def _stop(self) -> None:
+        self._is_stopped = True
         for births in self._births.values():
             births.stop()
 

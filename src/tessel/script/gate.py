@@ -24,7 +24,8 @@ from tessel.script.by_class import ByClass
 from tessel.script.containers import ATOMS, is_users_class
 from tessel.script.forwarding import ARITHMETIC
 from tessel.script.future import Future, is_settled, value_of
-from tessel.script.rewrite import NAME
+from tessel.script.rewrite import NAME, look_up
+from tessel.values import hooks, patches
 
 if TYPE_CHECKING:
     from tessel.script.files import Files
@@ -59,6 +60,7 @@ _ITERATORS = frozenset(
 #: Parts of the standard library that open files without raising an audit event.
 _UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
 _MAY_HOLD_FUTURES = frozenset({Future, list, tuple, dict})
+_SEQUENCES = frozenset({list, tuple})
 #: Special methods whose result must have an exact type.
 _CONVERSIONS = frozenset(
     f"__{name}__"
@@ -104,6 +106,50 @@ def value(item: Any) -> Any:
     return item
 
 
+def beside(left: Any, right: Any) -> Any:
+    """Return an operator's right operand, so that a library on either side gets no futures."""
+    if type(right) in ATOMS:
+        return right
+    right = value(right)
+    if type(right) in _SEQUENCES:
+        return right if _joins(left) or not _holds_futures(right) else deep(right)
+    if type(left) in _SEQUENCES and not _joins(right) and _holds_futures(left):
+        return _Reflected(right)
+    return right
+
+
+def beside_text(left: str, right: Any) -> Any:
+    """The same, where the left operand is not a name. It is looked up again only if need be."""
+    if type(right) in ATOMS:
+        return right
+    right = value(right)
+    if type(right) not in _SEQUENCES or not _holds_futures(right):
+        return right
+    return right if _joins(look_up(left, sys._getframe(1))) else deep(right)
+
+
+def _holds_futures(items: Any) -> bool:
+    return not _MAY_HOLD_FUTURES.isdisjoint(map(type, items))
+
+
+def _joins(item: Any) -> bool:
+    """Say whether an operator of this object only moves the items of a list about."""
+    cls = type(item)
+    return cls is int or cls is tuple or (cls is not Future and _keeps_futures[cls])
+
+
+def patching(owner: Any, name: str) -> Any:
+    patches.note(owner, name)
+    return owner
+
+
+def resizable(item: Any) -> Any:
+    """`ndarray.resize` refuses an array that anything else refers to."""
+    if _waiter is not None:
+        _waiter.aliases.forget(item := value(item))
+    return item
+
+
 def haystack(items: Any) -> Any:
     """`in` tries identity first, so a synced future must give way to its value."""
     if type(items) in (list, tuple) and Future in map(type, items):
@@ -132,6 +178,8 @@ def finish(result: Any) -> Any:
 
 
 def decorator(function: Any) -> Any:
+    if _package_of(function) in ("xarray", "pandas"):  # It may register an accessor.
+        hooks.state_changed()
     if _package_of(function) == "numba":
         return lambda decorated: function(loader.restore(decorated))
     return function
@@ -158,12 +206,22 @@ class _Operand:
         self.left = left
 
 
+class _Reflected:
+    def __init__(self, right: Any) -> None:
+        self.right = right
+
+
+def _synced_left(operation: Any) -> Any:
+    return lambda self, left: operation(deep(left), self.right)
+
+
 def _synced(operation: Any) -> Any:
     return lambda self, right: operation(self.left, deep(right))
 
 
 for _name in ARITHMETIC:
     setattr(_Operand, f"__{_name}__", _synced(getattr(operator, f"__{_name}__")))
+    setattr(_Reflected, f"__r{_name}__", _synced_left(getattr(operator, f"__{_name}__")))
 
 
 def target(container: Any) -> Any:
@@ -233,9 +291,13 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
     key = id(function)
     values = (*args, *kwargs.values()) if kwargs else args
     if key in _SHALLOW and args:
+        if function is setattr and len(args) > 1:
+            patches.note(args[0], args[1])
         args = (known(args[0]), *args[1:])
     elif key in _SHALLOW_RELEASING:
         args = tuple(map(value, args))
+    elif function is eval and args and (len(args) == 1 or NAME in (args[1] or ())):
+        args = (loader.compile_expression(args[0]), *args[1:])
     elif not (key in _APPLIERS and args and _passes_futures(args[0], type(args[0]))):
         paths = _files is not None and _files.active and _may_open_files(function)
         if paths or not _all_atoms(map(type, values)):

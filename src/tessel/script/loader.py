@@ -19,7 +19,7 @@ from types import CodeType, FrameType
 from typing import Any
 
 from tessel.script import sources
-from tessel.script.rewrite import NAME, Rewriter
+from tessel.script.rewrite import NAME, Rewriter, imported_names
 from tessel.values import hooks
 
 _FUTURE_FLAGS = __future__.annotations.compiler_flag
@@ -28,10 +28,22 @@ _ungated: set[CodeType] = set()  # Code that was already loaded when the gate ca
 has_script = False
 
 
-def compile_gated(tree: ast.Module, file: str, flags: int = 0) -> CodeType:
-    Rewriter().visit(tree)
+def compile_gated(
+    tree: ast.Module, file: str, flags: int = 0, whole: ast.Module | None = None
+) -> CodeType:
+    """`whole` is the module, if `tree` is only the end of it."""
+    Rewriter(imported_names(whole or tree)).visit(tree)
     code: CodeType = compile(tree, file, "exec", flags & _FUTURE_FLAGS, dont_inherit=True)
     return code
+
+
+def compile_expression(text: Any) -> Any:
+    """Gate what `eval` is given. A function made from text could not travel with the gate in it."""
+    if type(text) is not str or "lambda" in text:
+        return text
+    return compile(
+        Rewriter().visit(ast.parse(text.lstrip(" \t"), "<string>", "eval")), "<string>", "eval"
+    )
 
 
 def parse(file: str, data: bytes) -> ast.Module:
@@ -83,11 +95,15 @@ def users_modules() -> list[types.ModuleType]:
     ]
 
 
+def is_gated(module: types.ModuleType) -> bool:
+    return isinstance(getattr(module.__spec__, "loader", None), _Loader)
+
+
 def gate_loaded_functions() -> None:
     """Give rewritten code to the functions of the user's modules that were loaded without it."""
     replacements: dict[tuple[int, CodeType], CodeType] = {}
     for module in users_modules():
-        if not isinstance(getattr(module.__spec__, "loader", None), _Loader):
+        if not is_gated(module):
             add_gate(vars(module))
             for original, gated in _pairs(str(module.__file__)):
                 replacements[id(vars(module)), original] = gated

@@ -151,6 +151,11 @@ class Watches:
             elif loan.site not in sharing:
                 loan.watch = None
 
+    def unpin(self, instance: object) -> None:
+        for loan, _ in self._by_side.get(key := id(self._keeper.keep(instance)), ()):
+            if loan.watch is not None:
+                loan.watch.pins.pop(key, None)
+
     def is_named(self, side: Handle) -> bool:
         return self._keeper.is_named(side) if isinstance(side, Kept) else side() is not None
 

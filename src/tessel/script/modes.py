@@ -46,6 +46,8 @@ ReadWriteDir: TypeAlias = Annotated[Any, Mode.READ_WRITE_DIR]
 _UNIONS = (typing.Union, typing.Optional, types.UnionType)
 _TUPLES = (tuple, typing.Tuple)  # noqa: UP006
 _MIXED = "it mixes access modes; give each mode a parameter of its own"
+#: For a task that would act on what is at its path.
+_KEEPING = {Mode.WRITE_FILE: Mode.READ_WRITE_FILE, Mode.WRITE_DIR: Mode.READ_WRITE_DIR}
 _BY_NAME = {mode.value: mode for mode in Mode}
 
 
@@ -117,6 +119,8 @@ class Parameters:
                 found = _declarations(list(_leaves(parameter.annotation, scope, 0)))
             except ValueError as error:
                 raise TypeError(f"parameter {name!r} of {function.__name__}: {error}") from None
+            if any(each.mode in _KEEPING for each in found) and _asks_if_there(function, name):
+                found = [each._replace(mode=_KEEPING.get(each.mode, each.mode)) for each in found]
             if found:
                 self.declarations[name] = found
 
@@ -144,6 +148,13 @@ class Parameters:
                 use = Use(key if part is None else f"{key}[{part[0]}]", name, mode, depth)
                 (shape.paths if mode.is_path else shape.objects).append(use)
         return shape
+
+
+def _asks_if_there(function: Callable[..., Any], name: str) -> bool:
+    from tessel.script import sources  # Not earlier: a worker needs only the modes.
+
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    return code is not None and sources.asks_if_there(code, name)
 
 
 def _signature(function: Callable[..., Any]) -> inspect.Signature:

@@ -63,6 +63,8 @@ _object_at = _ctypes.PyObj_FromPtr
 #: The real type behind each class from `make_stand_in`.
 real_types: dict[type, type] = {}
 _forever: list[object] = []  # What C code points to.
+_MARK_DEAD = _address(ctypes.CDLL(None).time)
+_free_of: dict[type, int] = {}
 
 
 class _Slotless:
@@ -139,14 +141,26 @@ class Births:
     def __init__(self, cls: type) -> None:
         self.addresses: list[int] = []
         self._slots = id(cls) >> 3
-        self._originals = _get_slot(cls, _SLOT_ALLOC), _get_slot(cls, _SLOT_FREE)
+        free = _get_slot(cls, _SLOT_FREE)
+        if free == _MARK_DEAD:  # A compiled class inherits its base's.
+            free = next(_free_of[base] for base in cls.__mro__ if base in _free_of)
+        _free_of[cls] = free
+        self._originals = _get_slot(cls, _SLOT_ALLOC), free
         self.free: Callable[[int], None] = _FREE(self._originals[1])
         allocate = ctypes.PYFUNCTYPE(_ADDRESS, _ADDRESS, ctypes.c_ssize_t)(self._originals[0])
         made = itertools.starmap(allocate, itertools.repeat((id(cls), 0)))
         listed = itertools.filterfalse(self.addresses.append, made)
         hook = ctypes.PYFUNCTYPE(_ADDRESS)(listed.__next__)
         _forever.append((hook, cls))
-        self._install(_address(hook), _address(ctypes.CDLL(None).time))
+        self._hook = _address(hook)
+        self.resume()
+
+    def pause(self) -> None:
+        """Stop listing. The allocator is for this class alone, so no other may inherit it."""
+        self._install(self._originals[0], _MARK_DEAD)
+
+    def resume(self) -> None:
+        self._install(self._hook, _MARK_DEAD)
 
     def stop(self) -> None:
         self._install(*self._originals)

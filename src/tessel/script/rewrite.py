@@ -4,7 +4,9 @@ Each change is a call to `tessel.script.gate`, which the code knows as `__tessel
 
     f(a, b)            finish(callee(f)(a, b))()
     a is b, x[b]       known(a) is known(b), x[known(b)]
-    a + b, a in b      a + value(b), known(a) in haystack(value(b))
+    a + b, a.x + b     a + beside(a, b), a.x + beside_text("a.x", b)
+    a in b             known(a) in haystack(value(b))
+    library.x = a      patching(library, "x").x = a
     x[i] = a           target(x)[i] = a
     a + [b], return a  operand(a) + [b], return returned(a)
     match a:           match deep(a):
@@ -13,7 +15,10 @@ A future on the left of an operator needs nothing, since its own method runs fir
 """
 
 import ast
-from typing import TypeVar
+import sys
+from collections.abc import Collection
+from types import FrameType
+from typing import Any, TypeVar
 
 NAME = "__tessel__"
 #: Expressions that cannot give a future.
@@ -37,15 +42,18 @@ _NEVER_FUTURES = (
 )
 #: Left as written: annotations may be kept as text, and patterns allow no calls.
 _UNTOUCHED = {"annotation", "returns", "pattern", "type_params"}
+_MAKE_LISTS = {"list", "tuple", "sorted", "len"}
+_EFFECTS = ast.Call | ast.NamedExpr | ast.Await | ast.Yield | ast.YieldFrom
+_OPTIMIZED = 1  # The flag of a function's code.
 Node = TypeVar("Node", bound=ast.AST)
 
 
-def _through(function: str, node: ast.expr) -> ast.expr:
+def _through(function: str, node: ast.expr, *more: ast.expr) -> ast.expr:
     gate = ast.copy_location(ast.Name(NAME, ast.Load()), node)
     # Without a width of its own, the compiler does not move the call's line to the attribute's.
     method = ast.copy_location(ast.Attribute(gate, function, ast.Load()), node)
     method.end_lineno, method.end_col_offset = node.lineno, node.col_offset
-    return ast.copy_location(ast.Call(method, [node], []), node)
+    return ast.copy_location(ast.Call(method, [node, *more], []), node)
 
 
 def _gated(function: str, node: ast.expr) -> ast.expr:
@@ -70,7 +78,57 @@ def _gated_index(node: ast.expr) -> ast.expr:
     return _gated("known", node)
 
 
+def _constant(text: str, place: ast.expr) -> ast.expr:
+    return ast.copy_location(ast.Constant(text), place)
+
+
+def _witness(left: ast.expr) -> str:
+    """Return text that can be evaluated again to tell if an operand is a list, or else "None"."""
+    while isinstance(left, ast.BinOp):
+        left = left.left
+    is_list = isinstance(left, ast.Call) and getattr(left.func, "id", "") in _MAKE_LISTS
+    if is_list or isinstance(left, ast.List | ast.ListComp | ast.Tuple):
+        return "[]"
+    has_effects = any(isinstance(node, _EFFECTS) for node in ast.walk(left))
+    return "None" if has_effects else ast.unparse(left)
+
+
+def _gated_right(witness: str, right: ast.expr) -> ast.expr:
+    if isinstance(right, _NEVER_FUTURES):
+        return right
+    return ast.copy_location(_through("beside_text", _constant(witness, right), right), right)
+
+
+def look_up(witness: str, frame: FrameType) -> Any:
+    """Evaluate what `_witness` gave, or return None."""
+    variables = frame.f_locals
+    try:
+        return eval(witness, frame.f_globals, variables)
+    except Exception:
+        return None
+    finally:
+        # Before 3.13 a function's variables are a copy that its frame keeps, alive.
+        is_copy = frame.f_code.co_flags & _OPTIMIZED and type(variables) is dict
+        if is_copy and sys.getrefcount(variables) == 3:
+            variables.clear()
+
+
+def imported_names(tree: ast.AST) -> set[str]:
+    aliases = (node for node in ast.walk(tree) if isinstance(node, ast.alias))
+    return {alias.asname or alias.name.partition(".")[0] for alias in aliases}
+
+
+def root_name(node: ast.expr) -> str | None:
+    """Return the first part of a dotted name."""
+    while isinstance(node, ast.Attribute):
+        node = node.value
+    return node.id if isinstance(node, ast.Name) else None
+
+
 class Rewriter(ast.NodeTransformer):
+    def __init__(self, imported: Collection[str] = ()) -> None:
+        self._imported = imported
+
     def generic_visit(self, node: Node) -> Node:
         if type(node).__name__ == "TypeAlias":
             return node
@@ -111,15 +169,21 @@ class Rewriter(ast.NodeTransformer):
         return node
 
     def visit_BinOp(self, node: ast.BinOp) -> ast.AST:
+        witness = "" if isinstance(node.right, _NEVER_FUTURES) else _witness(node.left)
         self.generic_visit(node)
-        node.right = _gated("value", node.right)
+        if witness and isinstance(node.left, ast.Name):
+            again = ast.copy_location(ast.Name(node.left.id, ast.Load()), node.right)
+            node.right = _through("beside", again, node.right)
+        else:
+            node.right = _gated_right(witness, node.right)
         if isinstance(node.right, ast.List | ast.ListComp | ast.Tuple):
             node.left = _through("operand", node.left)
         return node
 
     def visit_AugAssign(self, node: ast.AugAssign) -> ast.AST:
+        witness = _witness(node.target)
         self.generic_visit(node)
-        node.value = _gated("value", node.value)
+        node.value = _gated_right(witness, node.value)
         if isinstance(node.target, ast.Subscript | ast.Attribute):
             assert isinstance(node.target.value, ast.Call)
             node.target.value = node.target.value.args[0]  # It reads too, and stores no future.
@@ -133,9 +197,14 @@ class Rewriter(ast.NodeTransformer):
         return node
 
     def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
+        is_imported = root_name(node) in self._imported
         self.generic_visit(node)
+        if is_imported and not isinstance(node.ctx, ast.Load):
+            node.value = _through("patching", node.value, _constant(node.attr, node))
         if isinstance(node.ctx, ast.Store):
             node.value = _through("target", node.value)
+        elif node.attr == "resize" and not is_imported:
+            node.value = _through("resizable", node.value)
         return node
 
     def visit_Return(self, node: ast.Return) -> ast.AST:
@@ -163,6 +232,7 @@ class CellRewriter(Rewriter):
     """For a notebook, which shows a cell's last value by its type."""
 
     def visit_Module(self, node: ast.Module) -> ast.AST:
+        self._imported = {*self._imported, *imported_names(node)}
         self.generic_visit(node)
         if node.body and isinstance(last := node.body[-1], ast.Expr):
             last.value = _gated("known", last.value)

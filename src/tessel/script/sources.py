@@ -12,6 +12,8 @@ from tessel.values.modules import is_user_file
 #: By file name. Notebook cells, and files that the gate never loaded, come from `linecache`.
 texts: dict[str, str] = {}
 _COMPUTED = (type(None), ast.Constant, ast.JoinedStr, ast.Compare, ast.UnaryOp)
+_ASKING = {"exists", "lexists", "isfile", "is_file", "isdir", "is_dir"}
+_REMOVING = {"remove", "unlink", "rmtree"}
 _SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
 
 
@@ -86,6 +88,31 @@ def returned_parameter(code: CodeType, *, in_place: bool) -> str | None:
                 return None
     returns = [node for node in _own_nodes(function) if isinstance(node, ast.Return)]
     return name if all(getattr(node.value, "id", None) == name for node in returns) else None
+
+
+def asks_if_there(code: CodeType, parameter: str) -> bool:
+    """Say whether a function asks if its path exists, other than to assert or to remove it."""
+    function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
+    return function is not None and _asks(function, parameter)
+
+
+def _asks(node: ast.AST, parameter: str) -> bool:
+    match node:
+        case ast.Assert():
+            return False
+        case ast.If(body=[ast.Expr(ast.Call(function))], orelse=[]) if _verb(function) in _REMOVING:
+            return False
+        case ast.Call(function, arguments) if _verb(function) in _ASKING:
+            path = arguments[0] if arguments else getattr(function, "value", None)
+            if isinstance(path, ast.Call) and len(path.args) == 1:  # Such as `Path(out)`.
+                path = path.args[0]
+            if getattr(path, "id", None) == parameter:
+                return True
+    return any(_asks(child, parameter) for child in ast.iter_child_nodes(node))
+
+
+def _verb(function: ast.expr) -> str:
+    return getattr(function, "attr", "") or getattr(function, "id", "")
 
 
 @functools.lru_cache(maxsize=64)

@@ -29,7 +29,7 @@ def take_over_if_script() -> None:
         startup.fix_hash_seed()
     runner.start(startup.options_from_environment(file, sys.argv[1:]))
 
-    from tessel.script import hosted, loader
+    from tessel.script import before_import, hosted, loader
 
     tree = loader.parse(file, data)
     loader.has_script = True
@@ -45,6 +45,7 @@ def take_over_if_script() -> None:
         frame.f_trace = None
         if rest is not None:
             cancel_exit_handler()
+            before_import.catch_up(tree, rest[0].lineno)
             loader.gate_loaded_functions()
             sys.call_tracing(runner.run_to_the_end, (lambda: execute(rest),))
         return None
@@ -52,7 +53,7 @@ def take_over_if_script() -> None:
     def execute(rest: list[ast.stmt]) -> None:
         if isinstance(rest[0], ast.Expr):  # It is no docstring.
             rest.insert(0, ast.copy_location(ast.Pass(), rest[0]))
-        code = loader.compile_gated(ast.Module(rest, []), file, main.f_code.co_flags)
+        code = loader.compile_gated(ast.Module(rest, []), file, main.f_code.co_flags, tree)
         exec(code, main.f_globals)
 
     sys.settrace(lambda *_: None)

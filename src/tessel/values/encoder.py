@@ -19,7 +19,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, blanks, definitions, hooks, nodes, reducers, singletons
+from tessel.values import arrays, blanks, definitions, hooks, nodes, patches, reducers, singletons
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.marks import Apply, Blank, Recorder, Ref, Slot, Unchanged
@@ -247,6 +247,8 @@ class Encoder:
 
     def _callable(self, value: Any, key: int) -> Node:
         """Encode a method or a compiled function."""
+        if key in patches.replaced:
+            return self._replaced(key)
         if node := _imported.get(key):
             return node[0]
         if name := singletons.find_method(value) or find_import(value):
@@ -261,7 +263,12 @@ class Encoder:
             return self._definition(value, key)
         return nodes.CONSTANT, self.node(cls), [self.node(value._value_)]
 
+    def _replaced(self, key: int) -> Node:
+        return nodes.CONSTANT, self.node(patches.original), self.each(patches.replaced[key])
+
     def _definition(self, value: Any, key: int) -> Node:
+        if key in patches.replaced:
+            return self._replaced(key)
         if node := _imported.get(key):
             return node[0]
         name = catalog.keys.get(key)

@@ -27,7 +27,7 @@ class GlobalGenerator:
         self._owner = owner  # Held, so that its state stays where it is.
         self._state = memoryview((ctypes.c_char * _STATE_BYTES).from_address(address)).cast("B")
         self._marked = bytearray(self._state)
-        self._seed = module.seed
+        self.original_seed = module.seed
         for name in "seed", restore:
             self._watch(module, name)
 
@@ -46,18 +46,18 @@ class GlobalGenerator:
 
     def scramble(self) -> None:
         """Start an unrepeatable stream."""
-        self._seed()
-        self._set_seeded(False)
+        self.original_seed()
+        self.set_seeded(False)
         self.mark()
 
     def rewind(self) -> None:
         """Go back to the unrepeatable stream of the last `mark`. It is quicker than `scramble`."""
-        self._seed(0)  # It also drops a spare Gaussian, which lies outside the state.
+        self.original_seed(0)  # It also drops a spare Gaussian, which lies outside the state.
         self._state[:] = self._marked
-        self._set_seeded(False)
+        self.set_seeded(False)
         self.mark()
 
-    def _set_seeded(self, repeatable: bool) -> None:
+    def set_seeded(self, repeatable: bool) -> None:
         global seeded
         seeded = tuple(sorted({*seeded, self.name} if repeatable else {*seeded} - {self.name}))
 
@@ -69,7 +69,7 @@ class GlobalGenerator:
             self.drew_first |= not self.reseeded and self.moved()
             self.reseeded = True
             original(*args, **kwargs)
-            self._set_seeded(any(value is not None for value in (*args, *kwargs.values())))
+            self.set_seeded(any(value is not None for value in (*args, *kwargs.values())))
 
         seed.__module__, seed.__qualname__ = module.__name__, name
         setattr(module, name, seed)

@@ -18,3 +18,6 @@ let_go: Callable[[], None] = lambda: None  # noqa: E731
 
 #: Says, by id, whether the script side follows an object through the tasks that write its holder.
 is_followed: Callable[[int], bool] = lambda key: False  # noqa: E731
+
+#: Told that the script is changing something in the state of its process.
+state_changed: Callable[[], None] = lambda: None  # noqa: E731

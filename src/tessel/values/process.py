@@ -18,7 +18,7 @@ import numpy as np
 from numpy._core.printoptions import format_options
 from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,unused-ignore]
 
-from tessel.values import codec, generators, origin
+from tessel.values import codec, generators, hooks, origin, patches
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 
@@ -33,6 +33,7 @@ class Meaning(NamedTuple):
     precision: tuple[int, str]
     seeded: tuple[str, ...]
     fatal_warnings: bool
+    library_patches: list[patches.Patch]
 
 
 class Manner(NamedTuple):
@@ -99,7 +100,9 @@ def _directory() -> bytes:
 
 def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     """Give this process a script's state. `fallback` stands in for a directory that is missing."""
+    patches.undo()
     meaning, manner = codec.decode(data)
+    patches.apply(meaning.library_patches)
     origin.directory = manner.start
     try:
         os.chdir(os.path.normpath(os.path.join(manner.start, meaning.directory)))
@@ -155,6 +158,7 @@ def _capture() -> State:
         (context.prec, context.rounding),
         generators.seeded,
         any(action == "error" for action, *_ in filters),
+        patches.find(),
     )
     umask = os.umask(0o077)
     os.umask(umask)
@@ -223,6 +227,7 @@ def _watch(owner: Any, name: str) -> None:
     setattr(owner, name, changing)
 
 
+hooks.state_changed = _note_change
 for _name in "putenv", "unsetenv", "umask":
     _watch(os, _name)
 for _name in "addHandler", "removeHandler", "setLevel":

@@ -21,7 +21,7 @@ class Shared(NamedTuple):
     output: int
     parameter: str
     whole: bool  #: The output is that very object.
-    count: int  #: How many mutable objects a read argument has, or 0.
+    size: int  #: How many mutable objects a read argument has, or 0.
     partner: int | None  #: The argument's own output, if the task writes it; or another result.
     parts: list[Part]
 

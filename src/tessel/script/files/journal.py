@@ -10,8 +10,9 @@ as the first run did, and no update is applied twice.
 Each step is logged before it is taken. When a run ends, its journal is *sealed*: what was set aside
 goes back, and the state of each overwritten path is noted, so that a later edit by the user is
 recognised and respected. One made while the run was alive stops the next run, unless the script may
-have made it: then it is rolled back, and saved. If the script is killed, a watching shell runs this module to seal it. If
-that dies too, the job's next run does it, or any job that meets a placeholder.
+have made it: then it is rolled back, and saved. If the script is killed, a watching shell runs this
+module to seal it. If that dies too, the job's next run does it, or any job that meets a
+placeholder.
 
 The log is not synced for each file set aside, so a power cut may lose lines. Nothing is lost with
 them: a placeholder names its stash, an item there is named after its path, and unknown items are
@@ -242,11 +243,11 @@ class Journal:
             is_clear = path in same or (self._sealed and path not in self._changed - self.touched)
             if is_clear or not (exists(item) and exists(path)) or _state(path) == _state(item):
                 continue
-            what = "was alive when something else changed"
+            what = "was alive when another program changed"
+            what = what if self._sealed else "was cut off while changing"
             raise RuntimeError(
-                f"an earlier run of this job {what if self._sealed else 'was cut off while changing'}"
-                f" {path}. To resume, move its original back from {item}, or delete that to keep"
-                " what is there"
+                f"an earlier run of this job {what} {path}. To resume, move its original back "
+                f"from {item}, or delete that to keep what is there"
             )
         for path, item in reversed(self.originals.items()):
             if (path in same or not exists(path)) and (not item or exists(item)):

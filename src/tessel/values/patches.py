@@ -1,0 +1,90 @@
+"""What the user's code has put into libraries: assigned attributes, and accessors.
+
+The user's modules are never imported on workers, so these travel as part of the process's state.
+"""
+
+import sys
+import types
+from typing import Any
+
+from tessel.values import hooks
+from tessel.values.errors import CannotTravel
+from tessel.values.modules import is_user_class, is_user_module
+
+#: A library's module or class, a name, and its value.
+Patch = tuple[Any, str, Any]
+
+_ABSENT = object()
+_ACCESSOR_HOSTS = {
+    "xarray": ("DataArray", "Dataset", "DataTree"),
+    "pandas": ("DataFrame", "Series", "Index"),
+}
+_NEVER = ("sys", "tessel")
+#: The places that the user's code has assigned to, with what the library had there.
+_assigned: dict[tuple[Any, str], Any] = {}
+#: The places of those originals, by id. A wrapper of the user's may still call one.
+replaced: dict[int, tuple[Any, str]] = {}
+_applied: dict[tuple[Any, str], Any] = {}
+
+
+def note(owner: Any, name: str, *, is_done: bool = False) -> None:
+    """Note an assignment to an attribute, which may be a library's."""
+    if type(owner) is types.ModuleType and not is_user_module(owner):
+        package = owner.__name__
+    elif issubclass(type(owner), type) and not is_user_class(owner):
+        package = owner.__module__
+    else:
+        return
+    if package.partition(".")[0] not in _NEVER:
+        _assigned.setdefault((owner, name), _ABSENT if is_done else vars(owner).get(name, _ABSENT))
+        if callable(old := _assigned[owner, name]):
+            replaced[id(old)] = owner, name
+        hooks.state_changed()
+
+
+def find() -> list[Patch]:
+    from tessel.values.marks import Apply  # Not earlier: it imports NumPy.
+
+    found: list[Patch] = [
+        (owner, name, value)
+        for (owner, name), old in _assigned.items()
+        if (value := vars(owner).get(name, old)) is not old
+    ]
+    for package, names in _ACCESSOR_HOSTS.items():
+        namespace = getattr(sys.modules.get(package), "__dict__", {})
+        for host in filter(None, map(namespace.get, names)):
+            for name, value in vars(host).items():
+                is_accessor = type(value).__name__.endswith("Accessor")
+                if is_accessor and is_user_class(getattr(value, "_accessor", object)):
+                    found.append((host, name, Apply(type(value), name, value._accessor)))
+    return [patch for patch in found if _can_travel(patch)]
+
+
+def original(owner: Any, name: str) -> Any:
+    return _applied.get((owner, name), vars(owner).get(name))
+
+
+def undo() -> None:
+    while _applied:
+        (owner, name), old = _applied.popitem()
+        if old is _ABSENT:
+            delattr(owner, name)
+        else:
+            setattr(owner, name, old)
+
+
+def apply(patches: list[Patch]) -> None:
+    for owner, name, value in patches:
+        _applied[owner, name] = vars(owner).get(name, _ABSENT)
+        setattr(owner, name, value)
+
+
+def _can_travel(patch: Patch) -> bool:
+    """Such things as a lock or an open file belong to the script's process alone."""
+    from tessel.values import codec  # Not earlier: it imports NumPy.
+
+    try:
+        codec.Encoding([patch])
+    except CannotTravel:
+        return False
+    return True
