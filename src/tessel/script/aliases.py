@@ -9,8 +9,7 @@ and again at each barrier and at the end. A link ends when a writer reports that
 the object, unchanged: it replaced the entry, or copied from it.
 
 By the time of a check the script may have dropped a side. Keeping every side would keep every
-version, so only the first calls of each site are *watched*: a side that a task writes is kept, one
-of the script's own leaves its last fingerprint, and chains of links are joined end to end.
+version, so only the first calls of each site are *watched* (see `tessel.script.watches`).
 """
 
 import collections
@@ -25,9 +24,10 @@ from tessel.script.copies import Chains, Contents, Copy, Link
 from tessel.script.future import Future, set_loan, set_value
 from tessel.script.kept import Keeper
 from tessel.script.link import Link as Line
-from tessel.script.loans import Handle, Loan, Watch, Watches, gone, own_fingerprint
+from tessel.script.loans import Handle, Loan, gone, own_fingerprint
 from tessel.script.plan import is_fixed, unwrap
 from tessel.script.sites import Site
+from tessel.script.watches import Watches
 from tessel.values import hooks
 from tessel.values.releases import MAX_FOLLOWED
 from tessel.values.report import Part, Shared, TaskReport
@@ -46,14 +46,13 @@ class Aliases:
         self.contents = Contents(line, waiter)
         self._line = line
         self._keeper = Keeper(waiter.objects.references_to, own_fingerprint)
-        self._watches, self._chains = Watches(self._keeper), Chains()
-        hooks.let_go, hooks.is_followed = self._keeper.sweep, self._keeper.is_watched
-        # These five are filled on the link's thread.
+        # These four are filled on the link's thread.
         self._reported: dict[int, tuple[Site, list[Shared]]] = {}  # By ticket.
-        self._sharing_sites: set[Site] = set()
         self._shared_fingerprints: set[int] = set()
         self._releases: dict[int, list[tuple[int, int]]] = {}  # By ticket.
         self._new_releases: collections.deque[int] = collections.deque()
+        self._watches, self._chains = Watches(line, self._keeper, self._reported), Chains()
+        hooks.let_go, hooks.is_followed = self._watches.let_go, self._keeper.is_watched
         self._due: list[Due] = []
         self._latest: dict[tuple[Site, int], Loan] = {}  # By the id of the first written object.
         self._read: set[int] = set()  # Versions of the results among those due.
@@ -66,7 +65,6 @@ class Aliases:
     def take_report(self, ticket: int, site: Site, report: TaskReport) -> None:
         if report.shared:
             self._reported[ticket] = site, report.shared
-            self._sharing_sites.add(site)
             for shared in report.shared:
                 self._shared_fingerprints.update(*(part[:2] for part in shared.parts))
         if report.released:
@@ -109,10 +107,9 @@ class Aliases:
         loan = result._tessel_loan
         set_loan(result, None)
         self._watches.note_use(result, loan)
+        self._watches.follow_result(result, loan)
         if loan.watch or any(handle() is not None for handle in (*loan.arguments, *loan.results)):
-            keeper = Watch()
-            keeper.pins[0] = result
-            self._add_due(Due(loan, weakref.ref(result), result._tessel_version, (keeper,)))
+            self._add_due(Due(loan, weakref.ref(result), result._tessel_version, result))
 
     def note_read(self, result: Future) -> None:
         loan = result._tessel_loan
@@ -133,8 +130,9 @@ class Aliases:
             if shared.whole and (source := loan.find(shared, self._handle))() is not None:
                 set_value(result, source())
                 return
-        holder = self._handle(result)
-        if self._watches.note_sync(holder, loan) or len(self._links) > self._prune_at:
+        holder = weakref.ref(result) if loan.watch else self._handle(result)
+        self._watches.follow_result(result, loan)
+        if loan.watch or len(self._links) > self._prune_at:
             self._prune()
         links = self._links_to(holder, loan, sharing, version)
         self._links += links
@@ -142,9 +140,13 @@ class Aliases:
             if link.holder.side is holder and self._has_changed(link.source):
                 raise link.refusal()
 
+    def after_sync(self) -> None:
+        self.contents.clear()
+        self._watches.after_sync()
+
     def check(self) -> None:
         """Raise if a shared object has changed. Every task must have settled."""
-        self._keeper.sweep()
+        self._watches.let_go()
         self._prune()
         links, self._links = self._links, []
         newest = {(id(link.holder.side), link.site, link.parameter): link for link in links}
@@ -202,17 +204,17 @@ class Aliases:
                 self._read.add(version)
                 if result is None and loan.arguments and loan.watch is None:
                     self._latest[loan.site, id(loan.written[0]())] = loan
-        self._watches.close_settled(settled, self._sharing_sites)
+        self._watches.close_settled()
         self._links = [link for link in self._links if self._may_matter(link)]
         self._prune_at = _FIRST_PRUNE + 2 * (len(self._due) + len(self._links))
 
     def _settle(self, due: "Due") -> None:
-        loan, result, version, watches = due
+        loan, result, version, kept = due
         if not self._reported:
             return
         if result is not None:
             sharing = (self._sharing_of(version) or (None, []))[1]
-            self._links += self._links_to(result, loan, sharing, version, watches)
+            self._links += self._links_to(result, loan, sharing, version, kept)
             return
         first_written = (len(loan.results) or 1) if loan.arguments else 0
         newest: dict[str, tuple[Shared, int]] = {}
@@ -232,7 +234,7 @@ class Aliases:
         loan: Loan,
         sharing: list[Shared],
         since: int,
-        watches: tuple[Watch, ...] = (),
+        kept: object = None,
     ) -> list[Link]:
         watch, links = loan.watch, []
         for shared in sharing:
@@ -243,9 +245,9 @@ class Aliases:
                     source = Copy(parts[position], theirs, since, True, window)
                 else:
                     source = Copy(side, theirs, since, window is not None, window)
-                evidence = (*watches, watch) if watch else watches
+                evidence = (watch,) if watch else ()
                 link = Link(
-                    Copy(holder, ours, since), source, loan.site, shared.parameter, evidence
+                    Copy(holder, ours, since), source, loan.site, shared.parameter, evidence, kept
                 )
                 links.append(link)
                 if watch is not None:
@@ -300,8 +302,10 @@ class Aliases:
         return not self._is_released(copy)
 
     def _is_released(self, copy: Copy) -> bool:
-        found = self._released.get((id(copy.side), copy.fingerprint))
-        return found is not None and found[0] > copy.since
+        # A future that has been synced is written under its value's handle.
+        sides = copy.side, self._keeper.find(unwrap(copy.side()))
+        found = [self._released.get((id(side), copy.fingerprint), (0,))[0] for side in sides]
+        return max(found) > copy.since
 
 
 class Due(NamedTuple):
@@ -310,7 +314,7 @@ class Due(NamedTuple):
     loan: Loan
     result: Handle | None  #: One that a task went on to use, or None for what the calls write.
     version: int
-    watches: tuple[Watch, ...] = ()
+    kept: object = None  #: The result itself, if it must stay.
 
 
 def _mirror(shared: Shared) -> Shared:

@@ -163,7 +163,9 @@ def search_heap(classes: set[type]) -> list[Any]:
     """Return the instances of these classes that anything in the process refers to."""
     classes = classes | {trap for trap, real in native.real_types.items() if real in classes}
     found: dict[int, Any] = {}
-    holders = [_running_locals(), *gc.get_objects()]
+    # Not a display: a list being built is among the objects, and would hold them all in a cycle.
+    holders = gc.get_objects()
+    holders.append(_running_locals())
     seen: set[int] = set()
     while holders:
         inside = gc.get_referents(*holders)

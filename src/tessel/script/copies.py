@@ -56,6 +56,7 @@ class Link(NamedTuple):
     site: Site
     parameter: str
     watches: tuple[Watch, ...]
+    kept: object  #: A side that must not go before the other.
 
     def has_witness(self, copy: Copy) -> bool:
         return any(id(copy.side) in watch.witnesses for watch in self.watches)

@@ -58,9 +58,12 @@ class Keeper:
             self._empty_if_unnamed(kept)
         self._sweep_at = _FIRST_SWEEP + 2 * len(self._kept)
 
-    def is_named(self, kept: Kept) -> bool:
+    def find(self, instance: object) -> Kept | None:
+        return self._kept.get(id(instance))
+
+    def is_named(self, kept: Kept, besides: int = 0) -> bool:
         expected = 2 + self._own_references(id(kept.instance))  # With `kept`'s, and the argument.
-        return kept.instance is not None and sys.getrefcount(kept.instance) > expected
+        return kept.instance is not None and sys.getrefcount(kept.instance) > expected + besides
 
     def _empty_if_unnamed(self, kept: Kept) -> None:
         if kept.instance is not None and not self.is_named(kept):

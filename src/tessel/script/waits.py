@@ -170,7 +170,7 @@ class Waiter:
                         if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
                             self._settle(batch, versions, values, failed)
                     finally:
-                        self.aliases.contents.clear()
+                        self.aliases.after_sync()
         return failed
 
     def _settle_atoms(
