@@ -30,6 +30,9 @@ they differ. Python 3.14 has no dict versions, so there a class's attributes are
 once. A test holds its bytes to the encoder's. A first version was a lighter walk inside the general
 path, and only went from 1,217 bytecodes to 1,041: the cost was in the layers, not in the walk.
 
+**A view that is written again**, as in `update(grid[i])` in a time loop, takes the short way too, and
+a view's first write is planned once, not twice: 6,569 bytecodes became 5,849.
+
 **The search for a `try`** reads one audited attribute for each outer frame, where it raised three
 events for every frame.
 

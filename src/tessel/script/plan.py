@@ -139,6 +139,16 @@ class Reader:
         return None
 
 
+def cell_of(held: Held) -> Cell | None:
+    """Return the cell that has exactly this object as its argument."""
+    cell = held.cell
+    if cell is not None and not cell.covered:
+        return cell if held.index == 0 else None
+    if held.block is None or native.real_type(held.instance) is not np.ndarray:
+        return None
+    return held.block.exactly(layout_of(held.instance))
+
+
 def pending_under(held: Held, wanted: Region) -> list[Region]:
     """Return the regions that an array can be assembled from."""
     regions = held.block.overlapping(wanted) if held.block else []
@@ -203,7 +213,7 @@ class Plan:
             self.outputs.append(item)
             return item
         held = self._objects.held.get(id(item))
-        cell = None if held is None else self._cell_of(held)
+        cell = None if held is None else cell_of(held)
         if mode is Mode.ACCUMULATE:
             if cell is None:
                 raise NeedsCell(item)
@@ -240,15 +250,6 @@ class Plan:
             if id(item) not in self._claimed and any(map(Region(item).overlaps, self._regions)):
                 raise Aliased(item)
 
-    def _cell_of(self, held: Held) -> Cell | None:
-        """Return the cell that has exactly this object as its argument."""
-        cell = held.cell
-        if cell is not None and not cell.covered:
-            return cell if held.index == 0 else None
-        if held.block is None or native.real_type(held.instance) is not np.ndarray:
-            return None
-        return held.block.exactly(layout_of(held.instance))
-
     def _continue(self, cell: Cell, mode: Mode) -> object:
         if cell.logs:
             raise NeedsReplay
@@ -275,6 +276,9 @@ class Plan:
                     return self._replace_array(held.instance, wanted, Blank(wanted.window))
                 if regions:
                     return self._replace_array(held.instance, wanted, assembled(wanted, regions))
+                if held.cell is None:  # Releasing it needs no wait, and so no second plan.
+                    self._objects.touch(held.instance)
+                    return self._write(held.instance, mode)
         raise NeedsRelease([held.instance])
 
     def _replace_array(self, array: object, region: Region, mark: object) -> object:

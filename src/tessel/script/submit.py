@@ -22,6 +22,7 @@ from tessel.script.plan import (
     Plan,
     Reader,
     Replan,
+    cell_of,
     for_each_written,
 )
 from tessel.script.replays import Replays
@@ -29,7 +30,7 @@ from tessel.script.sites import Site, Sites
 from tessel.values import builtin, tree
 from tessel.values.calls import PackedTask, Packer
 from tessel.values.flat import FlatCalls
-from tessel.values.marks import Recorder, Slot
+from tessel.values.marks import Recorder, Ref, Slot
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -124,7 +125,7 @@ class Submitter:
             self._link.drop(version)
             return ticket, (item,), False
         held = self._objects.held.get(id(item))
-        if held is None or (cell := held.cell) is None or held.index or cell.covered:
+        if held is None or (cell := cell_of(held)) is None:
             return None
         if mode is _ACCUMULATE and cell.logs:  # With logs waiting, no read of it can go unseen.
             recorder = Recorder()
@@ -195,8 +196,8 @@ class Submitter:
         """Send a call that still has its paths, and that writes `version` unless that is 0."""
         self._before_call()
         if not (ticket := form.flat.submit(site.number, args, kwargs, version, files)):
-            if files:
-                args, kwargs = _replaced(args, kwargs, form.slots)
+            marks = {**form.slots, form.sole.key: Ref(version)} if form.sole else form.slots
+            args, kwargs = _replaced(args, kwargs, marks)
             writes = (version,) if version else ()
             ticket = form.packed.submit(site.number, args, kwargs, writes, files)
         if files:
