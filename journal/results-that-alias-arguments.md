@@ -18,10 +18,24 @@ carries, and so the bytes of a call.
 
 Random programs that share on purpose were silently wrong in 17 of 150 seeds at first. Results that
 only tasks read were never checked, and a shortcut took `a | b` for a computed value, though it keeps
-the items of both. After those fixes 2 of the 150 are wrong: an `Accumulate` task stores part of an
-argument, which is then changed through the accumulator. That looks the same as an array that copied
-what it was given. Also left: a task that replaces a stored argument looks like one that changes it
-in place, and is refused.
+the items of both. After those fixes 7 of 300 were wrong, from two causes.
+
+**Contents cannot tell a change from a replacement.** An accumulator that lacks an operand may have
+copied it or changed it, and so may a dict whose entry a task rebinds. Only a worker sees identity.
+Marking borrowed objects in the stored form would cover the holder but not the source, which was
+stored first. Reading the writers' source would have to guess which library calls are pure. So a
+writer reports the fingerprints of the objects that it let go of, and that ends their links.
+
+**A side may be gone when the report comes.** Keeping every side would store every link of a chain,
+and waiting at each write would make `results.append(look(state)); step(state)` serial. A mistake in
+a loop nearly always shows in its first rounds, so each line's first 16 calls keep their sides until
+their reports are in. One loan for a run of equal calls was tried there, and refused a correct loop,
+since the argument's parts differ from call to call.
+
+With both, the same 300 seeds gave the right answer or an error.
+
+Checking a view against the whole of a large array hashed 512 MB for each of 2,000 slices, in 67 s.
+A report now says where the view lies, only that is hashed, and a `put` is never checked: 4.1 s.
 
 The same question arises for two written objects that share an inner one. Merging them into one
 version would carry every member of an ensemble through each task, and assuming that the shared

@@ -177,6 +177,16 @@ def test_edit_that_could_be_the_scripts_own_is_saved(cluster, work):
     assert Path(re.search(r"is now in (\S+)", outcome.stderr)[1]).read_text() == "edited"
 
 
+def test_file_added_to_a_published_folder_is_saved(cluster, work):
+    with start_paused(cluster, work, 'fill("a"); barrier(); pause()') as running:
+        (work / "a/notes").write_text("mine")
+        running.interrupt()
+        running.wait()
+    outcome = finish(cluster, work)
+    assert outcome.files["a/a"][1] == b"a"
+    assert Path(re.search(r"is now in (\S+)", outcome.stderr)[1], "notes").read_text() == "mine"
+
+
 def test_published_folder_is_recognised_after_a_power_cut(cluster, work):
     lines = 'fill("a"); barrier(); append("a/a", "b"); barrier(); pause()'
     with start_paused(cluster, work, lines) as running:

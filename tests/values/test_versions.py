@@ -16,5 +16,5 @@ def test_unit_cut_short_leaves_an_error_for_the_reader_of_an_unsendable_output()
     versions.begin(calls, {2}, None, SimpleNamespace(add=stored.__setitem__))
     assert versions.hand_on(2, [threading.Lock()])
     versions.end()
-    with pytest.raises(CannotTravel, match="another task's output.*lock"):
+    with pytest.raises(CannotTravel, match=r"another task's output.*lock"):
         codec.decode(b"".join(stored[2]))

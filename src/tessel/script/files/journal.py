@@ -216,9 +216,9 @@ class Journal:
         for path in reversed(list(self.aside)):
             self.put_back(path)
         for path in unedited:
-            if path in self.originals and not self._is_accounted_for(path):
+            if not self._is_accounted_for(path):
                 self.record("changed", path)
-                if path not in self.touched:
+                if path in self.originals and path not in self.touched:
                     continue
             self.note_state(path)
         if self._ended_ns:
@@ -226,8 +226,10 @@ class Journal:
         self.sync()
 
     def _is_accounted_for(self, path: str) -> bool:
-        known = [*self.states.get(path, ()), _state(self.originals[path])]
-        return not exists(path) or _state(path) in known
+        known = self.states.get(path, [])
+        if path in self.originals:
+            known = [*known, _state(self.originals[path])]
+        return not known or not exists(path) or _state(path) in known
 
     def needed(self) -> bool:
         """Whether a resumed run would have any use for this journal."""
@@ -257,10 +259,13 @@ class Journal:
                 if item:
                     os.makedirs(os.path.dirname(path), exist_ok=True)
                     shutil.move(item, path)
-        return self.made & same
+        for path in sorted(self.made & same & self._changed - self.originals.keys()):
+            if exists(path):
+                self._save(path)
+        return set(filter(exists, self.made & same))
 
     def _save(self, path: str) -> None:
-        """The script has changed this, but the user may have too."""
+        """Move away what the script may have changed, and the user too."""
         folder = os.path.normpath(f"{self.file}/../../../rolled-back")
         os.makedirs(folder, 0o700, exist_ok=True)
         saved = f"{tempfile.mkdtemp(dir=folder)}/{os.path.basename(path)}"
