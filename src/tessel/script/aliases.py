@@ -53,6 +53,7 @@ class Aliases:
         self._new_releases: collections.deque[int] = collections.deque()
         self._watches, self._chains = Watches(line, self._keeper, self._reported), Chains()
         hooks.let_go, hooks.is_followed = self._watches.let_go, self._keeper.is_watched
+        waiter.objects.note_write = self.note_write
         self._due: list[Due] = []
         self._latest: dict[tuple[Site, int], Loan] = {}  # By the id of the first written object.
         self._read: set[int] = set()  # Versions of the results among those due.

@@ -42,6 +42,7 @@ class Objects:
         self.held: dict[int, Held] = {}
         self.blocks: dict[int, Block] = {}  #: By the id of their owner.
         self.release = release
+        self.note_write: Callable[[Future], None]  #: Set by `tessel.script.aliases`.
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
         self._census: Census | None = None
@@ -187,6 +188,8 @@ class Objects:
 
     def adopt(self, future: Future) -> Cell:
         """Move a future's version into a cell."""
+        if future._tessel_loan is not None:
+            self.note_write(future)
         cell = Cell()
         cell.version = future._tessel_version
         set_version(future, 0)
