@@ -22,7 +22,7 @@ KINDS = [Kind("a", 1, b""), Kind("b", 2, b"", retries=1), Kind("c", 3, b"", core
 class _Dialing(Process):
     """Does what `tessel.master.dialer.Dialer` does."""
 
-    def dial(self, listener, job, epoch, setup, on_members):
+    def dial(self, listener, attach, on_members):
         self._links, self._members = {}, None
 
         def redial():
@@ -32,7 +32,7 @@ class _Dialing(Process):
                 on_members(members)
             for member in members:
                 if member.name not in self._links:
-                    self._connect(listener, member, Attach(job, "user", epoch, setup, member.name))
+                    self._connect(listener, member, attach(member.name))
 
         keep_alive(self)
         self.do(redial)
@@ -66,7 +66,9 @@ class CaretakerProcess(_Dialing):
     def __init__(self, world, job):
         super().__init__(world, "caretaker")
         self._caretaker = Caretaker(world.heads.read(job), world.clock.now)
-        self.dial(self._caretaker, job, 0, None, self._caretaker.on_members)
+        self.dial(
+            self._caretaker, partial(Attach, job, "user", 0, None), self._caretaker.on_members
+        )
         self.every(0.1, lambda: self._caretaker.tick() or self.kill())
 
     def perform(self, action):
@@ -99,12 +101,11 @@ class Run(_Dialing):
         self._script = self._follow_program()
         self._awaited = lambda: True
         roster = self.master.roster
+        attach = partial(Attach, job.id, "user", job.epoch, Setup({}, b""))
         self.dial(
             self.master,
-            job.id,
-            job.epoch,
-            Setup({}, b""),
-            lambda m: roster.on_members(m, self.master.now),
+            lambda name: attach(name, self.master.writers.next_pack),
+            lambda members: roster.on_members(members, self.master.now),
         )
         self.every(world.tick_seconds, self.master.tick)
 

@@ -122,7 +122,12 @@ class MasterProcess:
             Master, job, _consume(entries), start.window, spool, self, time.monotonic()
         )
         self._master, self._observer = master, Observer(master, self.to_script)
-        attach = nodes.Attach(job.id, user, job.epoch, start.setup)
+
+        def attach(node: str) -> nodes.Attach:
+            return nodes.Attach(
+                job.id, user, job.epoch, start.setup, node, master.writers.next_pack
+            )
+
         self._dialer = Dialer(
             credentials, attach, self, lambda text: self.to_script(script.Notice(text))
         )

@@ -9,6 +9,7 @@ import contextlib
 import sys
 import time
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 
 from tessel.master.copies import Copies
@@ -67,7 +68,7 @@ async def main(cluster: Cluster, job: str) -> None:
     heads = HeadClient(cluster)
     with contextlib.suppress(Fenced):  # The job has ended.
         caretaker = Caretaker(await heads.read(job), time.monotonic())
-        dialer = Dialer(cluster.credentials(), Attach(job, "", 0, None), caretaker, print)
+        dialer = Dialer(cluster.credentials(), partial(Attach, job, "", 0, None), caretaker, print)
 
         def on_members(members: list[Member]) -> None:
             caretaker.on_members(members)

@@ -4,8 +4,6 @@ import asyncio
 from collections.abc import Callable
 from typing import Protocol
 
-import msgspec
-
 from tessel.master.hosts import Host
 from tessel.wire.connection import Connection, Credentials, connect
 from tessel.wire.framing import Address, ProtocolError
@@ -28,7 +26,7 @@ class Dialer:
     def __init__(
         self,
         credentials: Credentials,
-        attach: Attach,
+        attach: Callable[[str], Attach],
         listener: Listener,
         notify: Callable[[str], None],
     ) -> None:
@@ -90,7 +88,7 @@ class Dialer:
 
             connection.on_message, connection.on_close = received, lost
             self._connections[member.name] = member.address, connection
-            connection.send(msgspec.structs.replace(self._attach, node=member.name))
+            connection.send(self._attach(member.name))
 
         await connect(member.address, self._credentials, FromNode, opened)
         await closed.wait()

@@ -75,9 +75,9 @@ class Master:
         self._met = set(self.copies.unseen)
         self.lineage = Lineage(self.graph, self.copies, job.epoch, self._notify)
         self.commits = Commits(self.graph, self.copies, self.ledger, self.lineage)
-        self._writers = Writers(job.epoch, self.copies)
+        self.writers = Writers(job.epoch, self.copies)
         self.dispatcher = Dispatcher(
-            self.graph, self.copies, self._writers, self.commits, self.lineage
+            self.graph, self.copies, self.writers, self.commits, self.lineage
         )
         self.dispatcher.notify = self._notify
         self.roster = Roster(job, self.copies, self.dispatcher, self._notify, now)
@@ -123,7 +123,7 @@ class Master:
 
     def on_attached(self, host: Host, message: nodes.Attached) -> None:
         self.roster.join(host, message, self.ledger.length + self.ledger.busy, self.now)
-        self._writers.join(host)
+        self.writers.join(host)
         if host.member.name not in self._met:
             self._met.add(host.member.name)
             self.ledger.batch.nodes.append(host.member.name)
@@ -131,10 +131,10 @@ class Master:
     def on_lost(self, host: Host) -> None:
         host.alive = False
         self.dispatcher.abandon(host)
-        for pack in self._writers.leave(host):
+        for pack in self.writers.leave(host):
             self.commits.on_writer_lost(pack)
         self.roster.leave(host, self.now)
-        self._writers.tick(self.now)
+        self.writers.tick(self.now)
 
     def on_node(self, host: Host, message: nodes.FromNode) -> None:
         match message:
@@ -157,19 +157,19 @@ class Master:
                     )
                 self.roster.refresh(host, self.now)
             case nodes.Stranded(pack):
-                self._writers.on_stranded(pack, self.now)
+                self.writers.on_stranded(pack, self.now)
                 self.roster.refresh(host, self.now)
                 if any(other.low_on_space for other in self.copies.hosts.values()):
                     self._on_full_disk("no node has room for a second copy")
             case nodes.Sealed(pack):
-                self._writers.on_sealed(pack)
+                self.writers.on_sealed(pack)
             case nodes.Held():
                 self.copies.on_held(host, message, self.now)
             case nodes.Usage():
                 was_low = host.low_on_space
                 self.roster.on_usage(host, message, self.now)
                 if host.low_on_space and not was_low:
-                    self._writers.spare(host)
+                    self.writers.spare(host)
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
 
@@ -183,7 +183,7 @@ class Master:
             return
         self._ticked_at = self.now
         self.roster.tick(self.now, waiting=any(self.graph.unfinished))
-        self._writers.tick(self.now)
+        self.writers.tick(self.now)
         self.copies.tick(self.now)
         self._spool.transfers.tick(self.now)
         self._spool.shelf.reclaim()

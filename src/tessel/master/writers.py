@@ -5,7 +5,6 @@ others, and few pairs of deaths can destroy anything. A pack is sealed when it i
 when its partner fails; writing moves to a new one at once, and never waits for repair.
 """
 
-import itertools
 from dataclasses import dataclass
 
 from tessel.master.copies import Copies, Pack
@@ -28,8 +27,8 @@ class _Writing:
 
 class Writers:
     def __init__(self, epoch: int, copies: Copies) -> None:
-        self._epoch, self._copies = epoch, copies
-        self._counter = itertools.count(1)  # 0 is the pack of the script's blobs.
+        self._copies = copies
+        self.next_pack = pack_number(epoch, 1)  # 0 is the pack of the script's blobs.
         self._writing: dict[Host, _Writing] = {}
         self._unsealed: dict[int, tuple[Host, Host]] = {}  # Writer and partner, by pack.
         self._shunned: dict[tuple[str, str], float] = {}
@@ -42,7 +41,8 @@ class Writers:
         partner = self._choose_partner(host, now)
         if partner is None:
             return False
-        number = pack_number(self._epoch, next(self._counter))
+        number = self.next_pack
+        self.next_pack += 1
         pack = Pack(number, now, sealed=False, copies={host: set(), partner: set()})
         self._writing[host], self._unsealed[number] = _Writing(pack, partner), (host, partner)
         self._copies.add_pack(pack)

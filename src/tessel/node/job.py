@@ -6,7 +6,7 @@ from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Network, Transfers
-from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want, pack_epoch
+from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want, pack_epoch, pack_number
 from tessel.wire.work import Part
 
 
@@ -17,6 +17,7 @@ class JobData:
         self.transfers = Transfers(job, self.shelf, network)
         self.epoch, self.position = disk.load_mark()
         self.released = False  #: A caretaker has found that the ledger needs none of it.
+        self.next_pack = 0  #: From the latest Attach.
         # Packs that a master has settled. A writer that it gave up on may still be sending.
         self._sealed: set[int] = set()
 
@@ -40,7 +41,7 @@ class JobData:
     def keep(self, request: Keep, answer: Answer) -> None:
         """Mirror a round of another node's outcomes."""
         pack = request.extents[0].pack
-        if pack in self._sealed or pack_epoch(pack) < self.epoch:
+        if pack in self._sealed or pack < max(self.next_pack, pack_number(self.epoch, 0)):
             answer(None)
             return
         try:

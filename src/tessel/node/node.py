@@ -134,7 +134,7 @@ class Node:
         else:
             self._disconnect(data)
             log.info("job %s of %s attached, in epoch %d", attach.job, attach.user, attach.epoch)
-            data.released = False
+            data.released, data.next_pack = False, attach.next_pack
             data.obey(attach.epoch, data.position)
             self._sessions[line] = Session(
                 attach,

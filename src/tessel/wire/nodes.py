@@ -45,6 +45,7 @@ class Attach(Message):
     epoch: int
     setup: Setup | None
     node: str = ""  #: Who is meant. Another node may have come to listen at its address.
+    next_pack: int = 0  #: The master has stopped counting on the node to mirror any before this.
 
 
 class Open(Message):
