@@ -14,7 +14,6 @@ version, so only the first calls of each site are *watched* (see `tessel.script.
 
 import collections
 import gc
-import sys
 import weakref
 from typing import TYPE_CHECKING, Any, NamedTuple
 
@@ -38,7 +37,6 @@ if TYPE_CHECKING:
 __all__ = ["Aliases", "Loan"]
 
 _FIRST_PRUNE = 64
-_RESIZE_REFERENCES = 4  # The script's, the gate's, that of `forget`, and one while counting.
 
 
 class Aliases:
@@ -166,8 +164,7 @@ class Aliases:
         if type(instance) is np.ndarray:
             self._watches.unpin(instance)
             self._keeper.forget(instance)
-            if sys.getrefcount(instance) > _RESIZE_REFERENCES:
-                gc.collect()
+            gc.collect(1)
 
     def _handle(self, value: Any) -> Handle:
         value = unwrap(value)

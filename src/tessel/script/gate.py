@@ -143,11 +143,10 @@ def patching(owner: Any, name: str) -> Any:
     return owner
 
 
-def resizable(item: Any) -> Any:
+def before_resize(item: Any) -> None:
     """`ndarray.resize` refuses an array that anything else refers to."""
-    if _waiter is not None:
-        _waiter.aliases.forget(item := value(item))
-    return item
+    if _waiter is not None and native.real_type(item).__name__ == "ndarray":
+        _waiter.aliases.forget(value(item))
 
 
 def haystack(items: Any) -> Any:

@@ -99,6 +99,14 @@ def _gated_right(witness: str, right: ast.expr) -> ast.expr:
     return ast.copy_location(_through("beside_text", _constant(witness, right), right), right)
 
 
+def _plain_resize(call: ast.Call, array: ast.expr) -> ast.expr:
+    """NumPy counts the array's references, so the call itself must stay as it is written."""
+    call.args = [a if isinstance(a, ast.Starred) else _through("deep", a) for a in call.args]
+    for keyword in call.keywords:
+        keyword.value = _through("deep", keyword.value)
+    return ast.copy_location(ast.BoolOp(ast.Or(), [_through("before_resize", array), call]), call)
+
+
 def look_up(witness: str, frame: FrameType) -> Any:
     """Evaluate what `_witness` gave, or return None."""
     variables = frame.f_locals
@@ -147,7 +155,11 @@ class Rewriter(ast.NodeTransformer):
         return node
 
     def visit_Call(self, node: ast.Call) -> ast.AST:
+        is_resize = getattr(node.func, "attr", "") == "resize"
+        is_named = is_resize and root_name(node.func) not in (None, *self._imported)
         self.generic_visit(node)
+        if is_named and isinstance(node.func, ast.Attribute):
+            return _plain_resize(node, node.func.value)
         values = [*node.args, *(keyword.value for keyword in node.keywords)]
         # Text may be a path.
         if all(
@@ -203,8 +215,6 @@ class Rewriter(ast.NodeTransformer):
             node.value = _through("patching", node.value, _constant(node.attr, node))
         if isinstance(node.ctx, ast.Store):
             node.value = _through("target", node.value)
-        elif node.attr == "resize" and not is_imported:
-            node.value = _through("resizable", node.value)
         return node
 
     def visit_Return(self, node: ast.Return) -> ast.AST:

@@ -190,19 +190,21 @@ def map_operands(log: bytes, encode: Callable[[list[Any]], bytes]) -> bytes:
 def replay(target: Any, *logs: bytes) -> None:
     """Apply logs to the accumulator, in order."""
     borrowed: list[Any] = []
+    offered: Counter[int] = Counter()
     for number, log in enumerate(logs):
         try:
             with np.errstate(**_USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
+                known = len(borrowed)
                 borrowed += _Replay(target).run(log)
+                offered.update(map(codec.fingerprint, borrowed[known:]))
             if printed.tell():  # It could not be put back among the task's own lines.
                 raise _look("calls a method that prints")
         except Exception as error:
             vars(error)["tessel_log"] = number  # So that the script can name the call.
             raise
     if borrowed:
-        offered = Counter(map(codec.fingerprint, borrowed))
         declined = Counter(releases.released(borrowed, []))
-        releases.declined += [found for found in declined if declined[found] >= offered[found]]
+        releases.offered.update((found, declined[found] < offered[found]) for found in offered)
 
 
 class _Replay:

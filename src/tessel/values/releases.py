@@ -4,7 +4,6 @@ To the script, an object that was replaced looks like one that was changed in pl
 matters if the object is a copy of one that something else holds; see `tessel.script.aliases`.
 """
 
-import contextlib
 import sys
 from collections.abc import Iterator
 from typing import Any
@@ -18,8 +17,8 @@ from tessel.values.nodes import ATOMS
 
 MAX_FOLLOWED = 64
 _MAX_ITEMS = 256
-#: Fingerprints of what the accumulator of the running replay was offered, and did not keep.
-declined: list[int] = []
+#: By fingerprint, what the running replay offered to its accumulator, and whether that kept it.
+offered: dict[int, bool] = {}
 
 
 def inner_objects(root: Any) -> list[Any]:
@@ -51,9 +50,16 @@ def released(objects: list[Any], group: list[Any]) -> Iterator[int]:
     members = set(map(id, group))
     objects.reverse()
     while objects:
-        item = objects.pop()
-        if sys.getrefcount(item) <= 2 + (id(item) in members):
-            with contextlib.suppress(CannotTravel):
-                # Whatever is in a plain container comes up in its own turn.
-                is_opened = type(item) in (np.ndarray, dict, list, tuple)
-                yield from map(codec.fingerprint, [item] if is_opened else mutable_objects([item]))
+        # Not by a variable, whose reference to it the interpreter may borrow and not count.
+        if sys.getrefcount(objects[-1]) <= 2 + (id(objects[-1]) in members):
+            yield from _fingerprints(objects[-1])
+        objects.pop()
+
+
+def _fingerprints(item: Any) -> list[int]:
+    # Whatever is in a plain container comes up in its own turn.
+    is_opened = type(item) in (np.ndarray, dict, list, tuple)
+    try:
+        return list(map(codec.fingerprint, [item] if is_opened else mutable_objects([item])))
+    except CannotTravel:
+        return []

@@ -270,11 +270,12 @@ class Executor:
         for index, group in enumerate(arguments.writes):
             meetings = [pairs for key, pairs in offers.items() if key[0] == results + index]
             groups.append(self._written(group, [ours for pairs in meetings for ours, _ in pairs]))
-            if inner[index] or releases.declined:
+            if inner[index] or releases.offered:
                 arguments.forget_written()
-                if gone := [*releases.released(inner[index], group), *releases.declined]:
+                gone = [*releases.released(inner[index], group), *releases.offered]
+                if gone := [found for found in gone if not releases.offered.get(found)]:
                     self._reporting().released += [(index, found) for found in gone]
-                releases.declined.clear()
+                releases.offered.clear()
         if offers:
             self._reporting().shared += describe(arguments, groups, offers)
 
