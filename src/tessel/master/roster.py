@@ -23,6 +23,7 @@ class Roster:
         now: float,
     ) -> None:
         self.all_connected = False
+        self.lost: list[str] = []  #: Nodes, for whoever tells the user to take away.
         self._job, self._copies, self._dispatcher, self._notify = job, copies, dispatcher, notify
         self._hosts = copies.hosts
         self._members: set[str] = set()
@@ -52,6 +53,8 @@ class Roster:
             self.refresh(host, now)
 
     def leave(self, host: Host, now: float) -> None:
+        if not host.member.draining:
+            self.lost.append(host.member.name)
         self._dispatcher.space.leave(host)
         self.refresh(host, now)
         self._copies.leave(host)

@@ -85,13 +85,13 @@ class Progress:
             self._doing = _RUNNING
 
     def _on_snapshot(self, snapshot: Snapshot) -> None:
-        self._latest = snapshot
         if self._descriptor is not None:
             self._news += snapshot.failures
             self._news += [
                 f"lost node {name}; its unfinished tasks run elsewhere"
                 for name in snapshot.lost_nodes
             ]
+        self._latest = snapshot
 
     def _watch(self) -> None:
         told, shown = _RUNNING, None
@@ -99,7 +99,8 @@ class Progress:
             if (doing := self._doing) != told:
                 self._link.observe(told := doing)
             seconds = time.perf_counter() - self._started
-            if seconds >= _QUIET_SECONDS and self._latest is not shown:
+            is_due = seconds >= _QUIET_SECONDS or str in map(type, list(self._news))
+            if is_due and self._latest is not shown:
                 shown = self._latest
                 with self._lock, contextlib.suppress(OSError):
                     if shown and self._descriptor is not None and not self._closed.is_set():

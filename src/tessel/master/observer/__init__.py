@@ -36,7 +36,6 @@ class Observer:
         self._is_broken = False
         self._failures: list[Failed] = []
         self._failures_by_site: Counter[int] = Counter()
-        self._nodes: set[str] = set()
         self._short_packs, self._next_pack_count = 0, 0.0
         self._next_snapshot = master.now + _SNAPSHOT_SECONDS
         self._latest = self._snapshot()
@@ -96,7 +95,7 @@ class Observer:
         losses.review()
         pace.update()
         hosts, placement = master.copies.hosts, master.dispatcher.placement
-        lost, self._nodes = sorted(self._nodes - hosts.keys()), set(hosts)
+        lost, master.roster.lost = sorted(set(master.roster.lost)), []
         failures, self._failures = self._failures, []
         insight = Insight(
             seconds=master.now - self._began,
