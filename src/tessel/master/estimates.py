@@ -8,6 +8,7 @@ from tessel.wire.work import SMALL_BYTES, Outcome
 _UNKNOWN_SECONDS = 100.0  # Long enough that a kind's first tasks get units of their own.
 _CALL_SECONDS = 15e-6  # What a worker spends on a call besides the function.
 _MEMORY_TASKS = 50
+_UNEVEN_FACTOR, _NOISE_SECONDS = 4, 0.1
 
 
 class Estimates:
@@ -15,6 +16,7 @@ class Estimates:
         self.seconds: list[float] = []  #: A task's mean time, by kind.
         self.overhead: list[float] = []  #: A unit's time for loading and storing, by first kind.
         self.output_bytes: list[int] = []  #: What a task stores, erring on the high side.
+        self.uneven = False  #: Some task has taken many times its kind's mean.
         self.total_seconds = 0.0
         self.samples: list[int] = []
 
@@ -33,6 +35,7 @@ class Estimates:
             spent = total
             if count < len(kinds):
                 spent = sum(s for k, s in zip(kinds, outcome.seconds, strict=True) if k == kind)
+            self.uneven |= spent > max(_UNEVEN_FACTOR * count * self.seconds[kind], _NOISE_SECONDS)
             self.samples[kind] = min(self.samples[kind], _MEMORY_TASKS) + count
             error = spent / count + _CALL_SECONDS - self.seconds[kind]
             self.seconds[kind] += error * count / self.samples[kind]

@@ -13,7 +13,8 @@ from tessel.master.graph import Graph
 from tessel.master.tables import READY
 
 _WORTH_FREEING_BYTES = 64 * 1024
-_CRITICAL_FRACTION = 0.25
+# At most the slots divided by this are started early. Uneven times call for a wider margin.
+_CRITICAL_FRACTION, _CRITICAL_FRACTION_IF_UNEVEN = 0.25, 0.1
 _TASK_BITS = 32
 _TASK_MASK = (1 << _TASK_BITS) - 1
 _READY_BYTE = bytes([READY])
@@ -69,7 +70,8 @@ class ReadyQueue:
             return
         work = zip(self._graph.unfinished, self._estimates.seconds, strict=True)
         self.horizon = sum(count * seconds for count, seconds in work) / cores
-        self._critical_seconds = _CRITICAL_FRACTION * self.horizon
+        fraction = _CRITICAL_FRACTION_IF_UNEVEN if self._estimates.uneven else _CRITICAL_FRACTION
+        self._critical_seconds = fraction * self.horizon
         state = self._graph.tasks.state
         self._chains = {task: old for task, old in self._chains.items() if state[task] == READY}
         for task, old in self._chains.items():
