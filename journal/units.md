@@ -30,7 +30,9 @@ Measured in the simulator, with 0.3 ms messages, on 16 slots. Share of ideal for
 
 "Critical at 1/4" means that a chain goes ahead of program order once its remaining length is a quarter
 of the time that all remaining work needs. That keeps at most four times as many chains alive as there
-are slots. A tenth gains nothing, and holds more states.
+are slots. A tenth holds more states, and on those three seeds seemed to gain nothing. Over 14 seeds
+with Pareto times of shape 1.5 it does: a mean of 90.3% (84 to 98) against 88.0% (79 to 98). So the
+master changes to a tenth once a task has taken four times its kind's mean.
 
 **A wrong guess.** Giving nodes the master's priorities looked free. But a priority goes stale in a
 queue: one chain, queued before it became critical, was overtaken for ever and ran alone at the end
