@@ -32,7 +32,9 @@ a loop nearly always shows in its first rounds, so each line's first 16 calls ke
 their reports are in. One loan for a run of equal calls was tried there, and refused a correct loop,
 since the argument's parts differ from call to call.
 
-With both, the same 300 seeds gave the right answer or an error.
+With both, the same 300 seeds gave the right answer or an error. With replacements and more
+accumulators added to the programs, 2 of 400 are still wrong: in one the script changes a side and
+drops both, and in the other the old contents are put back.
 
 Checking a view against the whole of a large array hashed 512 MB for each of 2,000 slices, in 67 s.
 A report now says where the view lies, only that is hashed, and a `put` is never checked: 4.1 s.
