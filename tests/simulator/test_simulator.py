@@ -38,7 +38,7 @@ def test_a_replaced_master_cannot_erase_a_later_run_from_a_node_that_lost_its_ma
     line.close.assert_called_once()
 
 
-@pytest.mark.parametrize("first", range(0, 40, 10))
+@pytest.mark.parametrize("first", [0, 10, 20, 440])  # 440 can make a group wait on itself.
 def test_lost_outputs_are_made_again_or_the_job_stops(first):
     faults = "all_disks_old", "rot", "kill_master"
     worlds = [simulate(seed, faults=faults) for seed in range(first, first + 10)]
