@@ -19,6 +19,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.journal import exists, refuse_placeholder
+from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names, from_start
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
@@ -240,7 +241,12 @@ class Describer:
         folder = name.parents[0] if name.parents else ""
         if not path:
             raise ValueError("the root directory cannot be a task's file parameter")
-        if folder in made_earlier and folder not in self._below:
+        is_new = folder in made_earlier or (
+            folder in self._disk.parents_made_earlier
+            and not mode & READ
+            and (path in made_earlier or not is_folder(path))  # Nothing of the user's is dropped.
+        )
+        if is_new and folder not in self._below:
             return mode | NO_FOLDER
         if not exists(path):
             if folder and folder not in self._below and not exists(folder):

@@ -56,6 +56,8 @@ class Disk:
         #: Folders, and files with unusual permissions, that an earlier run published. This run's
         #: calls must not know of them, or they would differ from that run's and be run again.
         self.made_earlier: set[str] = set()
+        #: Folders made for outputs by a run that died unseen. The user may have added to them.
+        self.parents_made_earlier: set[str] = set()
         self._first_use: dict[int, int] = {}  # By the hash of a path.
         self._looks: set[int] = set()
         self._unguarded: dict[str, tree.Signature] = {}  # As they were when they became pending.
@@ -112,6 +114,10 @@ class Disk:
 
     def saw_write(self, path: str) -> None:
         self._first_use.setdefault(hash(path), _REPLACED)
+
+    def saw_folder_made(self, path: str) -> None:
+        self.made_earlier.discard(path)
+        self.parents_made_earlier.discard(path)
 
     def saw_change(self, path: str) -> None:
         """The script, or a library or program that it calls, may change what is at or in `path`."""
@@ -244,6 +250,11 @@ class Disk:
                         self.made_earlier.add(path)
                         self.journal.record("made", path)
                         self.journal.note_state(path)
+                    for path in earlier.unverified():
+                        self.parents_made_earlier.add(path)
+                        self.journal.record("made", path)
+                    if earlier.made:  # The only other record of them is about to go.
+                        self.journal.sync()
                     if earlier.originals:
                         print(
                             f"tessel: resuming, so {len(earlier.originals)} path(s) that this job "
@@ -320,10 +331,11 @@ class Disk:
 
     def _make_folders(self, folder: str) -> None:
         """Create the folders that a task made for its output."""
-        self.made_earlier.discard(folder)
+        self.saw_folder_made(folder)
         if folder and not exists(folder):
             self._make_folders(folder.rpartition("/")[0])
             self.journal.record("made", folder)
+            self.journal.sync()
             os.mkdir(folder)
             self._unsynced.add(os.path.dirname(folder))
 

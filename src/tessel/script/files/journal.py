@@ -264,6 +264,10 @@ class Journal:
                 self._save(path)
         return set(filter(exists, self.made & same))
 
+    def unverified(self) -> set[str]:
+        """Return the folders that it made, if it died before their states could be noted."""
+        return set() if self._sealed else set(filter(exists, self.made - self.states.keys()))
+
     def _save(self, path: str) -> None:
         """Move away what the script may have changed, and the user too."""
         folder = os.path.normpath(f"{self.file}/../../../rolled-back")

@@ -202,7 +202,7 @@ class Watcher:
 
     def _make_folder(self, path: object, folder: int) -> None:
         if name := self._look(ITSELF, path, folder):
-            self._disk.made_earlier.discard(name.real)
+            self._disk.saw_folder_made(name.real)
             self._disk.saw_change(name.real)
 
     def _change_directory(self, path: object) -> None:
