@@ -7,6 +7,7 @@ the master keeps its own account: what is live, and what the tasks in flight are
 from tessel.master.copies import Copies
 from tessel.master.hosts import Host
 
+_FEW_HOSTS = 16  # Among more, the load evens out.
 _COPIES_IN_FLIGHT = 3  # Two, and one on the reader's node.
 
 
@@ -20,18 +21,18 @@ class Space:
         self._total = 0
 
     @property
-    def cramped(self) -> bool:
-        """Whether new outputs could not be stored twice without some node's reserve."""
-        return bool(self._low) and len(self._capacity) - len(self._low) < 2
-
-    @property
     def tight(self) -> bool:
-        if self.cramped:
-            return True
-        used = max(self.stored_bytes, 2 * self._copies.live_bytes)
-        return (
-            bool(self._capacity) and used + _COPIES_IN_FLIGHT * self.expected_bytes >= self._total
-        )
+        """Whether more outputs could not be stored twice without the nodes' reserves."""
+        unreported = max(0, 2 * self._copies.live_bytes - self.stored_bytes)
+        if len(self._capacity) < 2:
+            return False
+        if len(self._capacity) <= _FEW_HOSTS:
+            # All that is on its way may land on the two with most room, and two must keep theirs.
+            rooms = sorted([size - host.stored_bytes for host, size in self._capacity.items()])
+            if rooms[-2] <= unreported + self.expected_bytes:
+                return True
+        coming = unreported + _COPIES_IN_FLIGHT * self.expected_bytes
+        return self.stored_bytes + coming >= self._total or len(self._capacity) - len(self._low) < 2
 
     def set_stored(self, host: Host, stored_bytes: int) -> None:
         self.stored_bytes += stored_bytes - host.stored_bytes
