@@ -43,3 +43,10 @@ run never uploads one whose readers are all skipped.
 **Space.** Nodes first reported "low on space" ten times a second. Producers filled 48 MB disks between
 two reports, and the oldest task then couldn't write its few bytes. The master now adds up what is
 live and what the tasks in flight are likely to write, and acts before any node has to say so.
+
+The sum was not enough on three nodes: two could fill while the third had room, and then nothing could
+be mirrored. That failed once on real processes and would not repeat, but a simulated copy of the case
+got stuck in 92 seeds of 200. Keeping room on two nodes brought that to 4, all with a slow node and a
+task whose inputs and outputs take a whole reserve; the job then stops, resumably. Third copies looked
+guilty, but withholding them changed none of the four. Readers' copies, which stay until their version
+dies, are the next suspect.
