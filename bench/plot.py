@@ -12,7 +12,6 @@ import matplotlib.pyplot as plt
 RUNTIMES = {
     "tessel": ("Tessel, 4 nodes x 4", "#0072b2", "o"),
     "ray-single": ("Ray, 1 node x 16", "#d55e00", "s"),
-    "ray-cluster": ("Ray, 4 nodes x 4", "#e69f00", "D"),
     "dask": ("Dask, 16 processes", "#009e73", "^"),
     "parsl": ("Parsl, 4 pools x 4", "#cc79a7", "v"),
 }
