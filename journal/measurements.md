@@ -22,7 +22,8 @@ are listed in order. A change counts only if the medians differ by more than the
 
 In `docs/performance.md`, the table beside the peers, `heavy-tail`, `call-cost` and the
 three-million rows are from `a03c617`. The other scheduling rows, data, faults, etcd and TLS are from
-`b9f158d`, before the last work on call cost and scheduling.
+`b9f158d`, before the last work on call cost and scheduling. `resume` is from `e349838`, with its
+three runs side by side.
 
 ## What went against expectation
 
