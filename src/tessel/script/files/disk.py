@@ -153,6 +153,8 @@ class Disk:
         if movable:
             journal = self.journal
             with locked(self._home):
+                if not exists(journal.file):  # Not begun yet, or a later run has cleared it away.
+                    self._link.fence()
                 if journal.set_aside(path):
                     return True
         self._unguarded[path] = tree.signature(path)
