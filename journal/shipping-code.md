@@ -42,7 +42,7 @@ because a global changed after it was made, a task computes the fresh value. Ref
 a global changes would also refuse correct scripts.
 
 Each new class makes the tasks with inputs scan again, so the cost grows with the square of the
-number of classes. A loop that defined and passed 200 dataclasses took 20 s on a loaded machine.
+number of classes. A loop that defines 200 dataclasses and passes them with futures takes 8.9 s.
 
 An object that passes through a result is a copy, so `is`, and `==` without an `__eq__`, can tell it
 from the global that it was. A test that names the global directly is refused; others are not seen.
