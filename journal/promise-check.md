@@ -42,14 +42,15 @@ forgets one task in 50.
 
 ## What it found
 
-No run gave a value, line or file whose truth differed from the oracle's. Bugs 5, 10 and 12 ran done
-tasks again, so with random tasks a resume could show other values, or stop.
+No run gave a value, line or file whose truth differed from the oracle's. Bugs 5, 10, 12, 14 and 15
+ran done tasks again, so with random tasks a resume could show other values, or stop. Bug 16 took
+finished files away.
 
 | | Fault | Cause | Fix |
 | --- | --- | --- | --- |
 | 1 | A correct run exits 1 with "the job has finished", 1 job in 4. | An append in flight was refused after the job's own end. | 6200605 |
 | 2 | No resume with an empty `TESSEL_HOME` after a sync of an input file. | Originals were known only to a local journal. | 7cc4ccd |
-| 3 | Producers ahead of a slow consumer wedge 48 MB disks. | Nothing counted outputs in flight. | aeaf82c; **open** for `Accumulate` logs |
+| 3 | Producers ahead of a slow consumer wedge 48 MB disks. | Nothing counted outputs in flight. | aeaf82c, e349838; [copies.md](copies.md) has what is left |
 | 4 | A script spins for ever with packages from `pip install --target`. | They were taken for the user's code. | 15d0644 |
 | 5 | A resume in another folder runs every file task again. | The absolute directory was in fingerprints. | 3f08426 |
 | 6 | After a power cut, a resume is refused. | A published file was renamed but not synced, and came back empty. | a08a068 |
@@ -58,8 +59,12 @@ tasks again, so with random tasks a resume could show other values, or stop.
 | 9 | The master crashes. | A renamed attribute. | 94b53ba |
 | 10 | About 1 resume in 20 runs done tasks again. | Reference counts, and so garbage, shaped a call's arguments. | 240bfcc, 2b1fa04; old garbage can still do it once collections pass their time budget |
 | 11 | After a power cut, a resume is refused. | The log lost the line of a file set aside a second time. | a06fd3e |
-| 12 | After a power cut, a `WriteDir` task and all after it run again. | The published folder and its log lines are not synced, so it is probably taken for the user's, and read. | **open** |
-| 13 | With only old disks left, a resumed job waits for ever, with nothing running. | Unknown; lineage was remaking lost outputs. Seen once, at 1d0e70a, by `test_the_only_disks_left_are_old`; 8 later tries did not repeat it. | **open** |
+| 12 | After a power cut, a `WriteDir` task and all after it run again. | The published folder and its log lines are not synced, so it is probably taken for the user's, and read. | Said to be fixed; **not confirmed** under real loss of power |
+| 13 | With only old disks left, a resumed job waits for ever, with nothing running. | Unknown; lineage was remaking lost outputs. Seen once, at 1d0e70a, by `test_the_only_disks_left_are_old`; 8 later tries did not repeat it. | 1fb3f2a |
+| 14 | After a power cut early in a resumed run, a `WriteDir` task and all after it run again. | The old journal was deleted before the new one's copy of its lines was synced. | 19290b0 |
+| 15 | The same for a task that made its output's parent folder, if the script's watcher dies too. | Only the watcher noted that folder's state. | 19290b0 |
+| 16 | A finished job's files become dangling links when an overtaken script wakes. | Setting a file aside was not fenced, and the journal that would put it back was gone. | c5c39e8 |
+| 17 | Tasks become done with no copy left, so a job of random tasks stops for good. | Probably: a paused master wakes and records work whose holders have gone meanwhile. No caretaker repairs what is not in the ledger. | **open** |
 
 Bugs 6, 7, 11 and 12 showed only under real loss of power.
 
@@ -89,5 +94,47 @@ slow disk; it left out moves to another folder, because bug 5 was open.
 | 4 | 1d0e70a | 11 | 77 | 65 | 97,918 | 3: bug 12 |
 
 In round 4 the logs were gathered while one job was still running, so 322 of its attempts could not be
-traced. No round has yet been clean. Every violation traced came from the script's side, none from nodes
-or heads.
+traced. No round has yet been clean. Every violation traced in them came from the script's side.
+
+## The second check
+
+Someone else repeated the check after those fixes. No virtual machines could be had, so **no round with
+real loss of power has been clean, and none has run since 1d0e70a**. Bugs 14 and 15 were found by reading
+the fix for 12, and shown by `test_power.py`, which cuts the journal back to its synced length. It does
+not model lost file content. My first probe kept its sizes in a variable, which changed the tasks'
+fingerprints and so gave false re-runs.
+
+All runs had `--gap 0.3 --lanes 4`. Two more, at 067d692, were stopped unjudged after 93 faults in all,
+to make room for the runs with bug 16's fix.
+
+| Commit | Heads | Seed | Faults | Jobs | Attempts | Seconds | Broken jobs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a03c617 | etcd, TLS | 21 | 120 | 40 | 60,499 | 216 | 0 |
+| a03c617 | etcd, TLS | 31 | 260 | 78 | 117,991 | 431 | 0 |
+| a03c617 | SQLite | 32 | 260 | 25 | 38,605 | 320 | 0 |
+| 591eb9c | etcd, TLS | 41 | 260 | 71 | 107,808 | 424 | 0 |
+| 591eb9c | SQLite | 42 | 260 | 45 | 69,683 | 354 | 1: bug 16 |
+| c5c39e8 | etcd, TLS | 41 | 260 | 89 | 134,541 | 451 | 0 |
+| c5c39e8 | SQLite | 42 | 260 | 94 | 142,445 | over 500 | 1: bug 17 |
+
+In bug 17's job, the master was paused for about 11 s. One node was draining, and three others lost
+their disks in turn, each when all that the ledger had was on two disks. The master woke and recorded
+267 tasks, and the next audit found some of their pack's extents on no disk. They had been on two. The
+cause is read from that timeline, and has not been reproduced.
+
+Bug 16 needs a woken script to make a call before its master learns of the takeover, so a clean run says
+little about it. `test_overtaken.py` forces that order. By reading, a successor in the same folder with
+another `TESSEL_HOME` is still exposed: the old script's journal survives, so it sets files aside unfenced
+until it stops and puts them back.
+
+`test_limits.py` and `test_the_only_disks_left_are_old` ran three times each at 6ff100b, 591eb9c and
+067d692. One failed, at 591eb9c: `Accumulate` updates filled the disks (bug 3). After e349838, the two
+tests of small disks passed 15 times in 15.
+
+**Three changes to the simulator's tests** were checked for lost strictness.
+
+| Change | Finding |
+| --- | --- |
+| A version's old place is forgotten when its task is recorded anew. | Slightly looser, and rightly. It acted in 14 cases over 2,000 seeds, each a task that was not done or a program that was edited. Seed 14816 no longer reaches it. |
+| A planted bug's complaint may come from any of 300 seeds. | Looser in form, but the named rule must still fire. Only one of the six bugs needs it, and that draws its complaint in 43 seeds of 60. The rarest draws it in 4 of 300. |
+| `all_disks_old` | No rule is looser, but 24 seeds of 300 now destroy data, not 6, and those may run done tasks again. Its 40 seeds passed with bug 13's fix taken out. Of 1,000, only 440 failed, and it is now in the test. |
