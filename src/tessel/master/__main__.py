@@ -26,7 +26,13 @@ from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 from tessel.wire import nodes, script
 from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.connection import Connection, adopt, listen
+from tessel.wire.connection import (
+    KEEP_ALIVE_SECONDS,
+    SILENCE_LIMIT_BEATS,
+    Connection,
+    adopt,
+    listen,
+)
 from tessel.wire.framing import Message, ProtocolError
 from tessel.wire.head_client import Fenced, HeadClient
 from tessel.wire.heads import Member
@@ -183,7 +189,10 @@ class MasterProcess:
         master = self._master
         if master is None or self._stopped:
             return
-        master.now = time.monotonic()
+        before, master.now = master.now, time.monotonic()
+        if master.now - before > (SILENCE_LIMIT_BEATS + 1) * KEEP_ALIVE_SECONDS:
+            # The nodes have given us up, and what they said is stored may not be any more.
+            self._dialer.hang_up()
         try:
             handler(master, *arguments)
         except _STOPPING as error:

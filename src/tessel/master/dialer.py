@@ -45,6 +45,11 @@ class Dialer:
             elif name in self._connections and self._connections[name][0] != member.address:
                 self._connections[name][1].abort(ConnectionError("the node has moved"))
 
+    def hang_up(self) -> None:
+        """Drop every connection, with whatever is waiting to be read from it."""
+        for _, connection in self._connections.values():
+            connection.abort(TimeoutError("this process was paused"))
+
     async def discard(self) -> None:
         """Tell the nodes that the job is over. Any that misses it hears from the heads."""
         self._members = {}
