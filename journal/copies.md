@@ -50,3 +50,8 @@ got stuck in 92 seeds of 200. Keeping room on two nodes brought that to 4, all w
 task whose inputs and outputs take a whole reserve; the job then stops, resumably. Third copies looked
 guilty, but withholding them changed none of the four. Readers' copies, which stay until their version
 dies, are the next suspect.
+
+**A paused master.** In one of six runs of the promise check, a master woke after 11 s and recorded
+tasks whose holders had lost their disks meanwhile. The likely cause is "stored" messages that waited
+in its sockets, so a master that finds it has been paused now hangs up on all nodes before it reads on.
+That case was not reproduced, and the change doesn't cover a batch that was already formed.
