@@ -5,7 +5,6 @@ template ends them all.
 """
 
 import contextlib
-import ctypes
 import gc
 import os
 import select
@@ -19,17 +18,16 @@ from typing import NoReturn
 
 import msgspec
 
+from tessel.launch.lifetime import die_with
 from tessel.wire import template as wire
 from tessel.wire.work import Setup
 from tessel.worker.executor import prepare
 from tessel.worker.process import Worker
 
-_PR_SET_PDEATHSIG = 1
-
 
 class Template:
     def __init__(self, node: socket.socket, folder: Path) -> None:
-        self._node, self._folder = node, folder
+        self._node, self._folder, self._pid = node, folder, os.getpid()
         self._workers: dict[int, int] = {}  # Process ids, by worker.
         self._wake, self._waker = socket.socketpair()
         self._waker.setblocking(False)
@@ -77,7 +75,7 @@ class Template:
 
     def _become_worker(self, worker: int, descriptor: int) -> NoReturn:
         try:
-            ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+            die_with(self._pid)
             os.setpgid(0, 0)
             os.set_inheritable(descriptor, False)
             signal.set_wakeup_fd(-1)
