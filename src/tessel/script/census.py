@@ -1,26 +1,20 @@
 """Finds every array that shares memory with a given one.
 
 The collector cannot see arrays, and an array does not know its views. So the first time that a task
-writes an array, the heap is searched once, and from then on `native.Births` lists each new array.
+writes an array, the heap is searched once, and from then on `_births` lists each new array.
 Views are filed by the object that owns their memory. Scripts that write no array pay nothing.
 """
 
-import _imp
-import functools
 import gc
 import inspect
-import os
 import sys
-import threading
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
-from tessel.script import native
+from tessel.script import _births, native
 
-_TIDY_SECONDS = 0.1
 _SLACK = 1000
 
 
@@ -42,114 +36,51 @@ def owner_of(array: Any) -> Any:
 class Census:
     def __init__(self) -> None:
         native.self_test_arrays(np.zeros(2)[1:])
-        self._lock = threading.RLock()
-        self._births: dict[type, native.Births] = {}
-        self._filed: dict[int, tuple[native.Births, int]] = {}  # Address: its list, its owner's id.
-        self._views: dict[int, set[int]] = {}  # An owner's id: addresses, some of them dead.
-        self._tidy_at, self._subclasses = _SLACK, -1
-        threading.Thread(target=self._tidy_forever, name="tessel", daemon=True).start()
-        os.register_at_fork(after_in_child=self._stop)
-        self._loading, self._has_gaps, self._is_stopped = 0, False, False
-        for name in "create_dynamic", "exec_dynamic":
-            setattr(_imp, name, functools.partial(self._load_compiled, getattr(_imp, name)))
+        self._watched: set[type] = set()
+        self._unwatched: set[type] = set()  # With their own allocators, so searched for each time.
+        self._subclasses = -1
+        # By an owner's id. Some of the views are dead, and other arrays may have their addresses.
+        self._views: dict[int, set[int]] = {}
+        self._room = _SLACK  # How many more may be filed before the dead ones are dropped.
 
     def take_views(self, owner: object) -> list[Any]:
         """Return the live views of `owner`'s memory that are new or were given back."""
-        with self._lock:
-            if self._has_gaps or self._count_subclasses() != self._subclasses:
-                self._watch_new_classes()
-                self._subclasses = self._count_subclasses()
-            for births in self._births.values():
-                if births.addresses:
-                    self._file(births)
-            views = map(native.living, self._views.pop(id(owner), ()))
-            return [view for view in views if view is not None]
+        if self._count_subclasses() != self._subclasses:
+            self._watch_new_classes()
+        for array in _births.take_fresh():
+            self.file(array, owner_of(array))
+        views = [*map(_births.living, self._views.pop(id(owner), ()))]
+        if self._unwatched:
+            views += search_heap(self._unwatched)
+        return [view for view in views if view is not None and owner_of(view) is owner]
 
-    def give_back(self, view: object, owner: object) -> None:
-        with self._lock:
-            if view is not owner and id(view) in self._filed:
-                self._views.setdefault(id(owner), set()).add(id(view))
+    def file(self, view: object, owner: object) -> None:
+        """Have the next `take_views` of this owner return the view, if it still lives."""
+        if view is not owner:
+            self._views.setdefault(id(owner), set()).add(id(view))
+            self._room -= 1
+            if self._room < 0:
+                self._drop_dead()
 
-    def _file(self, births: native.Births) -> None:
-        for address in self._take_living(births):
-            array = native.living(address)
-            owner = address if array is None else id(owner_of(array))
-            if owner != address:
-                self._views.setdefault(owner, set()).add(address)
-            self._filed[address] = births, owner
-
-    def _take_living(self, births: native.Births) -> list[int]:
-        """Empty the list of new arrays, and free the dead ones."""
-        addresses = births.addresses[:]
-        del births.addresses[: len(addresses)]
-        living = []
-        for address in addresses:
-            if native.is_dead(address):
-                births.free(address)
-            else:
-                living.append(address)
-        return living
+    def _drop_dead(self) -> None:
+        filed, self._views, self._room = self._views, {}, _SLACK
+        for key, addresses in filed.items():
+            for view in map(_births.living, addresses):
+                if view is not None and id(owner_of(view)) == key:
+                    self._views.setdefault(key, set()).add(id(view))
+                    self._room += 1
 
     def _count_subclasses(self) -> int:
-        return sum(map(len, map(type.__subclasses__, self._births)))
+        return sum(map(len, map(type.__subclasses__, (*self._watched, *self._unwatched))))
 
     def _watch_new_classes(self) -> None:
-        new = {cls for cls in _family(np.ndarray) if cls not in self._births}
-        for cls in new:
-            self._births[cls] = native.Births(cls)
-            if self._loading:
-                self._births[cls].pause()
-        classes = set(self._births) if self._has_gaps else new
-        self._has_gaps = bool(self._loading)
-        for array in search_heap(classes) if classes else ():
-            if id(array) not in self._filed:
-                self._births[native.real_type(array)].addresses.append(id(array))
-        for cls in classes:  # Some were listed already.
-            listed = self._births[cls].addresses
-            listed[: len(listed)] = dict.fromkeys(listed)
-
-    def _tidy_forever(self) -> None:
-        while True:
-            time.sleep(_TIDY_SECONDS)
-            with self._lock:
-                count = len(self._filed) + sum(len(b.addresses) for b in self._births.values())
-                if count > self._tidy_at:
-                    self._tidy_at = 2 * self._free_dead() + _SLACK
-
-    def _free_dead(self) -> int:
-        """Return how many arrays are left. New ones stay unfiled: they may be half made."""
-        for address in list(filter(native.is_dead, self._filed)):
-            births, owner = self._filed.pop(address)
-            if views := self._views.get(owner):
-                views.discard(address)
-                if not views:
-                    del self._views[owner]
-            births.free(address)
-        for births in self._births.values():
-            births.addresses.extend(self._take_living(births))
-        return len(self._filed) + sum(len(births.addresses) for births in self._births.values())
-
-    def _load_compiled(self, load: Callable[..., Any], *args: Any) -> Any:
-        """A compiled module may derive a class from `ndarray`, which would inherit the hooks."""
-        if self._is_stopped:
-            return load(*args)
-        with self._lock:
-            self._loading += 1
-            self._has_gaps = True
-            for births in self._births.values():
-                births.pause()
-        try:
-            return load(*args)
-        finally:
-            with self._lock:
-                self._loading -= 1
-                for births in () if self._loading else self._births.values():
-                    births.resume()
-
-    def _stop(self) -> None:
-        self._is_stopped = True
-        for births in self._births.values():
-            births.stop()
+        new = set(_family(np.ndarray)) - self._watched - self._unwatched
+        watched = set(filter(_births.watch, new))
+        for array in search_heap(watched) if watched else ():
+            _births.adopt(array)
+        self._watched |= watched
+        self._unwatched |= new - watched
+        self._subclasses = self._count_subclasses()
 
 
 def _family(cls: type) -> Iterator[type]:

@@ -1,15 +1,13 @@
 """Everything that touches the interpreter's internals, through `ctypes`.
 
-Two things are done here that Python does not offer: giving a live object another type, for traps,
-and hearing of each instance of a type as it is made, for the census of array views. Types are built
-and read through CPython's public C API. Only a few words of memory are read or written directly,
-and `self_test` checks each of them before the first use.
+Traps need what Python does not offer: giving a live object another type. Types are built and read
+through CPython's public C API. Only a few words of memory are read or written directly, and
+`self_test` checks each of them before the first use.
 """
 
 import _ctypes
 import _thread
 import ctypes
-import itertools
 import sys
 import sysconfig
 from collections.abc import Callable
@@ -19,11 +17,11 @@ _WORD = 8
 #: All of memory, as words: index it with `address >> 3`.
 _words = memoryview((ctypes.c_char * (1 << 57)).from_address(0)).cast("B").cast("Q")
 
-# Positions, in words, in PyObject, PyTypeObject and PyArrayObject.
-_OB_TYPE, _TP_ALLOC, _TP_FREE, _ARRAY_DATA, _ARRAY_BASE, _ARRAY_FLAGS = 1, 38, 40, 2, 6, 8
+# Positions, in words, in PyObject and PyArrayObject.
+_OB_TYPE, _ARRAY_DATA, _ARRAY_BASE, _ARRAY_FLAGS = 1, 2, 6, 8
 _ARRAY_WRITEABLE = 0x400
 # Numbers from typeslots.h, and flags from object.h.
-_SLOT_GETBUFFER, _SLOT_ALLOC, _SLOT_TRAVERSE, _SLOT_FREE = 1, 47, 71, 74
+_SLOT_GETBUFFER, _SLOT_TRAVERSE = 1, 71
 _FLAG_GC = 1 << 14
 _FLAGS_SEQUENCE_MAPPING = (1 << 5) | (1 << 6)
 #: No live object has this many references.
@@ -31,7 +29,6 @@ _MANY = 1 << 29
 
 _ADDRESS = ctypes.c_void_p
 _GETBUFFER = ctypes.PYFUNCTYPE(ctypes.c_int, ctypes.py_object, _ADDRESS, ctypes.c_int)
-_FREE = ctypes.PYFUNCTYPE(None, _ADDRESS)
 
 
 class _Slot(ctypes.Structure):
@@ -63,8 +60,6 @@ _object_at = _ctypes.PyObj_FromPtr
 #: The real type behind each class from `make_stand_in`.
 real_types: dict[type, type] = {}
 _forever: list[object] = []  # What C code points to.
-_MARK_DEAD = _address(ctypes.CDLL(None).time)
-_free_of: dict[type, int] = {}
 
 
 class _Slotless:
@@ -130,68 +125,15 @@ def make_stand_in(real: type, name: str, before_buffer: Callable[[object], None]
     return stand_in
 
 
-class Births:
-    """Lists the address of each new instance of a type, and keeps its memory after it dies.
-
-    No Python code runs in either hook: a signal handler or a pending exception would break it. The
-    allocator is a chain of built-in iterators. In place of `free` stands the C library's `time`,
-    which overwrites the dead object's reference count with a number that no live object has.
-    """
-
-    def __init__(self, cls: type) -> None:
-        self.addresses: list[int] = []
-        self._slots = id(cls) >> 3
-        free = _get_slot(cls, _SLOT_FREE)
-        if free == _MARK_DEAD:  # A compiled class inherits its base's.
-            free = next(_free_of[base] for base in cls.__mro__ if base in _free_of)
-        _free_of[cls] = free
-        self._originals = _get_slot(cls, _SLOT_ALLOC), free
-        self.free: Callable[[int], None] = _FREE(self._originals[1])
-        allocate = ctypes.PYFUNCTYPE(_ADDRESS, _ADDRESS, ctypes.c_ssize_t)(self._originals[0])
-        made = itertools.starmap(allocate, itertools.repeat((id(cls), 0)))
-        listed = itertools.filterfalse(self.addresses.append, made)
-        hook = ctypes.PYFUNCTYPE(_ADDRESS)(listed.__next__)
-        _forever.append((hook, cls))
-        self._hook = _address(hook)
-        self.resume()
-
-    def pause(self) -> None:
-        """Stop listing. The allocator is for this class alone, so no other may inherit it."""
-        self._install(self._originals[0], _MARK_DEAD)
-
-    def resume(self) -> None:
-        self._install(self._hook, _MARK_DEAD)
-
-    def stop(self) -> None:
-        self._install(*self._originals)
-
-    def _install(self, allocate: int, free: int) -> None:
-        _words[self._slots + _TP_FREE] = free
-        _words[self._slots + _TP_ALLOC] = allocate
-
-
-def is_dead(address: int) -> bool:
-    """Say whether the object at an address from `Births` is gone, so that its memory can go too."""
-    return _words[address >> 3] & 0xFFFFFFFF >= _MANY
-
-
-def living(address: int) -> Any:
-    """Return the object at an address from `Births`, or None if it is dead or dying."""
-    # One expression with no call before the last, so that no other thread can run in between.
-    return _object_at(address) if 0 < _words[address >> 3] & 0xFFFFFFFF < _MANY else None
-
-
 def self_test() -> None:
     """Refuse an interpreter whose memory is not laid out as this module expects."""
-    probe, table = _Slotless(), id(_Slotless) >> 3
+    probe = _Slotless()
     if not (
         sys.implementation.name == "cpython"
         and not sysconfig.get_config_var("Py_GIL_DISABLED")
         and ctypes.sizeof(_ADDRESS) == _WORD
         and _words[id(probe) >> 3] & 0xFFFFFFFF == 1
         and _words[(id(probe) >> 3) + _OB_TYPE] == id(_Slotless)
-        and _words[table + _TP_ALLOC] == _get_slot(_Slotless, _SLOT_ALLOC)
-        and _words[table + _TP_FREE] == _get_slot(_Slotless, _SLOT_FREE)
     ):
         raise RuntimeError(
             f"Tessel needs a standard 64-bit build of CPython, and this is {sys.version}"

@@ -246,7 +246,7 @@ class Objects:
             held.cell = None
         if held.block is not None and self._census is not None:
             del held.block.trapped[id(held.instance)]
-            self._census.give_back(held.instance, held.block.owner)
+            self._census.file(held.instance, held.block.owner)
             held.block = None
 
     def _retire(self, cell: Cell) -> None:
