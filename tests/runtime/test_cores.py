@@ -77,3 +77,13 @@ def test_claims_on_memory_limit_what_runs():
     assert job.running_cores == 2
     node.finish(10)
     assert node.cores.busy_cores == 0
+
+
+def test_cores_are_shared_in_proportion_to_claims():
+    node = Node(12)
+    jobs = [node.job(user, 100) for user in ("ada", "bo", "cy")]
+    for job, claim in zip(jobs, (6, 2, 4), strict=True):
+        job.claim = claim
+    node.finish(36)
+    assert [job.running_cores for job in jobs] == [6, 2, 4]
+    assert [node.cores.share(job) for job in jobs] == [6, 2, 4]

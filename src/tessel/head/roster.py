@@ -7,6 +7,7 @@ changed. None of this is stored: after a restart the nodes say it again.
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tessel.wire import heads as wire
@@ -31,12 +32,13 @@ class _Node:
 class Roster:
     def __init__(self) -> None:
         self.changes = 0  #: Rises whenever the members change.
+        self.on_change: Callable[[], None] = lambda: None
         self._live: dict[str, _Node] = {}
         self._names: dict[Connection, str] = {}
         self._departed: dict[str, wire.NodeView] = {}
         self._watchers: set[Connection] = set()
         self._unannounced: set[str] = set()
-        self._announcing = self._settled = False
+        self._announcing = self.settled = False
         self._probes = 0
         self._probe_answered = asyncio.Event()
         self._loop = asyncio.get_running_loop()
@@ -69,7 +71,7 @@ class Roster:
     def watch(self, connection: Connection) -> None:
         self._watchers.add(connection)
         everyone = [node.presence for node in self._live.values()]
-        connection.send(wire.Members(everyone, [], self._settled))
+        connection.send(wire.Members(everyone, [], self.settled))
 
     def drop(self, connection: Connection) -> None:
         """Take note that a connection, of whatever kind, has closed."""
@@ -87,6 +89,10 @@ class Roster:
     def drain(self, request: wire.DrainNode) -> None:
         if request.name in self._live:
             self._live[request.name].connection.send(request)
+
+    def working_cores(self) -> dict[str, int]:
+        members = (node.presence.member for node in self._live.values())
+        return {member.name: member.cores for member in members if not member.draining}
 
     def stored_jobs(self) -> set[str]:
         """Return the jobs that have data on any live node."""
@@ -124,7 +130,7 @@ class Roster:
             self._loop.call_later(_BATCH_SECONDS * len(self._live) / 800, self._announce)
 
     def _settle(self) -> None:
-        self._settled = True
+        self.settled = True
         self._announce()
 
     def _announce(self) -> None:
@@ -132,4 +138,5 @@ class Roster:
         joined = [self._live[name].presence for name in names if name in self._live]
         left = [name for name in names if name not in self._live]
         for watcher in self._watchers:
-            watcher.send(wire.Members(joined, left, self._settled))
+            watcher.send(wire.Members(joined, left, self.settled))
+        self.on_change()

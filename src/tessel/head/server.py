@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from tessel.head.caretakers import Caretakers
+from tessel.head.grants import Grants
 from tessel.head.roster import Roster
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
@@ -39,6 +40,7 @@ class Head:
         self._jobs, self._keeper = jobs, keeper
         self._format_checked = False
         self._roster = Roster()
+        self._grants = Grants(self._roster)
         self._caretakers = Caretakers(cluster)
         self._peers = HeadClient(cluster)
         self._masters: dict[Connection, wire.JobReport] = {}
@@ -73,6 +75,8 @@ class Head:
                 self._roster.report(connection, message)
             case wire.JobReport():
                 self._masters[connection] = message
+            case wire.Demand():
+                self._grants.on_demand(connection, message)
             case wire.Join(presence):
                 self._roster.join(connection, presence)
             case wire.Watch():
@@ -80,6 +84,7 @@ class Head:
 
     def _drop(self, connection: Connection) -> None:
         self._masters.pop(connection, None)
+        self._grants.drop(connection)
         self._roster.drop(connection)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:

@@ -1,7 +1,7 @@
 """Keeping a connection to every node that the heads list."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Protocol
 
 from tessel.master.hosts import Host
@@ -12,6 +12,7 @@ from tessel.wire.nodes import Attach, Attached, Discard, FromNode
 
 _REDIAL_SECONDS = 0.5
 _DISCARD_SECONDS = 2.0
+_DIALS_AT_ONCE, _DIAL_SECONDS = 16, 0.04  # Or the first task would wait for every handshake.
 
 
 class Listener(Protocol):
@@ -36,14 +37,20 @@ class Dialer:
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._connections: dict[str, tuple[Address, Connection]] = {}
         self._refused: set[str] = set()
+        self._favoured: Collection[str] = ()
+        self._pacing = False
 
     def on_members(self, members: list[Member]) -> None:
         self._members = {member.name: member for member in members}
-        for name, member in self._members.items():
-            if name not in self._tasks:
-                self._tasks[name] = asyncio.create_task(self._keep_connected(name))
-            elif name in self._connections and self._connections[name][0] != member.address:
-                self._connections[name][1].abort(ConnectionError("the node has moved"))
+        for name, (address, connection) in self._connections.items():
+            if name in self._members and address != self._members[name].address:
+                connection.abort(ConnectionError("the node has moved"))
+        if not self._pacing:
+            self._dial_more()
+
+    def favour(self, names: Collection[str]) -> None:
+        """Connect to these nodes before the others."""
+        self._favoured = names
 
     def hang_up(self) -> None:
         """Drop every connection, with whatever is waiting to be read from it."""
@@ -57,6 +64,15 @@ class Dialer:
             connection.send(Discard())
         if self._tasks:
             await asyncio.wait(self._tasks.values(), timeout=_DISCARD_SECONDS)
+
+    def _dial_more(self) -> None:
+        names = [name for name in self._members if name not in self._tasks]
+        names.sort(key=lambda name: name not in self._favoured)
+        for name in names[:_DIALS_AT_ONCE]:
+            self._tasks[name] = asyncio.create_task(self._keep_connected(name))
+        self._pacing = len(names) > _DIALS_AT_ONCE
+        if self._pacing:
+            asyncio.get_running_loop().call_later(_DIAL_SECONDS, self._dial_more)
 
     async def _keep_connected(self, name: str) -> None:
         while member := self._members.get(name):

@@ -25,6 +25,7 @@ class Host:
     unfit: str = ""  #: Why it can't run this job's tasks.
     low_on_space: bool = False
     stored_bytes: int = 0
+    claim: float = 0.0  #: Cores that the job has laid claim to.
     share: int = 0  #: Cores that the job can count on.
     load: int = 0  #: Cores claimed by the units that it has.
     kinds: set[int] = field(default_factory=set)
@@ -33,7 +34,6 @@ class Host:
     recall_after: float = 0.0
 
     def __post_init__(self) -> None:
-        self.share = self.member.cores
         #: Its place on the ring that all jobs choose partners from.
         self.rank = xxhash.xxh32_intdigest(self.member.name.encode())
 

@@ -80,7 +80,7 @@ class Master:
             self.graph, self.copies, self.writers, self.commits, self.lineage
         )
         self.dispatcher.notify = self._notify
-        self.roster = Roster(job, self.copies, self.dispatcher, self._notify, now)
+        self.roster = Roster(job, self.graph, self.copies, self.dispatcher, self._notify, now)
         self.deliveries = Deliveries(
             self.graph, self.copies, self.lineage, spool.shelf, spool.transfers, world.to_script
         )
@@ -113,6 +113,7 @@ class Master:
             case Define(_, kind):
                 graph.define(kind)
                 self.dispatcher.add_kind()
+                self.roster.cover_kinds()
                 self.ledger.batch.digests[kind.name] = kind.digest
             case script.Site(file, line):
                 graph.sites.append(f"{file}:{line}")

@@ -2,21 +2,25 @@
 
 from collections.abc import Callable
 
+from tessel.master.claims import Claims
 from tessel.master.copies import Copies
 from tessel.master.dispatch import Dispatcher
+from tessel.master.graph import Graph
 from tessel.master.hosts import Halt, Host
-from tessel.wire.heads import JobRecord, Member
+from tessel.wire.heads import JobRecord, Member, Needs
 from tessel.wire.nodes import Attached, Usage
 
 _GATHER_SECONDS = 0.5  # Work waits this long for every member, so that partners are well chosen.
 _SURVEY_SECONDS = 10.0  # Repair waits this long: a pack's holders may simply not have connected.
 _NOTICE_SECONDS = 10.0
+_STRIKES_TO_AVOID = 4
 
 
 class Roster:
     def __init__(
         self,
         job: JobRecord,
+        graph: Graph,
         copies: Copies,
         dispatcher: Dispatcher,
         notify: Callable[[str], None],
@@ -27,6 +31,8 @@ class Roster:
         self._job, self._copies, self._dispatcher, self._notify = job, copies, dispatcher, notify
         self._hosts = copies.hosts
         self._members: set[str] = set()
+        self._healthy: dict[Host, None] = {}
+        self._claims = Claims(graph, dispatcher, self._place)
         self._began = self._last_usable = now
         self._gathered = self._surveyed = self._enough = self._all_low = False
 
@@ -37,6 +43,26 @@ class Roster:
             if host and host.member.address == member.address:
                 host.member = member
         self._review(now)
+
+    def on_grant(self, claims: dict[str, float], now: float) -> None:
+        self._claims.on_grant(claims, self._hosts.values())
+        self.cover_kinds()
+
+    def cover_kinds(self) -> None:
+        self._claims.cover(self._healthy)
+
+    def demand(self, now: float) -> Needs:
+        self._claims.sample(now)
+        avoid = [
+            name
+            for name, host in self._hosts.items()
+            if host.unfit
+            or host.strikes >= _STRIKES_TO_AVOID
+            or (host.low_on_space and not self._all_low)
+        ]
+        if self.surveyed(now):
+            avoid += sorted(self._members - self._hosts.keys())
+        return self._claims.needs(avoid)
 
     def join(self, host: Host, attached: Attached, ledger_length: int, now: float) -> None:
         name = host.member.name
@@ -49,6 +75,7 @@ class Roster:
                 " --fresh."
             )
         self._copies.join(host, attached.packs)
+        self._claims.join(host)
         if not self._review(now):
             self.refresh(host, now)
 
@@ -61,7 +88,7 @@ class Roster:
         self._review(now)
 
     def on_usage(self, host: Host, usage: Usage, now: float) -> None:
-        host.share, was_low = usage.share, host.low_on_space
+        host.share, was_low = usage.share or host.share, host.low_on_space
         self._dispatcher.space.set_stored(host, usage.stored_bytes)
         self._dispatcher.space.set_room(host, usage.room)
         if host.low_on_space != was_low:
@@ -82,13 +109,17 @@ class Roster:
         return now - self._began > _SURVEY_SECONDS or self._surveyed
 
     def refresh(self, host: Host, now: float) -> None:
-        usable = (
+        healthy = (
             self._enough
             and host.alive
             and not (host.unfit or host.member.draining or now < host.benched_until)
             and (self._all_low or not host.low_on_space)
         )
-        self._dispatcher.placement.update(host, usable)
+        if healthy:
+            self._healthy[host] = None
+        else:
+            self._healthy.pop(host, None)
+        self._place(host)
 
     def tick(self, now: float, *, waiting: bool) -> None:
         if not self._review(now):
@@ -97,6 +128,7 @@ class Roster:
                     if now >= host.benched_until:
                         host.benched_until = 0.0
                     self.refresh(host, now)
+        self.cover_kinds()
         if self._enough or not waiting:
             self._last_usable = now
         elif now - self._last_usable > _NOTICE_SECONDS:
@@ -104,6 +136,9 @@ class Roster:
             self._notify(
                 f"waiting for nodes: outputs need two, and {len(self._hosts)} can be reached"
             )
+
+    def _place(self, host: Host) -> None:
+        self._dispatcher.placement.update(host, host.claim > 0 and host in self._healthy)
 
     def _review(self, now: float) -> bool:
         """Work out what depends on all hosts. Return whether each had to be looked at again."""

@@ -1,14 +1,17 @@
 """Sharing one node's cores and memory between the jobs that use it.
 
-Whenever cores are free, the user who has the fewest goes next. If that user's first unit doesn't
-fit, nothing else starts until it does, so a wide task never starves.
+Whenever cores are free, the user who has the fewest for the size of their claims goes next. If that
+user's first unit doesn't fit, nothing else starts until it does, so a wide task never starves.
 """
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tessel.wire.nodes import Run
+
+_LEAST_WEIGHT = 0.001
 
 
 @dataclass(eq=False)
@@ -28,8 +31,13 @@ class Tenant:
 
     user: str
     start: Callable[[Booking], None]
+    claim: float = 0.0
     running_cores: int = 0
     queue: deque[Booking] = field(default_factory=deque)
+
+    @property
+    def weight(self) -> float:
+        return max(self.claim, _LEAST_WEIGHT)
 
     def first(self) -> Booking | None:
         while self.queue and self.queue[0].withdrawn:
@@ -61,7 +69,7 @@ class Cores:
             waiting = [tenant for tenant in self.tenants if tenant.first()]
             if not waiting:
                 return
-            tenant = min(waiting, key=lambda t: (self._by_user[t.user], t.running_cores))
+            tenant = waiting[0] if len(waiting) == 1 else min(waiting, key=self._rank)
             booking = tenant.queue[0]
             if (
                 self.busy_cores + booking.cores > self.cores
@@ -79,9 +87,18 @@ class Cores:
     def share(self, tenant: Tenant) -> int:
         """Return the cores that a job can count on: its fair part, or all that others leave."""
         active = [t for t in self.tenants if t is tenant or t.running_cores or t.first()]
-        users = Counter(t.user for t in active)
-        fair = -(-self.cores // (len(users) * users[tenant.user]))
+        users = sum(map(self._user_weight, {t.user for t in active}))
+        jobs = sum(t.weight for t in active if t.user == tenant.user)
+        part = self._user_weight(tenant.user) / users * tenant.weight / jobs
+        fair = max(1, math.ceil(round(self.cores * part, 1)))
         return max(fair, self.cores - self.busy_cores + tenant.running_cores)
+
+    def _rank(self, tenant: Tenant) -> tuple[float, float]:
+        user = tenant.user
+        return self._by_user[user] / self._user_weight(user), tenant.running_cores / tenant.weight
+
+    def _user_weight(self, user: str) -> float:
+        return max(sum([t.claim for t in self.tenants if t.user == user]), _LEAST_WEIGHT)
 
     def _charge(self, tenant: Tenant, booking: Booking, sign: int) -> None:
         self.busy_cores += sign * booking.cores

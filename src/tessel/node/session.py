@@ -20,6 +20,7 @@ from tessel.wire.nodes import Cause, Extent, Ran, Returned, Usage
 from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
 
 _SMALL_PART_BYTES = 256 * 1024
+_QUIET_TICKS = 20
 
 
 class Line(Protocol):
@@ -59,6 +60,8 @@ class Session:
         self._bookings: dict[int, Booking] = {}
         self._writer: PackWriter | None = None
         self._usage: Usage | None = None
+        self._gist: tuple[int, ...] = ()
+        self._quiet_ticks = 0
         cores.tenants.append(self._tenant)
 
     def on_message(self, message: wire.FromMaster) -> None:
@@ -76,6 +79,10 @@ class Session:
             case Define(number, kind):
                 self._kinds[number] = kind
                 self._workers.define(message)
+            case wire.Claim(cores):
+                self._tenant.claim = cores
+                self._gist = ()  # The master has put a guess in place of our last report.
+                self._cores.fill()
             case wire.Seal():
                 self._seal()
             case wire.Open():
@@ -113,11 +120,13 @@ class Session:
                 self.line.send(news)
 
     def report(self, room: int) -> None:
-        # Rounded down to its top five bits, so that others' use of the disk isn't constant news.
-        room &= -1 << max(0, room.bit_length() - 5)
-        usage = Usage(self._cores.share(self._tenant), self.data.shelf.stored_bytes, room)
-        if usage != self._usage:
-            self._usage = usage
+        share = self._cores.share(self._tenant) if self._tenant.claim else 0
+        usage = Usage(share, self.data.shelf.stored_bytes, _roughly(room))
+        # On a large cluster, a message from each node at each tick would swamp the master.
+        self._quiet_ticks += 1
+        gist = share, _roughly(usage.stored_bytes), usage.room
+        if gist != self._gist or (usage != self._usage and self._quiet_ticks >= _QUIET_TICKS):
+            self._usage, self._gist, self._quiet_ticks = usage, gist, 0
             self.line.send(usage)
 
     def end(self) -> None:
@@ -190,3 +199,8 @@ class Session:
 
     def _release(self, unit: int) -> None:
         self._cores.release(self._tenant, self._bookings.pop(unit))
+
+
+def _roughly(size: int) -> int:
+    """Round down to the top five bits."""
+    return size & -1 << max(0, size.bit_length() - 5)

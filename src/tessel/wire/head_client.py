@@ -29,6 +29,7 @@ FIRST_ANSWER_SECONDS = 30.0
 REPORT_SECONDS = 1.0
 _PATIENCE_SECONDS = 0.25  # Before asking again. It grows with each request still unanswered.
 _RETRY_SECONDS = 0.05
+_DEMAND_SECONDS = 0.05
 _WARNING_SECONDS = 15.0
 
 log = logging.getLogger(__name__)
@@ -98,6 +99,16 @@ class HeadClient:
     ) -> None:
         """Keep telling the heads that the job has a master, and how far it is."""
         self._play(_Reporter(job, status, on_fenced))
+
+    def seek_grants(
+        self,
+        user: str,
+        needs: Callable[[], wire.Needs],
+        on_grant: Callable[[dict[str, float]], None],
+    ) -> None:
+        """Keep telling the heads what a job needs, and pass on the cores that it is granted."""
+        self._start()
+        self._play(_Applicant(user, needs, on_grant, self._links))
 
     def join(
         self,
@@ -278,6 +289,44 @@ class _Reporter(_Role):
         report = wire.JobReport(self._job, self._status())
         for link in links:
             link.send(report)
+
+
+class _Applicant(_Role):
+    """All masters ask the first head in reach, by name, so that their grants fit together."""
+
+    def __init__(
+        self,
+        user: str,
+        needs: Callable[[], wire.Needs],
+        on_grant: Callable[[dict[str, float]], None],
+        links: list[HeadLink],
+    ) -> None:
+        self._user, self._needs, self._on_grant = user, needs, on_grant
+        self._links = sorted(links, key=lambda link: link.name)
+        self._claims: dict[str, float] = {}
+        self._told: dict[HeadLink, wire.Demand] = {}
+        self._poll()
+
+    def connected(self, link: HeadLink) -> None:
+        self._told.pop(link, None)
+        self._tell()
+
+    def take(self, link: HeadLink, message: wire.FromHead) -> None:
+        if isinstance(message, wire.Grant) and link in self._told and self._told[link].asking:
+            self._claims = message.claims
+            self._on_grant(message.claims)
+
+    def _poll(self) -> None:
+        asyncio.get_running_loop().call_later(_DEMAND_SECONDS, self._poll)
+        self._tell()
+
+    def _tell(self) -> None:
+        needs, reachable = self._needs(), [link for link in self._links if link.connection]
+        for link in reachable:
+            demand = wire.Demand(self._user, needs, self._claims, link is reachable[0])
+            if demand != self._told.get(link):
+                self._told[link] = demand
+                link.send(demand)
 
 
 class _Node(_Role):

@@ -54,6 +54,12 @@ class JobStatus(Record):
     insight: Insight | None = None
 
 
+class Needs(Record):
+    cores: int  #: That the job could keep busy.
+    width: int  #: The most cores that one of its tasks takes.
+    avoid: list[str]  #: Nodes that it cannot use.
+
+
 class Job(_Fixed, frozen=True):
     """An unfinished job, as the records hold it."""
 
@@ -251,7 +257,14 @@ class JobReport(Message):
     status: JobStatus
 
 
-ToHead = Ask | Join | NodeReport | Watch | JobReport
+class Demand(Message):
+    user: str
+    needs: Needs
+    claims: dict[str, float]  #: From the last Grant, whichever head gave it.
+    asking: bool  #: This head is to give the next.
+
+
+ToHead = Ask | Join | NodeReport | Watch | JobReport | Demand
 
 
 # Messages from a head
@@ -284,7 +297,11 @@ class NameTaken(Message):
     by: Presence
 
 
-FromHead = Reply | Members | Probe | JobsEnded | NameTaken | Refused | DrainNode
+class Grant(Message):
+    claims: dict[str, float]  #: Cores, by node.
+
+
+FromHead = Reply | Members | Grant | Probe | JobsEnded | NameTaken | Refused | DrainNode
 
 
 class Fenced(Exception):

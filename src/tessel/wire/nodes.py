@@ -48,6 +48,12 @@ class Attach(Message):
     next_pack: int = 0  #: The master has stopped counting on the node to mirror any before this.
 
 
+class Claim(Message):
+    """The job's weight when jobs compete for the node. Without one, it expects to run nothing."""
+
+    cores: float
+
+
 class Open(Message):
     """Seal the pack that outputs go to, and start this one."""
 
@@ -134,7 +140,7 @@ class Reply(Message):
     data: bytes | None
 
 
-FromMaster = Define | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
+FromMaster = Define | Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
 ToNode = Attach | FromMaster | Read | Keep
 
 
