@@ -27,6 +27,8 @@ class Checker:
         self._run = self._expected = None
         self._erased = set()
         self._harmed = set()  # Extents of which a fault has taken a synced copy.
+        self._hidden = defaultdict(set)  # The same, by drive, while the heads can't know of it.
+        self._rotten = defaultdict(set)  # Those that no departure gives away.
         self._epochs = {}  # Of the run that recorded each ticket.
 
     @property
@@ -50,7 +52,7 @@ class Checker:
 
     def synced(self, drive, extents):
         for extent in extents:
-            if drive.has(self._run.job.id, extent, extent.size >= LARGE_BYTES):
+            if self._has(drive, extent):
                 self._holders[extent].add(drive)
 
     def erased(self, pack):
@@ -59,16 +61,23 @@ class Checker:
         self._erased.add(pack)
 
     @contextlib.contextmanager
-    def damaging(self):
+    def damaging(self, drive, running=False):
         """A fault changes a disk."""
-        before = {extent: self.copies(extent) for extent in self._holders}
+        before = [extent for extent in self._holders if self._has(drive, extent)]
         yield
-        self._harmed.update(e for e, copies in before.items() if self.copies(e) < copies)
+        harmed = [extent for extent in before if not self._has(drive, extent)]
+        self._harmed.update(harmed)
+        (self._rotten if running else self._hidden)[drive].update(harmed)
         self.data_destroyed |= any(not self.copies(extent) for extent in self.live.values())
 
+    def noticed(self, drive):
+        self._hidden.pop(drive, None)
+
     def copies(self, extent):
-        job, large = self._run.job.id, extent.size >= LARGE_BYTES
-        return sum(drive.has(job, extent, large) for drive in self._holders[extent])
+        return sum(self._has(drive, extent) for drive in self._holders[extent])
+
+    def _has(self, drive, extent):
+        return drive.has(self._run.job.id, extent, extent.size >= LARGE_BYTES)
 
     def appended(self, job, entry):
         assert job.epoch == self._run.job.epoch, "a master that was replaced wrote to the ledger"
@@ -135,7 +144,9 @@ class Checker:
     def _recorded(self, unit):
         for number, extent in enumerate(unit.extents, unit.first_extent):
             assert len(self._holders[extent]) >= 2, "a task is done with fewer than two copies"
-            assert self.copies(extent) >= 2 or extent in self._harmed, "a copy went before done"
+            unknown = (*self._hidden.values(), *self._rotten.values())
+            believed = self.copies(extent) + sum(extent in harmed for harmed in unknown)
+            assert believed >= 2, "a copy was known to have gone before done"
             self.live[number] = self._by_pack[extent.pack][number] = extent
             self.data_destroyed |= not self.copies(extent) and extent in self._harmed
         assert not unit.redone or self._redoing, "a done task ran again"

@@ -47,7 +47,7 @@ class Faults:
         world = self._world
         world.nodes[name].kill(silently)
         if harm:
-            with world.checker.damaging():
+            with world.checker.damaging(world.drives[name]):
                 harm(world.drives[name])
         yield self._spell()
         world.start_node(name)
@@ -94,7 +94,7 @@ class Faults:
         yield self._spell()
         for other in [other for other in world.nodes if other == name or other not in self._busy]:
             world.nodes[other].kill()
-            with world.checker.damaging():
+            with world.checker.damaging(world.drives[other]):
                 world.drives[other].restore(snapshots[other])
             world.start_node(other)
 
@@ -103,7 +103,7 @@ class Faults:
 
     def fault_rot(self, name):
         self.rot_unnoticed = True
-        with self._world.checker.damaging():
+        with self._world.checker.damaging(self._world.drives[name], running=True):
             self._world.drives[name].corrupt(self._random)
         yield 0
 
@@ -161,6 +161,22 @@ class Faults:
         run = self._world.run
         run.paused = True
         yield self._spell()
+        run.resume()
+
+    def fault_lose_disks_behind_the_master(self, name):
+        """The master wakes with a batch in its hand, or with old news in its sockets."""
+        world, run = self._world, self._world.run
+        world.heads.down = self._random.random() < 0.5
+        yield 0.2 * self._random.random()
+        run.paused = True
+        yield 0.1
+        world.heads.down = False
+        for other in list(world.nodes)[:4]:
+            if other == name or other not in self._busy:
+                self._busy.add(other)
+                yield from self._damage(other, lambda drive: drive.restore({}))
+                self._busy.difference_update({other} - {name})
+                yield 4
         run.resume()
 
     def fault_zombie_master(self, name):

@@ -50,25 +50,29 @@ class Heads:
             entries += _finish(self.jobs.read(job_id, len(entries)))[0]
         return entries
 
-    def append(self, process, job, index, entry, on_appended):
+    def notice_departure(self, drive):
+        _finish(self.jobs.count_departure())
+        self._world.checker.noticed(drive)
+
+    def append(self, process, job, request, answered):
         """A request that is under way lands even if its sender has died since."""
-        world = self._world
+        world, (index, entry, _) = self._world, request
 
         def land(answer):
             if self.down:
                 if answer:
-                    process.after(0.3, lambda: self.append(process, job, index, entry, on_appended))
+                    process.after(0.3, lambda: self.append(process, job, request, answered))
                 return
             before = _finish(self.jobs._store.get(f"ledger/{job.id}/{index:012}"))
             try:
-                _finish(self.jobs.append(job, index, entry))
+                outdated = _finish(self.jobs.append(job, *request))
             except Fenced as error:
                 process.after(world.latency(process), lambda error=error: process.stop(error))
                 return
-            if before != [entry]:
+            if before != [entry] and not outdated:
                 world.checker.appended(job, entry)
             if answer:
-                process.after(world.latency(process), on_appended)
+                process.after(world.latency(process), lambda: answered(outdated))
 
         world.clock.after(2 * world.latency(process), lambda: land(True))
         if world.random.random() < 0.05:  # A copy, sent to another head, arrives much later.

@@ -87,7 +87,7 @@ class Run(_Dialing):
         self.program = world.programs[job.epoch] = program
         self.finished, self.error = False, None
         self.dropped, self.synced = set(), set()
-        self.reports = []
+        self.reports, self._departures = [], job.departures
         self._drive = Drive(world.folder / self.name)
         self._shelf = Shelf(SimulatedDisk(self, self._drive, job.id))
         self._transfers = Transfers(job.id, self._shelf, Peers(self))
@@ -116,7 +116,14 @@ class Run(_Dialing):
         )
 
     def append(self, index, entry):
-        self.world.heads.append(self, self.job, index, entry, self.master.on_appended)
+        def answered(outdated):
+            if outdated:
+                self._departures = outdated.departures
+                self.master.on_outdated()
+            else:
+                self.master.on_appended()
+
+        self.world.heads.append(self, self.job, (index, entry, self._departures), answered)
 
     def to_script(self, message):
         match message:

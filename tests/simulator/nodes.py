@@ -22,6 +22,7 @@ class NodeProcess(Process):
         super().__init__(world, name)
         self.drive = drive
         self.pools = []
+        self._unnoticed = False
         machine = f"machine-{int(name) // world.nodes_a_machine}"
         self.member = Member(name, machine, (name, port), world.cores, 2**30)
         (drive.folder / "work").mkdir(exist_ok=True)
@@ -33,6 +34,17 @@ class NodeProcess(Process):
     def accept(self, end):
         end.on_message = partial(self.node.on_message, end)
         end.on_close = partial(self.node.on_close, end)
+
+    def kill(self, silently=False):
+        super().kill(silently)
+        self._unnoticed = True
+        self.world.clock.after(6.0 if silently else self.world.latency(self), self.be_missed)
+
+    def be_missed(self):
+        """The heads find that the connection has closed. Until then the node's name is taken."""
+        if self._unnoticed:
+            self._unnoticed = False
+            self.world.heads.notice_departure(self.drive)
 
     def stored_jobs(self):
         return sorted({path.parent.name for path in self.drive.files()})

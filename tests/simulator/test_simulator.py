@@ -98,11 +98,16 @@ def free_while_the_script_holds_it(patch):
 def no_fencing(patch):
     original = Jobs.append
 
-    async def append(self, job, index, entry):
+    async def append(self, job, *request):
         [owner] = await self._store.get(f"owner/{job.id}")
-        await original(self, type(job)(job.id, int(owner), job.length), index, entry)
+        return await original(self, type(job)(job.id, int(owner), job.length), *request)
 
     patch.setattr(Jobs, "append", append)
+
+
+def append_whoever_has_left(patch):
+    original = Jobs.append
+    patch.setattr(Jobs, "append", lambda self, job, *request: original(self, job, *request[:2]))
 
 
 def skip_whatever_the_inputs(patch):
@@ -117,6 +122,7 @@ def skip_whatever_the_inputs(patch):
         (commit_before_the_inputs, "done before its input"),
         (free_while_the_script_holds_it, "can still name a freed version|still needs it"),
         (no_fencing, "was replaced wrote to the ledger"),
+        (append_whoever_has_left, "known to have gone before done"),
         (skip_whatever_the_inputs, "differs from the sequential run|different result"),
     ],
 )

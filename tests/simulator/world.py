@@ -62,6 +62,8 @@ class World:
 
     def start_node(self, name):
         if name not in self.nodes or not self.nodes[name].alive:
+            if name in self.nodes:
+                self.nodes[name].be_missed()
             self.nodes[name] = NodeProcess(self, name, self.drives[name], next(self._ports))
 
     def start_run(self):

@@ -33,6 +33,8 @@ class Roster:
     def __init__(self) -> None:
         self.changes = 0  #: Rises whenever the members change.
         self.on_change: Callable[[], None] = lambda: None
+        #: Rises when a node leaves, and twice at the start for any that left while we were down.
+        self.departures = 1
         self._live: dict[str, _Node] = {}
         self._names: dict[Connection, str] = {}
         self._departed: dict[str, wire.NodeView] = {}
@@ -80,6 +82,7 @@ class Roster:
             return
         log.info("%s left (%s)", name, connection.error or "it closed the connection")
         node = self._live.pop(name)
+        self.departures += 1
         self._departed[name] = wire.NodeView(node.presence, False, node.status)
         if len(self._departed) > _DEPARTED_LIMIT:
             del self._departed[next(iter(self._departed))]
@@ -131,6 +134,7 @@ class Roster:
 
     def _settle(self) -> None:
         self.settled = True
+        self.departures += 1
         self._announce()
 
     def _announce(self) -> None:

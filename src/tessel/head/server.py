@@ -41,6 +41,7 @@ class Head:
         self._format_checked = False
         self._roster = Roster()
         self._grants = Grants(self._roster)
+        self._counted = 0  # Of the roster's departures.
         self._caretakers = Caretakers(cluster)
         self._peers = HeadClient(cluster)
         self._masters: dict[Connection, wire.JobReport] = {}
@@ -107,8 +108,10 @@ class Head:
 
     async def _answer(self, question: wire.Question) -> wire.Answer:
         match question:
-            case wire.Append(job, position, entry):
-                await (await self._records()).append(job, position, entry)
+            case wire.Append(job, position, entry, departures):
+                await self._count_departures()
+                outdated = await (await self._records()).append(job, position, entry, departures)
+                return outdated or wire.Done()
             case wire.CheckEpoch(job):
                 await (await self._records()).check(job)
             case wire.ReadLedger(job_id, first):
@@ -141,6 +144,12 @@ class Head:
             await self._jobs.check_format()
             self._format_checked = True
         return self._jobs
+
+    async def _count_departures(self) -> None:
+        """See that no entry written before the last node left can still land, through any head."""
+        if self._counted < (departures := self._roster.departures):
+            await (await self._records()).count_departure()
+            self._counted = max(self._counted, departures)
 
     async def _release(self, job_id: str) -> None:
         await self._roster.refresh()
@@ -175,6 +184,7 @@ class Head:
         due = self._caretakers.due(masterless & stored, self._roster.changes)
         for job_id in await self._left_to_us(due):
             self._caretakers.start(job_id, self._roster.changes)
+        await self._count_departures()  # Last, since full records refuse it.
 
     async def _tell_fenced(self, owners: set[tuple[str, int]]) -> None:
         for connection, report in list(self._masters.items()):

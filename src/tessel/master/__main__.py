@@ -26,13 +26,7 @@ from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 from tessel.wire import nodes, script
 from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.connection import (
-    KEEP_ALIVE_SECONDS,
-    SILENCE_LIMIT_BEATS,
-    Connection,
-    adopt,
-    listen,
-)
+from tessel.wire.connection import Connection, adopt, listen
 from tessel.wire.framing import Message, ProtocolError
 from tessel.wire.head_client import Fenced, HeadClient
 from tessel.wire.heads import Member
@@ -52,6 +46,7 @@ class MasterProcess:
         self._stderr = StderrRelay()
         self._early: list[script.ToMaster] = []
         self._advancing = self._stopped = False
+        self._departures = 0  # The heads' count, when we last made sure of the nodes.
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, sock: socket.socket) -> None:
@@ -72,9 +67,13 @@ class MasterProcess:
     def append(self, index: int, entry: bytes) -> None:
         async def append() -> None:
             try:
-                await self._heads.append(self._job, index, entry)
+                outdated = await self._heads.append(self._job, index, entry, self._departures)
             except Fenced as error:
                 self._on_fenced(error)
+                return
+            if outdated:
+                self._departures = outdated.departures
+                self._event(Master.on_outdated)
             else:
                 self._event(Master.on_appended)
 
@@ -110,6 +109,7 @@ class MasterProcess:
         cluster, user = Cluster(Path(start.cluster)), getpass.getuser()
         credentials, self._heads = cluster.credentials(), HeadClient(cluster)
         job = self._job = await self._heads.open_job(start.job, user, start.fresh)
+        self._departures = job.departures
         entries = await self._heads.read(job.id) if job.length else []
         shelf = Shelf(Disk(self._folder))
         peers = Peers(credentials, on_answer=self._request_advance)
@@ -137,6 +137,7 @@ class MasterProcess:
         self._dialer = Dialer(
             credentials, attach, self, lambda text: self.to_script(script.Notice(text))
         )
+        self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)
         self._heads.report_job(job, self._observer.status, self._on_fenced)
         self.to_script(script.Ready(job.id, job.epoch, master.notes, str(self._folder)))
@@ -162,6 +163,10 @@ class MasterProcess:
         self._event(lambda master: master.roster.on_members(members, master.now))
         if not self._stopped:
             self._dialer.on_members(members)
+
+    def _on_grant(self, claims: dict[str, float]) -> None:
+        self._dialer.favour(claims)
+        self._event(lambda master: master.roster.on_grant(claims, master.now))
 
     async def _fence(self, request: int) -> None:
         await self._heads.fence(self._job)
@@ -189,10 +194,7 @@ class MasterProcess:
         master = self._master
         if master is None or self._stopped:
             return
-        before, master.now = master.now, time.monotonic()
-        if master.now - before > (SILENCE_LIMIT_BEATS + 1) * KEEP_ALIVE_SECONDS:
-            # The nodes have given us up, and what they said is stored may not be any more.
-            self._dialer.hang_up()
+        master.now = time.monotonic()
         try:
             handler(master, *arguments)
         except _STOPPING as error:

@@ -3,10 +3,15 @@
 A unit may read what another has only *ran*. It then commits only with or after that one, and is
 squashed with it if that attempt is lost. So one attempt of each task becomes done, and it read only
 attempts that are done. A unit in a ledger batch is never squashed: the append may have landed.
+
+A unit enters a batch only while it has two holders. That knowledge may be old by the time the batch
+arrives, if this process is paused, and nobody else repairs what the ledger lacks. So the heads
+count the nodes' departures, and an append is conditional on that count. When one is refused, all
+units are taken back, and each waits until two of its holders have answered a later ping.
 """
 
 import heapq
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -19,7 +24,7 @@ from tessel.master.hosts import Host
 from tessel.master.ledger import Done, Ledger
 from tessel.master.lineage import Lineage
 from tessel.master.tables import DONE, RAN, WAITING
-from tessel.wire.nodes import Extent, Ran
+from tessel.wire.nodes import Extent, Ping, Ran
 from tessel.wire.work import Outcome, Stored
 
 _REPAIR_ATTEMPTS = 2  # After these, it is quicker to run the unit again than to keep trying.
@@ -56,7 +61,7 @@ class Unit:
 
 @dataclass
 class _Open:
-    """A pack's units that are not yet in a ledger batch."""
+    """A pack's units that are not yet done."""
 
     units: dict[Unit, None] = field(default_factory=dict)
     mirroring: deque[Unit] = field(default_factory=deque)
@@ -69,9 +74,12 @@ class Commits:
         self.on_done: Callable[[Unit], None] = lambda unit: None
         self.executed = 0
         self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
-        self._makers: dict[int, Unit] = {}  # By extent, until the unit is in a ledger batch.
+        self._makers: dict[int, Unit] = {}  # By extent, until the unit is done.
         self._open: dict[int, _Open] = {}  # By pack.
         self._unproven: dict[Unit, None] = {}
+        self._recording: deque[tuple[Unit, list[int]]] = deque()  # Each with its revived tasks.
+        self._pings: Counter[Host] = Counter()  # Unanswered.
+        ledger.on_recorded = self._on_recorded
         copies.on_change = self._on_pack_change
         graph.extents.on_dead = self._on_dead
 
@@ -136,6 +144,31 @@ class Commits:
         if pack.number in self._open:
             for unit in list(self._open[pack.number].mirroring):
                 self.squash(unit)
+
+    def take_back(self) -> None:
+        """An append was refused. The units in it, and those behind it, are only stored again."""
+        self._ledger.take_back()
+        recording, self._recording = self._recording, deque()
+        for unit, again in recording:
+            unit.stage = Stage.STORED
+            self._lineage.unvouch(again)
+            for dependent in unit.dependents:
+                dependent.blockers += 1
+        self._pings = Counter({host: self._pings[host] + 1 for host in self._copies.hosts.values()})
+        for host in self._pings:
+            host.send(Ping())
+        for number in list(self._open):
+            if pack := self._copies.packs.get(number):
+                self._on_pack_change(pack)
+        for unit, _ in recording:
+            self._record_if_able(unit)  # One that crashed has no pack.
+
+    def on_pong(self, host: Host) -> None:
+        self._pings[host] -= 1
+        if not self._pings[host]:
+            del self._pings[host]
+            for pack in self._copies.packs_of(host):
+                self._on_pack_change(pack)
 
     def squash(self, first: Unit) -> None:
         """Discard an attempt, and every attempt that read from it. Their tasks will run again."""
@@ -208,17 +241,26 @@ class Commits:
             while opened.mirroring:
                 self._end_mirroring(opened.mirroring.popleft())
         for unit in list(opened.units):
-            if unit not in opened.units:
+            if unit not in opened.units or unit.stage is Stage.RECORDING:
                 continue
-            needed = [e for e in unit.numbers if self._graph.extents.references[e]]
-            copies = min(len(self._copies.holders(extent)) for extent in needed)
-            if not copies or (unit.stage is Stage.RAN and pack.failures >= _REPAIR_ATTEMPTS):
+            copies = min(len(pack.holders(extent.offset)) for extent in unit.extents)
+            short = unit.stage is Stage.RAN or copies < 2
+            if not copies or (short and pack.failures >= _REPAIR_ATTEMPTS):
                 self.squash(unit)
-            elif copies >= 2 and pack.sealed and unit.stage is Stage.RAN:
+            elif copies >= 2 and (pack.sealed or unit.stage is Stage.STORED):
                 unit.stage = Stage.STORED
                 self._record_if_able(unit)
         if pack.sealed and not opened.units:
             self._open.pop(pack.number, None)
+
+    def _has_two_holders(self, unit: Unit) -> bool:
+        if not unit.extents:
+            return True
+        pack, pings = self._copies.packs[unit.extents[0].pack], self._pings
+        heard = [lacks for host, lacks in pack.copies.items() if host not in pings]
+        if not any(heard):
+            return len(heard) >= 2
+        return all(sum(e.offset not in lacks for lacks in heard) >= 2 for e in unit.extents)
 
     def _end_mirroring(self, unit: Unit) -> None:
         unit.mirroring = False
@@ -229,7 +271,7 @@ class Commits:
         able = [first]
         while able:
             unit = able.pop()
-            if unit.stage is not Stage.STORED or unit.blockers:
+            if unit.stage is not Stage.STORED or unit.blockers or not self._has_two_holders(unit):
                 continue
             if not self._lineage.may_commit(unit.tasks):
                 self._unproven[unit] = None
@@ -238,11 +280,10 @@ class Commits:
             for dependent in unit.dependents:
                 dependent.blockers -= 1
             able += unit.dependents
-            unit.dependents = []
 
     def _record(self, unit: Unit) -> None:
         unit.stage = Stage.RECORDING
-        self._close(unit)
+        self._unproven.pop(unit, None)
         batch, lineage, columns = self._ledger.batch, self._lineage, self._graph.tasks
         tasks, again, redone = unit.tasks, [], []
         if revived := lineage.revived:
@@ -258,9 +299,15 @@ class Commits:
                 tasks, fingerprints, *places, redone, unit.numbers.start, unit.extents, unit.stored
             )
         )
-        self._ledger.then(partial(self._done, unit, again))
+        self._recording.append((unit, again))
+
+    def _on_recorded(self, count: int) -> None:
+        for _ in range(count):
+            self._done(*self._recording.popleft())
 
     def _done(self, unit: Unit, redone: list[int]) -> None:
+        self._close(unit)
+        unit.dependents = []
         graph, versions = self._graph, self._graph.versions
         done = unit.tasks[:-1] if unit.failed else unit.tasks
         graph.finish(done)
@@ -302,6 +349,9 @@ class Commits:
             self._makers.pop(extent, None)
         if unit.extents and (opened := self._open.get(unit.extents[0].pack)):
             opened.units.pop(unit, None)
+            number = unit.extents[0].pack
+            if not (opened.units or opened.mirroring) and self._copies.packs[number].sealed:
+                del self._open[number]
 
     def _release_extents(self, unit: Unit) -> None:
         for extent in unit.numbers:
@@ -314,4 +364,4 @@ class Commits:
 
 def _depend(unit: Unit, maker: Unit) -> None:
     maker.dependents.append(unit)
-    unit.blockers += 1
+    unit.blockers += maker.stage is not Stage.RECORDING

@@ -52,11 +52,6 @@ class Dialer:
         """Connect to these nodes before the others."""
         self._favoured = names
 
-    def hang_up(self) -> None:
-        """Drop every connection, with whatever is waiting to be read from it."""
-        for _, connection in self._connections.values():
-            connection.abort(TimeoutError("this process was paused"))
-
     async def discard(self) -> None:
         """Tell the nodes that the job is over. Any that misses it hears from the heads."""
         self._members = {}

@@ -56,10 +56,16 @@ def read_batches(entries: Iterable[bytes]) -> Iterator[Batch]:
 
 class Ledger:
     def __init__(self, epoch: int, length: int, append: Callable[[int, bytes], None]) -> None:
-        """`append(index, entry)` must retry until it lands, and then call `on_appended`."""
+        """`append(index, entry)` must retry until it knows the outcome.
+
+        That is `on_appended`, or `take_back` if the entry can never land.
+        """
         self.batch = Batch(epoch)  #: The next one.
         self.length = length
+        #: Called with the number of units in each batch that has become durable.
+        self.on_recorded: Callable[[int], None] = lambda count: None
         self._append = append
+        self._sent = Batch(epoch)
         self._callbacks: list[Callable[[], None]] = []
         self._entries: deque[bytes] = deque()
         self._appending: list[Callable[[], None]] = []
@@ -70,7 +76,7 @@ class Ledger:
 
     @property
     def pending(self) -> bool:
-        return bool(self._callbacks)
+        return bool(self._callbacks or self.batch.units)
 
     def then(self, callback: Callable[[], None]) -> None:
         """Call back once what is in `batch` now is durable."""
@@ -78,7 +84,7 @@ class Ledger:
 
     def flush(self) -> None:
         data = msgspec.msgpack.encode(self.batch)
-        self.batch = Batch(self.batch.epoch)
+        self._sent, self.batch = self.batch, Batch(self.batch.epoch)
         self._appending, self._callbacks = self._callbacks, []
         for start in range(0, len(data), ENTRY_BYTES):
             end = start + ENTRY_BYTES
@@ -92,5 +98,20 @@ class Ledger:
         if self._entries:
             self._append(self.length, self._entries[0])
             return
+        sent, self._sent = self._sent, Batch(self.batch.epoch)
+        self.on_recorded(len(sent.units))
         for callback in self._appending:
             callback()
+
+    def take_back(self) -> None:
+        """Drop the units of the refused batch and of the next. The rest goes into the next."""
+        refused, later = self._sent, self.batch
+        self.batch = Batch(
+            later.epoch,
+            refused.digests | later.digests,
+            refused.nodes + later.nodes,
+            freed=refused.freed + later.freed,
+            notes=refused.notes | later.notes,
+        )
+        self._callbacks = self._appending + self._callbacks
+        self._entries.clear()

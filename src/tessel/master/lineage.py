@@ -95,6 +95,11 @@ class Lineage:
                 checked.update(m for m in group.members if self.revived.get(m) is group)
         return [(task, self.unchecked_outputs(task)) for task in sorted(checked)]
 
+    def unvouch(self, tasks: list[int]) -> None:
+        """The record of these tasks was taken back."""
+        for task in tasks:
+            self.revived[task].vouched = False
+
     def unchecked_outputs(self, task: int) -> list[int]:
         return [version for version in self._graph.outputs(task) if version not in self.expected]
 

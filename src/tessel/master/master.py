@@ -166,6 +166,8 @@ class Master:
                 self.writers.on_sealed(pack)
             case nodes.Held():
                 self.copies.on_held(host, message, self.now)
+            case nodes.Pong():
+                self.commits.on_pong(host)
             case nodes.Usage():
                 was_low = host.low_on_space
                 self.roster.on_usage(host, message, self.now)
@@ -177,6 +179,10 @@ class Master:
     def on_appended(self) -> None:
         self.ledger.on_appended()
         self.copies.position = self.ledger.length
+
+    def on_outdated(self) -> None:
+        """The heads have refused an append, because a node has left since we last asked."""
+        self.commits.take_back()
 
     def tick(self) -> None:
         """Call several times a second."""

@@ -48,6 +48,8 @@ class Node:
             self._serve_peer(line, message)
         elif isinstance(message, wire.Attach):
             self._attach(line, message)
+        elif isinstance(message, wire.Ping):
+            line.send(wire.Pong())
         elif session := self._sessions.get(line):
             if isinstance(message, wire.Discard):
                 del self._sessions[line]

@@ -6,6 +6,7 @@
     length/ID       the number of entries in the ledger
     ledger/ID/N     one entry
     ended/ID        the tombstone, which lets nodes delete the job's data
+    departures      a count that rises after any node leaves; absent while it is 0
 
 Every change is one conditional write whose condition, once false, stays false. So a request may be
 repeated, through any head, and a copy of it that arrives late changes nothing.
@@ -23,7 +24,7 @@ from tessel.records.checked import CheckedStore
 from tessel.records.store import Span, only, under
 from tessel.wire.cluster import ClusterError
 from tessel.wire.framing import Record
-from tessel.wire.heads import Fenced, Job, JobRecord, OpenJob
+from tessel.wire.heads import Fenced, Job, JobRecord, OpenJob, Outdated
 
 FORMAT = 1
 _PAGE_ENTRIES = 64
@@ -91,7 +92,9 @@ class Jobs:
             claim = None if found is None else decode(found, type=_Claim)
             if claim is not None and claim.token == request.token:
                 # Read only now, when the earlier run can no longer append.
-                return JobRecord(claim.job_id, claim.epoch, await self._length(claim.job_id))
+                length = await self._length(claim.job_id)
+                [departures] = await self._store.get("departures")
+                return JobRecord(claim.job_id, claim.epoch, length, int(departures or 0))
             if found != request.seen:
                 return None
             await self._claim(request, claim)
@@ -106,19 +109,33 @@ class Jobs:
             raise self._store.damaged(f"entries of the ledger of job {job_id} are missing")
         return list(entries.values()), length
 
-    async def append(self, job: JobRecord, index: int, entry: bytes) -> None:
+    async def append(
+        self, job: JobRecord, index: int, entry: bytes, departures: int | None = None
+    ) -> Outdated | None:
+        """Add an entry, unless a count of departures is given and is no longer the latest."""
         owner, length, key = f"owner/{job.id}", f"length/{job.id}", _entry_key(job.id, index)
-        if await self._store.commit(
-            {owner: _number(job.epoch), length: _number(index)},
-            {length: _number(index + 1), key: entry},
-        ):
-            return
+        expect: dict[str, bytes | None] = {owner: _number(job.epoch), length: _number(index)}
+        if departures is not None:
+            expect["departures"] = _number(departures) if departures else None
+        if await self._store.commit(expect, {length: _number(index + 1), key: entry}):
+            return None
         await self.check(job)
-        if await self._store.get(key) != [entry]:
-            raise Fenced(
-                f"the job's ledger does not hold what this run wrote before entry {index};"
-                " the heads' records may have been put back from an old copy"
-            )
+        found, count = await self._store.get(key, "departures")
+        if found == entry:
+            return None
+        if departures is not None and int(count or 0) > departures:
+            return Outdated(int(count or 0))
+        raise Fenced(
+            f"the job's ledger does not hold what this run wrote before entry {index};"
+            " the heads' records may have been put back from an old copy"
+        )
+
+    async def count_departure(self) -> None:
+        """If the write is refused, another head has just raised the count, which does as well."""
+        [count] = await self._store.get("departures")
+        await self._store.commit(
+            {"departures": count}, {"departures": _number(int(count or 0) + 1)}
+        )
 
     async def check(self, job: JobRecord) -> None:
         """Raise Fenced unless this run owns the job."""

@@ -68,12 +68,15 @@ class HeadClient:
             if len(entries) >= page.length:
                 return entries
 
-    async def append(self, job: JobRecord, index: int, entry: bytes) -> None:
+    async def append(
+        self, job: JobRecord, index: int, entry: bytes, departures: int | None = None
+    ) -> wire.Outdated | None:
         """Add entry number `index` durably, if this run still owns the job. Raises Fenced."""
         if len(entry) > wire.MAX_ENTRY_BYTES:
             raise ValueError(f"a ledger entry is limited to {wire.MAX_ENTRY_BYTES} bytes")
         async with self._appending:
-            await self.ask(wire.Append(job, index, entry))
+            answer = await self.ask(wire.Append(job, index, entry, departures))
+        return answer if isinstance(answer, wire.Outdated) else None
 
     async def fence(self, job: JobRecord) -> None:
         """Raise Fenced if this run had lost the job when this was called."""

@@ -36,6 +36,7 @@ class JobRecord(Record):
     id: str
     epoch: int  #: 1 on the first run.
     length: int  #: Entries in the ledger when the run took over.
+    departures: int = 0  #: The records' count of them, then. See `Outdated`.
 
 
 class NodeStatus(Record):
@@ -107,6 +108,7 @@ class Append(Message):
     job: JobRecord
     position: int
     entry: bytes
+    departures: int | None = None  #: The entry holds only while this is the records' count.
 
 
 class CheckEpoch(Message):
@@ -187,6 +189,12 @@ class Refused(Message):
     reason: str
 
 
+class Outdated(Message):
+    """A node may have left since the entry was written. It has not landed, and never will."""
+
+    departures: int
+
+
 class Unavailable(Message):
     """This head cannot reach the records. What was asked may or may not have happened."""
 
@@ -228,7 +236,7 @@ class Standing(Message):
     data: Literal["unchecked", "sound", "damaged"] = "unchecked"
 
 
-Answer = Done | Found | Opened | Page | Refused | Unavailable | Overview | Standing
+Answer = Done | Found | Opened | Page | Refused | Outdated | Unavailable | Overview | Standing
 
 
 # Messages to a head

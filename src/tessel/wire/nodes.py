@@ -113,6 +113,10 @@ class Discard(Message):
     """The job has finished. The node closes the connection when its data is gone."""
 
 
+class Ping(Message):
+    """Asks for a Pong, which shows that the node has outlived all that the sender knows of."""
+
+
 class Read(Message):
     """Ask for one chunk of an extent."""
 
@@ -141,7 +145,7 @@ class Reply(Message):
 
 
 FromMaster = Define | Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
-ToNode = Attach | FromMaster | Read | Keep
+ToNode = Attach | Ping | FromMaster | Read | Keep
 
 
 class Attached(Message):
@@ -212,8 +216,14 @@ class Usage(Message):
     room: int  #: Bytes that the node can take before it is into its reserve. May be negative.
 
 
+class Pong(Message):
+    pass
+
+
 class Stderr(Message):
     data: bytes
 
 
-FromNode = Attached | Unfit | Ran | Returned | Stored | Stranded | Sealed | Held | Usage | Stderr
+FromNode = (
+    Attached | Unfit | Ran | Returned | Stored | Stranded | Sealed | Held | Usage | Pong | Stderr
+)
