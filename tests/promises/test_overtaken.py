@@ -1,5 +1,14 @@
 """A script that wakes after a later run has finished leaves that run's files alone."""
 
+import contextlib
+import signal
+import subprocess
+import time
+
+import psutil
+import pytest
+
+from tests.promises.testbed import send
 from tests.support.scripts import read_files, write_files
 
 SCRIPT = """
@@ -37,3 +46,91 @@ def test_a_woken_script_sets_no_file_aside(cluster, tmp_path):
     assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
     assert (work / "second.txt").read_text() == "new"
     assert read_files(work) == new.files
+
+
+LINGERING = """
+    import os, sys, time
+    from pathlib import Path
+    import psutil
+    import tessel
+
+    @tessel.task
+    def save(path: tessel.WriteFile):
+        Path(path).write_text("new")
+
+    def pause():
+        for child in psutil.Process().children():  # So that the master cannot tell it anything.
+            child.suspend()
+        Path("../paused").touch()
+        while not os.access("../wake", os.F_OK):
+            time.sleep(0.02)
+
+    is_old = bool(sys.stdin.read())
+    save("first.txt")
+    tessel.barrier()
+    if is_old:
+        from tessel.script.files import leases
+
+        leases._ASK_SECONDS = 1e9  # As if the pause were too short to notice.
+        pause()
+    save("second.txt")
+"""
+
+
+def test_nor_does_one_whose_successor_had_another_home(cluster, tmp_path):
+    work = tmp_path / "work"
+    write_files(work, {"script.py": LINGERING, "first.txt": "old", "second.txt": "old"})
+    homes = [{"TESSEL_HOME": str(tmp_path / name)} for name in ("one", "two")]
+    with cluster.runner.start(work, stdin="pause", env=homes[0]) as old:
+        old.wait_for((tmp_path / "paused").exists, "the pause")
+        new = cluster.runner.run(work, env=homes[1])
+        (tmp_path / "wake").touch()
+        time.sleep(1)  # For it to make its call, if it can without its master.
+        during = read_files(work)
+        send(psutil.Process(old.pid).children(), signal.SIGCONT)
+        woken = old.finish()
+    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert during == new.files == read_files(work)
+
+
+PUBLISHING = """
+    import os, sys, time
+    from pathlib import Path
+    import tessel
+    from tessel.script.files import disk
+
+    @tessel.task
+    def save(path: tessel.WriteFile, text):
+        Path(path).write_text(text)
+
+    def build_and_pause(*arguments, build=disk._build):
+        build(*arguments)
+        Path("../paused").touch()
+        while not os.access("../wake", os.F_OK):
+            time.sleep(0.02)
+
+    if sys.stdin.read():
+        disk._build = build_and_pause
+    for text in "stale", "final":
+        save("out.txt", text)
+        tessel.sync("out.txt")
+"""
+
+
+@pytest.mark.parametrize("before", [{}, {"out.txt": "old"}])
+def test_a_script_paused_as_it_publishes_leaves_nothing_stale(before, cluster, tmp_path):
+    work = tmp_path / "work"
+    write_files(work, {"script.py": PUBLISHING, **before})
+    homes = [{"TESSEL_HOME": str(tmp_path / name)} for name in ("one", "two")]
+    with cluster.runner.start(work, stdin="pause", env=homes[0]) as old:
+        old.wait_for((tmp_path / "paused").exists, "the pause")
+        with cluster.runner.start(work, env=homes[1]) as new:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                new.process.wait(2)  # For it to get ahead, if it can.
+            (tmp_path / "wake").touch()
+            outcome = new.finish()
+        old.finish()
+    assert outcome.status == 0, str(outcome)
+    assert {name: data for name, (_, data) in read_files(work).items() if name != "script.py"} == {
+        "out.txt": b"final"
+    }

@@ -1,8 +1,8 @@
 """Every change that Tessel makes to the user's files.
 
 A version is built under a temporary name beside its path and renamed into place, so it appears
-whole or not at all. That happens under the job's lock and after a check that this run still owns
-the job, so a run that was paused cannot overwrite its successor's files.
+whole or not at all. That happens only while the run holds its leases, so a run that was paused
+cannot overwrite its successor's files.
 """
 
 import ctypes
@@ -25,6 +25,7 @@ from tessel.script.files.journal import (
     sync_path,
     sync_tree,
 )
+from tessel.script.files.leases import Leases, revoke_earlier
 from tessel.script.files.merge import (
     changed_meanwhile,
     is_folder,
@@ -76,6 +77,10 @@ class Disk:
         os.makedirs(self._home, 0o700, exist_ok=True)
         return Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
 
+    @cached_property
+    def _leases(self) -> Leases:
+        return Leases(self._link, self.journal)
+
     def restore_without_journal(self, reading: str | None = None) -> None:
         """Restore originals by their receipts, before the first call or the script's first read.
 
@@ -84,6 +89,7 @@ class Disk:
         if self._restored or (reading and not self._is_data(reading)):
             return
         self._restored = True
+        revoke_earlier(self._link)
         originals = self._receipts.overwritten(self._journalled)
         if originals:
             read = [path for path in originals if self._use(path)]
@@ -151,11 +157,8 @@ class Disk:
         else:
             movable = status.st_nlink == 1
         if movable:
-            journal = self.journal
-            with locked(self._home):
-                if not exists(journal.file):  # Not begun yet, or a later run has cleared it away.
-                    self._link.fence()
-                if journal.set_aside(path):
+            with self._leases.held(ask=False):
+                if self.journal.set_aside(path):
                     return True
         self._unguarded[path] = tree.signature(path)
         return False
@@ -178,8 +181,7 @@ class Disk:
     @contextmanager
     def publishing(self, paths: Sequence[str] = ()) -> Iterator[None]:
         """Hold the right to change files, and keep the originals among `paths`."""
-        with locked(self._home):
-            self._link.fence()
+        with self._leases.held(ask=True):
             originals = self.journal.originals
             self._keep([path for path in paths if not self._is_kept(path) and self._was_seen(path)])
             above = {
@@ -315,7 +317,9 @@ class Disk:
         if path in journal.originals or path in journal.made:
             journal.note_state(path, staged)
             journal.sync()
-        if guarded:
+        if guarded and old == path and exists(staged):
+            _create(staged, path)
+        elif guarded:
             if old != path and (is_folder(staged) or not exists(staged)):
                 os.unlink(path)
             if exists(staged):
@@ -357,6 +361,16 @@ def _build(path: str, layers: list[tuple[str, tree.Tree]]) -> None:
             if layer.items:
                 os.makedirs(os.path.dirname(path + place), exist_ok=True)
         layer.extract(path + place)
+
+
+def _create(staged: str, path: str) -> None:
+    """Put something where nothing is. A later run that can reach no lease may have come first."""
+    try:
+        os.link(staged, path, follow_symlinks=False)
+    except FileExistsError:
+        raise changed_meanwhile(path) from None
+    except OSError:  # It is a folder, or the file system has no links.
+        os.rename(staged, path)
 
 
 def _sync_file_system(folder: str) -> None:

@@ -27,7 +27,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISLNK
@@ -115,6 +115,7 @@ class Journal:
         self._hosts: dict[str, list[str]] = {}  # By folder: where its files' stash may go.
         self._log: int | None = None
         self._watcher: subprocess.Popen[bytes] | None = None
+        self.on_stash: Callable[[str], None] = lambda stash: None  #: Before its first use.
         self.tag = ".tessel-" + xxhash.xxh3_64_hexdigest(os.fsencode(file))
 
     @classmethod
@@ -285,7 +286,7 @@ class Journal:
                 tree.remove(item)
             for stash in self._stashes:
                 with suppress(OSError):
-                    if set(os.listdir(stash)) <= {"journal", "placeholder"}:
+                    if set(os.listdir(stash)) <= {"journal", "placeholder", "lease"}:
                         tree.remove(stash)
             tree.remove(self.file)
         os.close(self._log)
@@ -328,6 +329,7 @@ class Journal:
                 with suppress(OSError):  # With no links, there will be no placeholders either.
                     os.symlink(self.file, f"{stash}/journal")
                     os.symlink(stash + PLACEHOLDER, f"{stash}/placeholder")
+                self.on_stash(stash)
             yield f"{stash}/{_item_name(path)}{_LATER * (path in self.originals)}"
 
     def _apply(self, kind: str, path: Any = "", detail: str = "") -> None:

@@ -1,0 +1,88 @@
+"""A run's right to change the user's files, which a later run can take away.
+
+Asking the heads is not enough, since a run may be paused between their answer and its deed. Nor is
+the lock in TESSEL_HOME, which two runs need not share. So a run changes files only while it has
+locked its *leases*: an empty file beside its journal, and one in each of its stashes, which are on
+the same file systems as the user's files. A lease is in the ledger before it is first used. The
+next run reads of them there, and removes under its lock each one that it can reach.
+"""
+
+import fcntl
+import json
+import os
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+
+from tessel.script.files.journal import Journal, exists, locked, seal_dead_run
+from tessel.script.link import Link
+
+_NOTE = "files.1.lease."
+# A run with --fresh is another job, and has no record of these leases. It is noticed by asking.
+_ASK_SECONDS = 1.0
+
+
+class Leases:
+    def __init__(self, link: Link, journal: Journal) -> None:
+        self._link, self._journal = link, journal
+        self._home = os.path.dirname(journal.file)
+        self._paths = [f"{self._home}/{journal.tag}.lease"]
+        self._locks = ExitStack()
+        self._asked_at = 0.0
+        journal.on_stash = self._add
+
+    @contextmanager
+    def held(self, *, ask: bool) -> Iterator[None]:
+        """Exclude the job's other runs. Raises JobStopped if one has replaced this run."""
+        with locked(self._home), self._locks:
+            for path in self._paths:
+                if not _lock(path, self._locks):
+                    self._claim(path)
+            if ask or _now() - self._asked_at > _ASK_SECONDS:
+                self._asked_at = _now()
+                self._link.fence()
+            yield
+
+    def _add(self, stash: str) -> None:
+        if os.path.dirname(stash) != self._home:
+            self._paths.append(f"{stash}/lease")
+            self._claim(self._paths[-1])
+
+    def _claim(self, path: str) -> None:
+        self._journal.litter(path)
+        lease = json.dumps([path, self._journal.file]).encode()
+        if _lock(path, self._locks, os.O_CREAT):
+            try:
+                self._link.note(_NOTE + ascii(path), lease)
+            except BaseException:
+                os.unlink(path)  # The journal that would clear it away may be gone.
+                raise
+        else:
+            self._link.fence()  # Its stash has been removed.
+
+
+def revoke_earlier(link: Link) -> None:
+    """Stop the job's earlier runs from changing files, and put back what they had set aside."""
+    notes = link.ready().notes
+    leases = [json.loads(value) for key, value in notes.items() if key.startswith(_NOTE)]
+    for path, _ in leases:
+        with ExitStack() as locks:
+            if _lock(path, locks):
+                os.unlink(path)
+    for journal in {journal for _, journal in leases}:
+        seal_dead_run(journal)
+
+
+def _lock(path: str, locks: ExitStack, flags: int = 0) -> bool:
+    """Lock a lease until `locks` is closed. Return False if it is gone."""
+    with suppress(FileNotFoundError, PermissionError):
+        descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
+        locks.callback(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        locks.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may share it.
+        return exists(path)
+    return False
+
+
+def _now() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)  # It runs on while the machine is suspended.
