@@ -14,6 +14,7 @@ import socket
 import ssl
 import time
 import weakref
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, ClassVar, cast
@@ -29,6 +30,9 @@ _MAGIC = b"TESSEL"
 _NONCE_BYTES = 24
 _GREETING_BYTES = len(_MAGIC) + 2 + _NONCE_BYTES
 _HANDSHAKE_BYTES = _GREETING_BYTES + 32
+# TLS copies each write several times, and all that waits for a slow peer again whenever it grows.
+# Slices of this size, written only while the peer keeps up, stay in the processor's cache.
+_SLICE_BYTES = 256 * 1024
 
 log = logging.getLogger(__name__)
 
@@ -67,6 +71,7 @@ class Connection(asyncio.Protocol):
         self._greeting = _MAGIC + PROTOCOL_VERSION.to_bytes(2) + os.urandom(_NONCE_BYTES)
         self._handshake = None if key is None else bytearray()
         self._outgoing = bytearray()
+        self._slices: deque[memoryview] = deque()
         self._writable = asyncio.Event()
         self._writable.set()
         self._silent_beats = 0
@@ -84,12 +89,18 @@ class Connection(asyncio.Protocol):
         if not self._outgoing:
             self._loop.call_soon(self.flush)
         append_frame(self._outgoing, message)
+        if len(self._outgoing) >= _SLICE_BYTES:
+            self.flush()
 
     def flush(self) -> None:
-        """Write what is queued now."""
-        outgoing, self._outgoing = self._outgoing, bytearray()
-        if outgoing and not self._transport.is_closing():
-            self._transport.write(outgoing)
+        """Write what is queued now, or as soon as the peer takes it."""
+        outgoing, self._outgoing = memoryview(self._outgoing), bytearray()
+        for start in range(0, len(outgoing), _SLICE_BYTES):
+            self._slices.append(outgoing[start : start + _SLICE_BYTES])
+        while self._slices and (self._writable.is_set() or self.closed):
+            piece = self._slices.popleft()
+            if not self._transport.is_closing():
+                self._transport.write(piece)
 
     async def drain(self) -> None:
         """Wait until the peer has taken most of what was sent, or has gone."""
@@ -98,8 +109,8 @@ class Connection(asyncio.Protocol):
 
     def close(self) -> None:
         """Send what is queued, then close. `on_close` follows in a later turn of the loop."""
-        self.flush()
         self.closed = True
+        self.flush()
         self._transport.close()
 
     def abort(self, error: Exception) -> None:
@@ -145,6 +156,7 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._writable.set()
+        self._loop.call_soon(self.flush)
 
     def _open(self) -> None:
         if self._key is not None:
