@@ -94,7 +94,7 @@ class Workers:
     def _run(self, unit, work):
         """Do what a worker does, yielding the time that passes."""
         world, body = self._process.world, msgspec.msgpack.decode(work.body, type=Body)
-        inputs = Inputs(body, work.extents, {})
+        inputs = Inputs(body, work.extents)
         outputs = Outputs(str(self._process.drive.folder / "work"))
         values, seconds, handed_over, cut = {}, [], 0, False
         for index, (_, ticket, _, _, versions) in enumerate(body.calls):

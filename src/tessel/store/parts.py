@@ -63,23 +63,25 @@ def remove_files(parts: Iterable[Part]) -> None:
 
 
 def read_private(path: str, start: int, size: int) -> memoryview:
+    with open(path, "rb", buffering=0) as file:
+        return read_private_from(file.fileno(), start, size)
+
+
+def read_private_from(descriptor: int, start: int, size: int) -> memoryview:
     """Return bytes of a file as writable memory whose changes never reach the file.
 
     Large ranges are mapped, not copied. A range that starts an extent is aligned to 64 bytes.
     """
-    with open(path, "rb", buffering=0) as file:
-        if size >= LARGE_BYTES and _may_map():
-            mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
-            _mappings.add(mapping)
-            return memoryview(mapping)[start : start + size]
-        memory = bytearray(size + ALIGNMENT)
-        gap = -ctypes.addressof(ctypes.c_char.from_buffer(memory)) % ALIGNMENT
-        view, filled = memoryview(memory)[gap : gap + size], 0
-        while filled < size and (
-            count := os.preadv(file.fileno(), [view[filled:]], start + filled)
-        ):
-            filled += count
-        return view
+    if size >= LARGE_BYTES and _may_map():
+        mapping = mmap.mmap(descriptor, 0, access=mmap.ACCESS_COPY)
+        _mappings.add(mapping)
+        return memoryview(mapping)[start : start + size]
+    memory = bytearray(size + ALIGNMENT)
+    gap = -ctypes.addressof(ctypes.c_char.from_buffer(memory)) % ALIGNMENT
+    view, filled = memoryview(memory)[gap : gap + size], 0
+    while filled < size and (count := os.preadv(descriptor, [view[filled:]], start + filled)):
+        filled += count
+    return view
 
 
 def _may_map() -> bool:

@@ -38,7 +38,6 @@ class Worker:
         self._channel = Channel(node, Define | Work)
         self._executor = Executor(folder)
         self._outbox = str(outbox)
-        self._trusted: dict[str, float] = {}
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()
@@ -66,7 +65,7 @@ class Worker:
                     unit.current = index
                 return unit.current == index
 
-        inputs = Inputs(body, work.extents, self._trusted)
+        inputs = Inputs(body, work.extents)
         try:
             try:
                 seconds, failed = self._executor.run(

@@ -1,14 +1,24 @@
 """A unit's view of the node's store: where its inputs are, and where its outputs go."""
 
+import contextlib
+import fcntl
 import math
+import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
-from tessel.store.parts import Buffer, checksum, make_part, move_to_part, read_private, remove_files
-from tessel.wire.work import LARGE_BYTES, SMALL_BYTES, Body, Part, Stored
+from tessel.store.parts import (
+    Buffer,
+    checksum,
+    make_part,
+    move_to_part,
+    read_private_from,
+    remove_files,
+)
+from tessel.wire.work import SMALL_BYTES, Body, Part, Stored
 
 _COSTLY_BYTES, _TRUST_SECONDS = 64 * 2**20, 5.0
-_MAX_REMEMBERED = 4096
+_STAMP_SECONDS = 86_400  # Ahead of the clock.
 _MAX_MESSAGE_BYTES = 128 * 2**20  # Past this, even modest outputs reach the node as files.
 
 
@@ -22,11 +32,8 @@ class CorruptInput(BaseException):
 class Inputs:
     """The stored versions that a unit reads."""
 
-    def __init__(
-        self, body: Body, extents: list[tuple[str, int]], trusted: dict[str, float]
-    ) -> None:
+    def __init__(self, body: Body, extents: list[tuple[str, int]]) -> None:
         self._inline, self._places, self._extents = body.inline, body.places, extents
-        self._trusted = trusted  # Files that this process has checked, and until when that counts.
 
     def identity(self, version: int) -> tuple[int, int]:
         """Return a key for caches. A version's number is not one: a lost attempt may differ."""
@@ -41,17 +48,42 @@ class Inputs:
         extent, start, size, expected = self._places[version]
         path, offset = self._extents[extent]
         try:
-            view = read_private(path, offset + start, size)
+            with open(path, "rb", buffering=0) as file:
+                view = read_private_from(file.fileno(), offset + start, size)
+                intact = len(view) == size and _has_checksum(view, expected, file.fileno())
         except (FileNotFoundError, ValueError) as error:  # ValueError: the file is empty.
             raise CorruptInput(extent) from error
-        trusted = size >= LARGE_BYTES and time.monotonic() < self._trusted.get(path, 0.0)
-        if len(view) != size or not (trusted or checksum(view) == expected):
+        if not intact:
             raise CorruptInput(extent)
-        if size >= _COSTLY_BYTES and not trusted:
-            if len(self._trusted) > _MAX_REMEMBERED:
-                self._trusted.clear()
-            self._trusted[path] = time.monotonic() + _TRUST_SECONDS
         return view if size > SMALL_BYTES else bytes(view)
+
+
+def _has_checksum(view: memoryview, expected: int, file: int) -> bool:
+    """A huge file is checked by one of the node's workers, for all that want it just then.
+
+    That worker dates the file in the future, a stamp that any write to it removes.
+    """
+    if len(view) < _COSTLY_BYTES:
+        return checksum(view) == expected
+    with _locked(file):
+        if 0 <= time.time() + _STAMP_SECONDS - os.fstat(file).st_mtime < _TRUST_SECONDS:
+            return True
+        if checksum(view) != expected:
+            return False
+        with contextlib.suppress(OSError):
+            os.utime(file, (time.time(), time.time() + _STAMP_SECONDS))
+        return True
+
+
+@contextlib.contextmanager
+def _locked(file: int) -> Iterator[None]:
+    with contextlib.suppress(OSError):  # Where there are no locks, some checks are made twice.
+        fcntl.flock(file, fcntl.LOCK_EX)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):  # Closing is not enough: a mapping shares the lock.
+            fcntl.flock(file, fcntl.LOCK_UN)
 
 
 class Outputs:
