@@ -1,7 +1,7 @@
 """The tree that a hot version flows through: the master's plan, carried out by real stores."""
 
 import random
-from collections import deque
+from collections import Counter, deque
 
 import pytest
 
@@ -15,7 +15,7 @@ from tessel.store.transfer import CHUNK_BYTES, Transfers
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Extent
 
-DATA = random.Random(0).randbytes(5 * CHUNK_BYTES + 17)
+DATA = random.Random(0).randbytes(11 * CHUNK_BYTES + 17)
 EXTENT = Extent(1, 0, len(DATA), checksum(DATA))
 HOLDERS, READERS = [0, 1], list(range(2, 14))
 
@@ -25,6 +25,7 @@ class Tree:
 
     def __init__(self, folder):
         self.dead, self.missing, self._in_flight = set(), {}, deque()
+        self.silent, self.unanswered = set(), []
         self.shelves = [Shelf(Disk(folder / str(node))) for node in HOLDERS + READERS]
         self.stores = [Transfers("job", shelf, self) for shelf in self.shelves]
         hosts = [Host(Member(str(n), str(n), ("", n), 1, 1), None) for n in HOLDERS + READERS]
@@ -38,6 +39,10 @@ class Tree:
 
     def ask(self, address, read, answer):
         node = address[1]
+
+        if node in self.silent:
+            self.unanswered.append(answer)
+            return
 
         def reply(data):
             self._in_flight.append(lambda: answer(None if node in self.dead else data))
@@ -54,10 +59,10 @@ class Tree:
         while self._in_flight and not until():
             self._in_flight.popleft()()
 
-    def run_out_of_patience(self):
-        for minute in range(1, 4):
+    def wait(self, seconds):
+        for second in range(seconds):
             for store in self.stores:
-                store.tick(60.0 * minute)
+                store.tick(second)
             self.deliver()
 
     def assert_arrived(self, nodes):
@@ -72,13 +77,43 @@ def tree(tmp_path):
 
 
 @pytest.mark.parametrize("order", [READERS, READERS[::-1]], ids=["root first", "leaves first"])
-def test_the_holders_send_two_copies_and_so_does_each_relay_at_most(tree, order):
+def test_each_reader_gets_one_copy_and_nobody_sends_much_more(tree, order):
     for node in order:
         tree.fetch([node])
         tree.deliver()
     tree.assert_arrived(READERS)
-    assert [tree.stores[node].sent_bytes for node in HOLDERS] == [EXTENT.size] * 2
-    assert max(store.sent_bytes for store in tree.stores) == 2 * EXTENT.size
+    sent = [store.sent_bytes for store in tree.stores]
+    assert sum(sent) == len(READERS) * EXTENT.size
+    assert max(sent) <= EXTENT.size + 3 * CHUNK_BYTES
+
+
+@pytest.mark.parametrize("pack", [EXTENT.pack, 0], ids=["a task's output", "the script's value"])
+def test_routes_to_a_thousand_nodes_are_short_and_even(pack):
+    hosts = [Host(Member(str(n), str(n), ("", n), 1, 1), None) for n in range(1000)]
+    copies = Copies(Extents(), ("master", 0))
+    copies.add_pack(Pack(EXTENT.pack, 0.0, copies={hosts[node]: set() for node in HOLDERS}))
+    number = copies._extents.add(Extent(pack, 0, 2 * 10**9, 0))
+    depths, copies_sent = Counter(), Counter()
+    for host in hosts[2:]:
+        want = copies.want(number, host)
+        senders = [route[0] for route in want.routes] or want.sources[:1]
+        depths[host.member.address] = 1 + max(depths[sender] for sender in senders)
+        for sender in senders:
+            copies_sent[sender] += 1 / len(senders)
+    assert max(copies_sent.values()) == 1.25
+    assert max(depths.values()) <= 30
+
+
+def test_those_below_a_silent_relay_do_not_all_turn_to_the_holders(tree):
+    tree.silent.add(READERS[0])
+    tree.fetch(READERS[1:])
+    tree.deliver()
+    tree.wait(7)
+    for answer in tree.unanswered:
+        answer(None)
+    tree.deliver()
+    tree.assert_arrived(READERS[1:])
+    assert sum(tree.stores[node].sent_bytes for node in HOLDERS) < 3 * EXTENT.size
 
 
 def test_a_relay_passes_chunks_on_before_it_has_them_all(tree):
@@ -101,20 +136,30 @@ def test_a_relay_that_never_starts_is_given_up_on(tree):
     tree.fetch(READERS[1:])
     tree.deliver()
     assert len(tree.missing) < len(READERS[1:])
-    tree.run_out_of_patience()
+    tree.wait(60)
     tree.assert_arrived(READERS[1:])
 
 
-def test_damage_at_the_root_reaches_no_reader(tree):
-    tree.shelves[0].disk.write(EXTENT, CHUNK_BYTES, b"rot")
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_damage_at_a_holder_reaches_no_reader(tree, holder):
+    tree.shelves[holder].disk.write(EXTENT, CHUNK_BYTES, b"rot")
     tree.fetch(READERS)
     tree.deliver()
     tree.assert_arrived(READERS)
+
+
+def test_damage_at_a_relay_reaches_no_reader(tree):
+    tree.fetch(READERS[:1])
+    tree.deliver()
+    tree.shelves[READERS[0]].disk.write(EXTENT, 0, bytes(EXTENT.size))
+    tree.fetch(READERS[1:])
+    tree.deliver()
+    tree.assert_arrived(READERS[1:])
 
 
 def test_with_every_holder_dead_each_reader_is_told(tree):
     tree.fetch(READERS)
     tree.dead.update(HOLDERS)
     tree.deliver()
-    tree.run_out_of_patience()
+    tree.wait(60)
     assert tree.missing == {node: [EXTENT] for node in READERS}

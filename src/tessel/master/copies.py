@@ -8,11 +8,12 @@ is always safe, so a caretaker runs this same logic while the job has no master.
 
 from array import array
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from tessel.master.extents import FREED, Extents
 from tessel.master.hosts import Host
+from tessel.master.relays import Readers
 from tessel.wire.framing import Address
 from tessel.wire.nodes import Extent, Free, Held, Hold, Vacate, Want
 from tessel.wire.work import LARGE_BYTES
@@ -62,7 +63,7 @@ class Copies:
         self.caretaker = origin is None  #: It erases nothing, except from a drained node.
         self._extents, self._origin = extents, origin
         self._packs_of: defaultdict[Host, dict[Pack, None]] = defaultdict(dict)
-        self._readers: dict[int, dict[Host, Host | None]] = {}  # By extent: each one's relay.
+        self._readers: dict[int, Readers] = {}  # By extent.
         self._to_review: dict[Pack, None] = {}
         self._waiting: dict[Pack, None] = {}  # Short of copies, with nothing to be done just now.
         self._young: deque[Pack] = deque()
@@ -134,35 +135,31 @@ class Copies:
         """Blobs, whose pack isn't one of ours, always are."""
         return self._extents.pack[extent] not in self.packs or bool(self.holders(extent))
 
-    def nearby(self, extent: int) -> Iterable[Host]:
-        """Return the hosts that have the extent, or will."""
-        return [*self.holders(extent), *self._readers.get(extent, ())]
+    def nearby(self, extent: int, among: Collection[Host]) -> Iterator[Host]:
+        """Yield those of the hosts that have the extent, or will. Holders come first."""
+        yield from filter(among.__contains__, self.holders(extent))
+        if readers := self._readers.get(extent):
+            # Every node may have read it, and this is asked for each unit.
+            few, many = sorted((readers.hosts, among), key=len)
+            yield from filter(many.__contains__, few)
 
     def want(self, extent: int, host: Host | None) -> Want:
         """Say where `host`, or else the master, should get an extent."""
-        holders = self.holders(extent)
-        relays: list[Address] = []
-        sources = [holder.member.address for holder in holders if holder is not host]
-        if self._extents.pack[extent] not in self.packs and self._origin:
-            sources = [self._origin]
-        if host and host not in holders:
-            readers = self._readers.setdefault(extent, {})
-            if host not in readers:
-                # A binary tree under the holders. A relay always came earlier, so there's no cycle.
-                relayed = self._extents.size[extent] >= LARGE_BYTES and len(readers) >= 2
-                readers[host] = list(readers)[len(readers) // 2 - 1] if relayed else None
-            relay = readers[host]
-            while relay and len(relays) < 2:
-                if relay.alive:
-                    relays.append(relay.member.address)
-                relay = readers[relay]
-            if len(readers) % 2 == 0:
-                sources.reverse()
-        return Want(self._extents[extent], relays + sources, len(relays))
+        described, holders = self._extents[extent], self.holders(extent)
+        sources, roots = [holder.member.address for holder in holders if holder is not host], 2
+        if described.pack not in self.packs and self._origin:
+            sources, roots = [self._origin], 1
+        if host is None or host in holders:
+            return Want(described, sources)
+        readers = self._readers.get(extent) or self._readers.setdefault(extent, Readers(roots))
+        place = readers.add(host)
+        relayed = place and sources and described.size >= LARGE_BYTES
+        routes = readers.routes(place, sources) if relayed else []
+        return Want(described, sources[::-1] if place % 2 else sources, routes)
 
     def evict(self, extent: int) -> None:
         """Have the nodes that only read an extent erase it."""
-        for host in self._readers.pop(extent, ()):
+        for host in self._forget_readers(extent):
             self._to_free[host].extents.append(self._extents[extent])
 
     def free(self, extent: int) -> None:
@@ -174,7 +171,7 @@ class Copies:
         described, hosts = self._extents[extent], pack.hosts()
         for host in hosts:
             self._to_free[host].extents.append(described)
-        for host in self._readers.pop(extent, ()):
+        for host in self._forget_readers(extent):
             if host not in hosts:
                 self._to_free[host].extents.append(described)
                 pack.visitors[host] = None
@@ -324,6 +321,10 @@ class Copies:
         pack.unchecked.pop(host, None)
         self._end_hold(pack, host)
         self._packs_of.get(host, {}).pop(pack, None)
+
+    def _forget_readers(self, extent: int) -> Iterable[Host]:
+        readers = self._readers.pop(extent, None)
+        return readers.hosts if readers else ()
 
     def _drain(self, host: Host) -> None:
         """Let a draining node erase everything, once nothing depends on it."""

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -169,8 +170,7 @@ class Dispatcher:
         if first in self._recalled:  # It has waited for its inputs' node long enough.
             self._recalled.remove(first)
             size = 0
-        near = copies.nearby(largest) if largest else ()
-        host = self.placement.choose(allowed, near, size, plan.seconds)
+        host = self.placement.choose(allowed, partial(copies.nearby, largest), size, plan.seconds)
         prepared = self._writers.prepare(host, now)
         assert prepared, "a host is usable only while it could have a partner"
         if kind not in self._measured:

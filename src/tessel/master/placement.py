@@ -5,7 +5,7 @@ A unit goes where its largest input is if that costs no idle core, or if moving 
 more than waiting. When cores idle and nothing is ready, queued units are taken back.
 """
 
-from collections.abc import Iterable
+from collections.abc import Callable, Collection, Iterator
 
 from tessel.master.hosts import Host
 from tessel.wire.nodes import Recall
@@ -16,6 +16,8 @@ _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
 _RECALL_SECONDS = 0.02
 _REBALANCE_SECONDS_A_HOST = 2e-5
+
+Near = Callable[[Collection[Host]], Iterator[Host]]  #: Picks out those that have an input.
 
 
 def weight(kind: Kind, host: Host) -> int:
@@ -91,21 +93,19 @@ class Placement:
         }
         return {host: None for host in self.roomy if host in large} if large else self.roomy
 
-    def choose(
-        self, allowed: dict[Host, None], near: Iterable[Host], size: int, seconds: float
-    ) -> Host:
+    def choose(self, allowed: dict[Host, None], near: Near, size: int, seconds: float) -> Host:
         """Choose for a unit of `seconds`, whose largest input has `size` bytes and is `near`."""
         self._unit_seconds += (seconds - self._unit_seconds) / 16
-        local = [host for host in near if host in allowed]
-        for host in local:
-            if host in self._idle:
+        for host in near(self._idle):
+            if host in allowed:
                 return host
+        local = next(near(allowed), None)
         if local and size / _TRANSFER_BYTES_A_SECOND > seconds:
-            return local[0]
+            return local
         for host in self._idle:
             if host in allowed:
                 return host
-        return local[0] if local else next(iter(allowed))
+        return local or next(iter(allowed))
 
     def rebalance(self, now: float) -> None:
         """Nothing is ready, so take queued units back for the cores that idle."""

@@ -2,15 +2,16 @@
 
 The receiver drives: it asks for a few chunks at a time, so nothing is ever pushed at a slow node,
 and if a source fails it carries on from the same byte with the next. A member that is still
-receiving an extent serves the chunks that it has. The master arranges readers in a tree, so a hot
-version flows through all of them at once. An extent is fetched once, however many want it.
+receiving an extent serves the chunks that it has. The master gives readers routes through one
+another (see `master/relays.py`), so a hot version flows through all of them at once. An extent is
+fetched once, however many want it.
 """
 
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import xxhash
 
@@ -21,9 +22,13 @@ from tessel.wire.nodes import Extent, Keep, Read, Want
 from tessel.wire.work import LARGE_BYTES
 
 CHUNK_BYTES = LARGE_BYTES  # So an extent of the log is one chunk, checked before it is written.
-_CHUNKS_AHEAD = 4
+_CHUNKS_AHEAD = 8
 _PULLS_AT_ONCE = 32
-_RELAY_PATIENCE_SECONDS = 3.0
+_PATIENCE_SECONDS = 3.0
+# A relay that stalls has usually lost its own source, and needs several seconds to find that out.
+# If its readers gave up sooner, all those below one dead node would turn to the holders together.
+_RELAY_PATIENCE_SECONDS = 20.0
+_PASSES_BY_RELAY = 3
 
 Answer = Callable[[bytes | None], None]
 
@@ -37,11 +42,43 @@ class Network(Protocol):
 class _Pull:
     want: Want
     waiters: list[Callable[[Extent, bool], None]]
-    source: int = -1  # Index into the sources, once started.
+    started: bool = False
+    failed: set[Address] = field(default_factory=set)
+    spoilt_passes: int = 0
     requested: int = 0
     received: int = 0
+    moved_at: float = 0.0
     digest: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
     chunks: dict[int, bytes] = field(default_factory=dict)  # Those that came out of turn.
+
+    def source(self, chunk: int) -> Address | None:
+        """Return whom to ask for a chunk, if anybody is left."""
+        routes, sources = self.want.routes, self.want.sources
+        for address in routes[chunk % len(routes)] + sources if routes else sources:
+            if address not in self.failed:
+                return address
+        return None
+
+    def start_over(self) -> None:
+        """The whole did not have its checksum, and nothing says which chunk was wrong."""
+        want = self.want
+        self.requested = self.received = 0
+        self.spoilt_passes += 1
+        self.digest.reset()
+        # Relays have most likely passed on what they were given, and are starting over too.
+        relayed = all(self.source(lane) not in want.sources for lane in range(len(want.routes)))
+        if not want.routes:
+            self.failed.update(filter(None, [self.source(0)]))
+        elif not relayed or self.spoilt_passes >= _PASSES_BY_RELAY:
+            self.want = Want(want.extent, want.sources)
+
+
+class _Waiting(NamedTuple):
+    """A request for a chunk that has not arrived here yet."""
+
+    read: Read
+    answer: Answer
+    since: float
 
 
 class Transfers:
@@ -53,8 +90,7 @@ class Transfers:
         self._pulls: dict[Extent, _Pull] = {}
         self._queued: deque[_Pull] = deque()
         self._active = 0
-        self._relays: dict[Extent, list[tuple[int, Answer]]] = {}
-        self._relay_deadlines: dict[Extent, float] = {}
+        self._waiting: dict[Extent, list[_Waiting]] = {}
         self._checking: list[set[Extent]] = []  # Freeing an extent takes it out of these.
 
     def gather(
@@ -90,8 +126,7 @@ class Transfers:
             self.sent_bytes += len(data)
             answer(data)
         elif pull or read.patient:
-            self._relays.setdefault(extent, []).append((read.position, answer))
-            self._relay_deadlines.setdefault(extent, self._now + _RELAY_PATIENCE_SECONDS)
+            self._waiting.setdefault(extent, []).append(_Waiting(read, answer, self._now))
         else:
             self.gather(
                 [Want(extent, [])],
@@ -128,9 +163,14 @@ class Transfers:
 
     def tick(self, now: float) -> None:
         self._now = now
-        for extent, deadline in list(self._relay_deadlines.items()):
-            if deadline < now:
-                self._refuse_relays(extent)
+        for extent in list(self._waiting):
+            self._answer_waiting(extent, self._is_overdue, None)
+
+    def _is_overdue(self, waiting: _Waiting) -> bool:
+        pull = self._pulls.get(waiting.read.extent)
+        stalled = self._now - max(waiting.since, pull.moved_at if pull else 0.0)
+        relaying = pull and pull.started and waiting.read.patient
+        return stalled > (_RELAY_PATIENCE_SECONDS if relaying else _PATIENCE_SECONDS)
 
     def _pull_all(
         self, wants: list[Want], done: Callable[[list[Extent]], None], urgent: bool
@@ -153,98 +193,101 @@ class Transfers:
                 pull.waiters.append(arrived)
                 known = pull.want.sources
                 more = [source for source in want.sources if source not in known]
-                pull.want = Want(want.extent, known + more, pull.want.relays)
+                pull.want = Want(want.extent, known + more, pull.want.routes)
             elif want.sources:
                 pull = self._pulls[want.extent] = _Pull(want, [arrived])
                 self._queued.append(pull)
             else:
                 arrived(want.extent, False)
             # Repair can fill the queue for minutes, so what a task waits for has room of its own.
-            if pull and urgent and pull.source < 0 and self._active < 2 * _PULLS_AT_ONCE:
+            if pull and urgent and not pull.started and self._active < 2 * _PULLS_AT_ONCE:
                 self._start(pull)
         self._start_queued()
 
     def _start_queued(self) -> None:
         while self._queued and self._active < _PULLS_AT_ONCE:
             pull = self._queued.popleft()
-            if pull.source < 0 and self._pulls.get(pull.want.extent) is pull:
+            if not pull.started and self._pulls.get(pull.want.extent) is pull:
                 self._start(pull)
 
     def _start(self, pull: _Pull) -> None:
         self._active += 1
+        pull.started = True
         if pull.want.extent.size >= LARGE_BYTES:
             self._shelf.disk.erase_large(pull.want.extent)  # A damaged copy may be mapped.
-        self._next_source(pull)
+        self._request_more(pull)
 
-    def _next_source(self, pull: _Pull) -> None:
-        pull.source += 1
-        pull.requested, pull.chunks = pull.received, {}
-        if pull.source < len(pull.want.sources):
-            self._request(pull)
-        else:
-            self._finish(pull, False)
-
-    def _request(self, pull: _Pull) -> None:
-        want = pull.want
-        limit = min(want.extent.size or 1, pull.received + _CHUNKS_AHEAD * CHUNK_BYTES)
-        while pull.requested < limit:
-            read = Read(0, self._job, want.extent, pull.requested, pull.source < want.relays)
-            answer = partial(self._take, pull, pull.source, pull.requested)
-            self._network.ask(want.sources[pull.source], read, answer)
+    def _request_more(self, pull: _Pull) -> None:
+        limit = min(pull.want.extent.size or 1, pull.received + _CHUNKS_AHEAD * CHUNK_BYTES)
+        while pull.requested < limit and self._request(pull, pull.requested):
             pull.requested += CHUNK_BYTES
 
-    def _take(self, pull: _Pull, source: int, position: int, data: bytes | None) -> None:
+    def _request(self, pull: _Pull, position: int) -> bool:
+        """Ask for a chunk. If nobody is left to ask, end the pull and return False."""
+        source = pull.source(position // CHUNK_BYTES)
+        if source is None:
+            self._finish(pull, False)
+            return False
+        read = Read(0, self._job, pull.want.extent, position, source not in pull.want.sources)
+        self._network.ask(source, read, partial(self._take, pull, source, position))
+        return True
+
+    def _take(self, pull: _Pull, source: Address, position: int, data: bytes | None) -> None:
         extent = pull.want.extent
-        if source != pull.source or self._pulls.get(extent) is not pull:
+        if self._pulls.get(extent) is not pull:
             return
-        if data is None or len(data) != min(CHUNK_BYTES, extent.size - position):
-            self._next_source(pull)
+        small = extent.size < LARGE_BYTES
+        if (
+            data is None
+            or len(data) != min(CHUNK_BYTES, extent.size - position)
+            or (small and checksum(data) != extent.checksum)
+        ):
+            pull.failed.add(source)
+            self._request(pull, position)
             return
         pull.chunks[position] = data
         try:
-            while (chunk := pull.chunks.pop(pull.received, None)) is not None:
-                if extent.size < LARGE_BYTES and checksum(chunk) != extent.checksum:
-                    self._next_source(pull)
-                    return
-                self._shelf.disk.write(extent, pull.received, chunk)
-                pull.digest.update(chunk)
-                self._pass_on(extent, pull.received, chunk)
-                pull.received += len(chunk)
+            self._write_in_order(pull)
         except OSError as error:
             self.write_error = error
             self._finish(pull, False)
             return
         if pull.received < extent.size:
-            self._request(pull)
+            self._request_more(pull)
         elif pull.digest.intdigest() == extent.checksum:
             self._finish(pull, True)
         else:
-            pull.received, pull.digest = 0, xxhash.xxh3_64()
-            self._next_source(pull)
+            pull.start_over()
+            self._request_more(pull)
 
-    def _pass_on(self, extent: Extent, position: int, chunk: bytes) -> None:
-        if relays := self._relays.get(extent):
-            self._relay_deadlines[extent] = self._now + _RELAY_PATIENCE_SECONDS
-            self._relays[extent] = [relay for relay in relays if relay[0] != position]
-            for wanted, answer in relays:
-                if wanted == position:
-                    self.sent_bytes += len(chunk)
-                    answer(chunk)
+    def _write_in_order(self, pull: _Pull) -> None:
+        extent = pull.want.extent
+        while (chunk := pull.chunks.pop(pull.received, None)) is not None:
+            self._answer_waiting(extent, lambda it: it.read.position == pull.received, chunk)
+            self._shelf.disk.write(extent, pull.received, chunk)
+            pull.digest.update(chunk)
+            pull.received += len(chunk)
+            pull.moved_at = self._now
 
-    def _refuse_relays(self, extent: Extent) -> None:
-        self._relay_deadlines.pop(extent, None)
-        for _, answer in self._relays.pop(extent, ()):
-            answer(None)
+    def _answer_waiting(
+        self, extent: Extent, chosen: Callable[[_Waiting], bool], chunk: bytes | None
+    ) -> None:
+        for waiting in self._waiting.pop(extent, ()):
+            if chosen(waiting):
+                self.sent_bytes += len(chunk or b"")
+                waiting.answer(chunk)
+            else:
+                self._waiting.setdefault(extent, []).append(waiting)
 
     def _finish(self, pull: _Pull, found: bool) -> None:
         extent = pull.want.extent
         del self._pulls[extent]
-        self._active -= pull.source >= 0
+        self._active -= pull.started
         if found:
             self._shelf.enter(extent)
         elif extent.size >= LARGE_BYTES and extent not in self._shelf:
             self._shelf.disk.erase_large(extent)
-        self._refuse_relays(extent)
+        self._answer_waiting(extent, lambda _: True, None)
         for waiter in pull.waiters:
             waiter(extent, found)
         self._start_queued()

@@ -26,7 +26,9 @@ class Want(Record):
 
     extent: Extent
     sources: list[Address]
-    relays: int = 0  #: How many of the first sources may themselves still be fetching it.
+    #: Whom to ask before the sources, for each lane: chunk `n` is in lane `n % len(routes)`. They
+    #: may themselves still be fetching it.
+    routes: list[list[Address]] = msgspec.field(default_factory=list)
 
 
 def pack_number(epoch: int, counter: int) -> int:
