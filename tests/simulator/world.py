@@ -13,7 +13,6 @@ import msgspec
 from tessel.master import copies, ledger, units, writers
 from tessel.store import disk, layout, parts, shelf, transfer
 from tessel.wire.heads import Fenced
-from tessel.worker import storage
 from tests.simulator import program as programs
 from tests.simulator.checker import Checker
 from tests.simulator.clock import Clock
@@ -117,7 +116,7 @@ def scaled_down():
     with contextlib.ExitStack() as stack:
         settings = [
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (disk, layout, parts, shelf)),
-            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, storage, copies)),
+            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, copies)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (ledger, "ENTRY_BYTES", 700),
             (units, "_MAX_TASKS", 7),
