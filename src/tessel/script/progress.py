@@ -36,7 +36,7 @@ class Progress:
         self._is_interactive = not options.script.name
         self._doing = _RUNNING
         self._waits: dict[str, tuple[int, int]] = {}  # By line: repeats, and tasks at the last.
-        self._latest: Snapshot | None = None
+        self.latest: Snapshot | None = None
         self._news: deque[Failed | str] = deque()
         self._has_shown = False
         self._next_log = _FIRST_LOG_SECONDS
@@ -54,16 +54,18 @@ class Progress:
         link.on_resume = self._on_resume
         threading.Thread(target=self._watch, name="tessel-progress", daemon=True).start()
 
-    def close(self) -> None:
+    def close(self, finished: bool = True) -> None:
         """Give the terminal back, and sum the run up if anything was shown of it."""
         with self._lock:
             self._closed.set()
             if self._line is not None:
                 with contextlib.suppress(OSError), hooks.unwatched:
                     self._line.hide()
-            if self._has_shown and self._latest is not None and not self._is_interactive:
-                for line in summarize(self._latest, time.perf_counter() - self._started):
+            if self._has_shown and self.latest is not None and not self._is_interactive:
+                for line in summarize(self.latest, time.perf_counter() - self._started):
                     self._say(line)
+                if not finished and self.latest.done:
+                    self._say("the done tasks are kept, and the same command resumes the job")
 
     def _on_wait(self, for_window: bool) -> None:
         if threading.current_thread().name.startswith("tessel"):
@@ -91,7 +93,7 @@ class Progress:
                 f"lost node {name}; its unfinished tasks run elsewhere"
                 for name in snapshot.lost_nodes
             ]
-        self._latest = snapshot
+        self.latest = snapshot
 
     def _watch(self) -> None:
         told, shown = _RUNNING, None
@@ -100,8 +102,8 @@ class Progress:
                 self._link.observe(told := doing)
             seconds = time.perf_counter() - self._started
             is_due = seconds >= _QUIET_SECONDS or str in map(type, list(self._news))
-            if is_due and self._latest is not shown:
-                shown = self._latest
+            if is_due and self.latest is not shown:
+                shown = self.latest
                 with self._lock, contextlib.suppress(OSError):
                     if shown and self._descriptor is not None and not self._closed.is_set():
                         self._show(shown, seconds)
