@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 from pathlib import Path
 
@@ -128,6 +129,45 @@ def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path)
     else:
         assert (outcome.stdout, outcome.files["state"][1]) == ("0\n", b"01"), str(outcome)
         assert outcome.report["executed"] == 0
+
+
+@pytest.mark.parametrize("stash", ["in-reach", "lost"])
+def test_large_original_comes_from_its_stash_or_is_asked_for(stash, cluster, work, tmp_path):
+    original, empty = "0" * 300_000, {"TESSEL_HOME": str(tmp_path / "empty")}
+    write_files(work, {"large": original})
+    lines = 'append("large", "1"); barrier(); pause()'
+    with start_paused(
+        cluster, work, lines, env={"TESSEL_HOME": str(tmp_path / "first")}
+    ) as running:
+        running.interrupt()
+        running.wait()
+    if stash == "lost":
+        shutil.rmtree(tmp_path / "first")
+        refused = cluster.runner.run(work, env=empty)
+        assert refused.status == 1 and "put the original there" in refused.stderr
+        assert (work / "large").read_text() == original + "1"
+        (work / "large").write_text(original)
+    outcome = finish(cluster, work, env=empty)
+    assert (work / "large").read_text() == original + "1"
+    assert outcome.report["executed"] == 0
+
+
+def test_journal_that_a_run_elsewhere_has_outdated_decides_nothing(cluster, work, tmp_path):
+    lines = """
+append("state", "1"); barrier()
+if os.path.exists("../further"):
+    append("state", "2"); barrier()
+pause()
+"""
+    homes = [{"TESSEL_HOME": str(tmp_path / name)} for name in ("one", "two")]
+    write_files(work, {SCRIPT: PRELUDE + lines, "state": "0", "../hold": ""})
+    for home in homes:
+        with cluster.runner.start(work, env=home) as running:
+            running.wait_for((tmp_path / "paused").exists, "the pause")
+            running.interrupt()
+            running.wait()
+        (tmp_path / "paused").rename(tmp_path / "further")
+    assert finish(cluster, work, env=homes[0]).files["state"][1] == b"012"
 
 
 def test_other_job_is_told_where_the_old_file_is(cluster, work):

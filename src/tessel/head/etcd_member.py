@@ -10,7 +10,8 @@ from pathlib import Path
 
 from tessel.launch import etcd
 from tessel.launch.lifetime import start_child
-from tessel.wire.cluster import Cluster, HeadPlan, sync_folder, write_durably
+from tessel.wire.cluster import Cluster, HeadPlan, write_durably
+from tessel.wire.durable import sync_path
 
 # etcd has no call that works without a majority, but it logs these as it starts.
 _LOG_END = re.compile(rb"newRaft .*lastindex: (\d+), lastterm: (\d+)")
@@ -46,10 +47,10 @@ class EtcdMember:
     def wipe(self) -> None:
         if self._folder.exists():
             self._voter_mark.unlink(missing_ok=True)
-            sync_folder(self._folder)
+            sync_path(self._folder)
             shutil.rmtree(self._folder)
         self._folder.mkdir(mode=0o700)
-        sync_folder(self._folder.parent)
+        sync_path(self._folder.parent)
 
     def mark_as_voter(self) -> None:
         write_durably(self._voter_mark, b"")

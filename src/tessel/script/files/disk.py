@@ -10,22 +10,20 @@ import os
 import sys
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from functools import cached_property
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
-import xxhash
-
 from tessel.script.files.journal import (
     Journal,
     exists,
+    home_of,
     is_placeholder,
     locked,
-    sync_path,
     sync_tree,
 )
-from tessel.script.files.leases import Leases, revoke_earlier
+from tessel.script.files.leases import Leases, latest_journal, revoke_earlier
 from tessel.script.files.merge import (
     changed_meanwhile,
     is_folder,
@@ -37,6 +35,7 @@ from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
 from tessel.script.link import Link
 from tessel.values import tree
+from tessel.wire.durable import sync_path
 
 _MAX_SEPARATE_SYNCS = 200
 # What first happened to the content that a path had when the run started.
@@ -48,9 +47,7 @@ class Disk:
 
     def __init__(self, link: Link, name: str) -> None:
         self._link = link
-        home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
-        digest = xxhash.xxh3_64_hexdigest(os.fsencode(name))
-        self._home = os.path.realpath(f"{home}/originals/{digest}")
+        self._home = home_of(name)
         self.umask = os.umask(0o077)
         os.umask(self.umask)
         self._started_ns = time.time_ns()
@@ -196,8 +193,7 @@ class Disk:
             if replaced := [*above, *(path for path in paths if path in originals)]:
                 self.journal.sync()
                 for folder in {os.path.dirname(path) for path in replaced}:
-                    with suppress(FileNotFoundError):
-                        sync_path(folder)
+                    sync_path(folder)
                 if replaced := [path for path in replaced if path in originals]:
                     self._receipts.update(replaced)
 
@@ -249,7 +245,9 @@ class Disk:
                 earlier = Journal.read(f"{self._home}/{name}")
                 earlier.seal()
                 if name.startswith(job):
-                    self._journalled.update(earlier.originals)
+                    # Or else it would take the work of a run elsewhere for the user's edits.
+                    if name >= latest_journal(self._link):
+                        self._journalled.update(earlier.originals)
                     for path in earlier.restore():
                         self.made_earlier.add(path)
                         self.journal.record("made", path)
@@ -267,8 +265,7 @@ class Disk:
                             file=sys.stderr,
                         )
                     for path in earlier.originals:
-                        with suppress(FileNotFoundError):
-                            sync_path(os.path.dirname(path))
+                        sync_path(os.path.dirname(path))
                 earlier.close(delete=True)
 
     def _use(self, path: str) -> int:
@@ -297,8 +294,12 @@ class Disk:
         if paths:
             for path in paths:
                 self.journal.keep(path, leaving=leaving)
+            originals = {path: self.journal.originals[path] for path in paths}
+            for stash in {os.path.dirname(item) for item in originals.values() if item}:
+                sync_path(stash)
+                sync_path(os.path.dirname(stash))
             self.journal.sync()
-            self._receipts.add({path: self.journal.originals[path] for path in paths})
+            self._receipts.add(originals)
 
     def _replace(self, path: str, staged: str, old: str, guarded: bool) -> None:
         journal = self.journal

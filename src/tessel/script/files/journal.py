@@ -36,6 +36,7 @@ from typing import Any
 import xxhash
 
 from tessel.values import tree
+from tessel.wire.durable import sync_path
 
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 _FORMAT = 1
@@ -198,6 +199,7 @@ class Journal:
                 shutil.copytree(path, item, symlinks=True, copy_function=copy)
             else:
                 copy(path, item, follow_symlinks=False)
+            sync_tree(item)
         self.record("original", path, item)
 
     def seal(self) -> None:
@@ -387,12 +389,23 @@ def sync_tree(path: str) -> None:
             sync_path(path + name)
 
 
-def sync_path(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+def home_of(name: str) -> str:
+    """Return the folder for the journals of the job `name`, which also names its cluster."""
+    home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
+    return os.path.realpath(f"{home}/originals/{xxhash.xxh3_64_hexdigest(os.fsencode(name))}")
+
+
+def forget(name: str, job_id: str) -> None:
+    """Delete the originals that were kept for a job which can no longer be resumed."""
+    if exists(home := home_of(name)):
+        with locked(home):
+            for file in os.listdir(home):
+                if file.startswith(job_id) and file.endswith(".log"):
+                    journal = Journal.read(f"{home}/{file}")
+                    journal.seal()
+                    journal.close(delete=True)
+            if os.listdir(home) == ["lock"]:
+                tree.remove(home)
 
 
 def seal_dead_run(file: str) -> None:

@@ -61,16 +61,25 @@ class Leases:
             self._link.fence()  # Its stash has been removed.
 
 
+def latest_journal(link: Link) -> str:
+    """Return the file name of the journal of the job's last run that changed any file."""
+    return max((os.path.basename(journal) for _, journal in _earlier(link)), default="")
+
+
 def revoke_earlier(link: Link) -> None:
     """Stop the job's earlier runs from changing files, and put back what they had set aside."""
-    notes = link.ready().notes
-    leases = [json.loads(value) for key, value in notes.items() if key.startswith(_NOTE)]
+    leases = _earlier(link)
     for path, _ in leases:
         with ExitStack() as locks:
             if _lock(path, locks):
                 os.unlink(path)
     for journal in {journal for _, journal in leases}:
         seal_dead_run(journal)
+
+
+def _earlier(link: Link) -> list[tuple[str, str]]:
+    """Return the leases of the job's earlier runs, each with its journal."""
+    return [json.loads(value) for key, value in link.ready().notes.items() if key.startswith(_NOTE)]
 
 
 def _lock(path: str, locks: ExitStack, flags: int = 0) -> bool:
