@@ -10,10 +10,12 @@ import tempfile
 from pathlib import Path
 
 from tests.cluster.get_etcd import get_etcd
+from tests.promises.drives import FILE_SYSTEMS, Drives
 from tests.promises.faults import FAULTS
 from tests.promises.history import History, read_events
 from tests.promises.jobs import Load
 from tests.promises.judge import judge
+from tests.promises.ledgers import Heads, note_holdings
 from tests.promises.network import Loopback, PrivateNetwork, can_isolate
 from tests.promises.storm import draw_faults, possible_faults, rage
 from tests.promises.testbed import Testbed, Trouble, await_recovery
@@ -38,9 +40,11 @@ def parse():
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
     add("--slots", type=int, default=2, help="of each node")
+    add("--power", choices=FILE_SYSTEMS, help="cut machines' power too, on this file system")
     add("--folder", type=Path, help="for the history; a temporary one if not given")
     add("--work", type=Path, help="for the scripts' files; inside --folder if not given")
     add("--cluster", type=Path, help="use this cluster, and harm only scripts and their masters")
+    add("--audit", nargs=2, metavar=("LABEL", "DISK"), help="with --cluster: only read this disk")
     add("--judge", nargs="+", type=Path, metavar="FOLDER", help="only judge these histories")
     add("--logs-lost", action="store_true", help="with --judge: machines were lost with their logs")
     return parser.parse_args()
@@ -48,8 +52,8 @@ def parse():
 
 def run_load(given, history, cluster, testbed=None):
     work = given.work or given.folder / "work"
-    prefix = testbed.script_prefix if testbed else ()
-    load = Load(cluster.absolute(), work, history, given.seed, given.calls, prefix)
+    machine = {"prefix": testbed.script_prefix, "drives": testbed.drives} if testbed else {}
+    load = Load(cluster.absolute(), work, history, given.seed, given.calls, **machine)
     names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
     faults = draw_faults(names, given.faults, given.seed)
     with contextlib.closing(load):
@@ -63,7 +67,11 @@ def run_on_testbed(given, history):
     if given.heads > 1:
         os.environ["TESSEL_ETCD"] = get_etcd() or sys.exit("etcd is missing; use --heads 1")
     network = PrivateNetwork(given.folder / "network") if can_isolate() else Loopback()
-    with Testbed(given.folder, history, network, given.heads, given.nodes, given.slots) as testbed:
+    if given.power and not network.isolated:
+        sys.exit("--power needs the right to make namespaces and mounts")
+    drives = given.power and Drives(given.folder / "images", given.power)
+    sizes = given.heads, given.nodes, given.slots
+    with Testbed(given.folder, history, network, *sizes, drives) as testbed:
         testbed.await_ready(testbed.members)
         run_load(given, history, testbed.cluster, testbed)
         testbed.await_ready(testbed.members)
@@ -72,6 +80,12 @@ def run_on_testbed(given, history):
         for member in testbed.members:
             member.kill(alone=True)
         await_recovery(lambda: not testbed.processes(), "every process to follow its parent")
+
+
+def audit_disk(given):
+    history = History(given.folder / "history")
+    with contextlib.closing(Heads(given.cluster)) as heads:
+        await_recovery(lambda: note_holdings(heads, history, *given.audit), "the ledgers")
 
 
 def report(folders, logs_lost):
@@ -88,6 +102,8 @@ def main():
     given = parse()
     if given.judge:
         return report(given.judge, given.logs_lost)
+    if given.audit:
+        return audit_disk(given)
     # A shell starts background jobs with Ctrl-C ignored, and the scripts would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     signal.signal(signal.SIGTERM, signal.default_int_handler)

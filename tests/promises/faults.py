@@ -23,7 +23,7 @@ class NotNow(Exception):
 
 
 def fault(weight, *needs):
-    """Register a fault. It may need a "testbed", an "isolated" one, or "etcd"."""
+    """Register a fault. It may need a "testbed", an "isolated" one, "etcd" or "power"."""
 
     def register(function):
         FAULTS[function.__name__] = function, weight, set(needs)
@@ -111,14 +111,17 @@ class Turn(contextlib.ExitStack):
         self.linger()
         send(processes, signal.SIGCONT)
 
-    def await_two_copies(self):
+    def audit(self, job):
         testbed = self.testbed
+        with testbed.disks_mounted:
+            return job.ledger.audit([node.disk for node in testbed.nodes], testbed.lost_disks)
+
+    def await_two_copies(self):
         for job in self.load.jobs:
 
             def repaired(job=job):
-                disks = [node.disk for node in testbed.nodes]
                 unopened = job.ledger.id is None and not (job.run and job.run.has("sync"))
-                return job.over or unopened or job.ledger.audit(disks, testbed.lost_disks)
+                return job.over or unopened or self.audit(job)
 
             await_recovery(repaired, f"two copies of all that {job.name} has done")
 
@@ -194,6 +197,23 @@ def move_script(turn):
     job.move()
 
 
+@fault(1, "testbed")
+def cancel_job(turn):
+    turn.claim(*turn.testbed.heads, "network")
+    job = turn.job()
+    if not job.run.has("sync"):
+        raise NotNow
+    turn.testbed.await_ready(turn.testbed.heads)
+    turn.strike(job.name)
+    job.run.harm = "cancelled"
+    cancel = turn.testbed.command("cancel", job.name)
+    if cancel.returncode:
+        raise Trouble(f"{job.name} could not be cancelled: {cancel.stderr}")
+    ended = job.run.process.poll
+    await_recovery(lambda: ended() is not None or job.run.has("gate"), "a cancelled script to end")
+    stop_script(job)
+
+
 @fault(4)
 def overtake_script(turn):
     """Start a job again while its script is paused or still running. Then let the old one go on."""
@@ -206,8 +226,7 @@ def overtake_script(turn):
     turn.strike(f"{job.name}, {len(paused)} paused")
     send(paused, signal.SIGSTOP)
     old.harm = "overtaken"
-    if turn.random.random() < 0.3:
-        job.move()
+    turn.pick([job.move, job.change_home, lambda: None])()
     job.start()
     new, patience = job.run, time.monotonic() + 10
 
@@ -301,6 +320,33 @@ def pause_node(turn):
     turn.pause(turn.pick([node.family(), [node.process]]))
 
 
+@fault(2, "testbed")
+def slow_node(turn):
+    """It runs for a twentieth of the time, and is never silent for long enough to be dropped."""
+    node = turn.node()
+    turn.strike(node.name)
+    for _ in range(turn.random.randint(3, 20)):
+        family = node.family()
+        send(family, signal.SIGSTOP)
+        time.sleep(0.4)
+        send(family, signal.SIGCONT)
+        time.sleep(0.02)
+
+
+@fault(2, "testbed")
+def stop_member(turn):
+    """SIGTERM, as from a launcher or a machine that shuts down."""
+    member = turn.pick([turn.node, turn.node, turn.head])()
+    turn.strike(member.name)
+    member.check_alive()
+    send([member.process], signal.SIGTERM)
+    member.wait()
+    turn.linger()
+    member.start()
+    if member.role == "head":
+        turn.testbed.await_ready(turn.testbed.heads)
+
+
 def _wipe(turn, member):
     shutil.rmtree(member.disk, ignore_errors=True)
 
@@ -330,6 +376,7 @@ def _lose_node_disk(turn, harm):
     def lose():
         turn.testbed.remember_disk(node)
         harm(turn, node)
+        node.settle()
 
     _bounce(turn, [node], lose)
 
@@ -429,7 +476,12 @@ def _lose_head_disk(turn, harm):
     head = turn.head()
     turn.testbed.await_ready(turn.testbed.heads)
     _back_up(turn, head)
-    _bounce(turn, [head], lambda: harm(turn, head))
+
+    def lose():
+        harm(turn, head)
+        head.settle()
+
+    _bounce(turn, [head], lose)
     turn.testbed.await_ready(turn.testbed.heads)
 
 

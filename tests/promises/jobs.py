@@ -9,6 +9,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import threading
@@ -29,6 +30,7 @@ WINDOWS = [8_000, 30_000, 200_000, 768_000_000]
 _MOST_UNPROVOKED_STOPS = 3
 _POLL_SECONDS = 0.05
 _LEDGER_SECONDS = 1.0
+_DRIVE_BYTES = 2**29
 
 
 class Run:
@@ -39,14 +41,15 @@ class Run:
         self.harm = ""  #: What a fault did to it that excuses a stop.
         self._stem = job.history.folder / f"{job.name}-{number}"
         env = env | {
-            "TESSEL_HOME": f"{job.folder}.home",
+            "TESSEL_HOME": str(job.tessel_home),
             "PROMISES_HISTORY": str(job.history.folder),
             "PROMISES_JOB": job.name,
             "PROMISES_RUN": str(number),
             "PROMISES_NONCES": job.plan["nonces"],
         }
-        job.history.note("started", job=job.name, run=number, folder=str(job.folder))
         with open(f"{self._stem}.out", "wb") as out, open(f"{self._stem}.err", "wb") as err:
+            places = {"folder": str(job.folder), "home": str(job.tessel_home)}
+            job.history.note("started", job=job.name, run=number, **places)
             self.process = subprocess.Popen(
                 [*words, "mixed.py", str(job.plan["seed"]), str(job.plan["calls"])],
                 cwd=job.folder,
@@ -67,17 +70,8 @@ class Run:
     def end(self):
         """Let the script past its last line, wait for it, and record it. Return its status."""
         self.process.stdin.close()
-        status, report = self.process.wait(), self.job.report
-        self.job.history.note(
-            "ended",
-            job=self.job.name,
-            run=self.number,
-            status=status,
-            harm=self.harm,
-            stdout=Path(f"{self._stem}.out").read_text(),
-            stderr=Path(f"{self._stem}.err").read_text(),
-            report=json.loads(report.read_text()) if not status and report.exists() else None,
-        )
+        status = self.process.wait()
+        self.job.note_end(self.number, status, self.harm)
         return status
 
 
@@ -89,14 +83,18 @@ class Job:
         self.run, self.over = None, False
         self.overtaken = []  #: Threads that see older runs to their end.
         self._load, self._home = load, load.folder / self.name
+        self.volume = load.drives and load.drives.mount(self._home, _DRIVE_BYTES)
         self.report = self._home / "report.json"
         views = [event for event in earlier if event["kind"] == "ledger"]
         self.ledger = LedgerWatch(load.heads, self.history, self.name, views)
         starts = [event for event in earlier if event["kind"] == "started"]
         self._numbers = itertools.count(max(len(starts), 1))
         self._folders = itertools.count(len(starts) * 100)
+        ended = {event["run"] for event in earlier if event["kind"] == "ended"}
+        for run in {event["run"] for event in starts} - ended:
+            self.note_end(run, -signal.SIGKILL, "lost with the driver")
         if len(starts) > 1:
-            self.folder = Path(starts[-1]["folder"])
+            self.folder, self.tessel_home = (Path(starts[-1][key]) for key in ("folder", "home"))
             return
         if not starts:
             self._run_oracle()
@@ -106,6 +104,7 @@ class Job:
         """Go on in a new folder, with the inputs and an empty TESSEL_HOME, as on a new machine."""
         self.folder = self._home / f"folder{next(self._folders)}"
         self.folder.mkdir(parents=True)
+        self.change_home()
         files = {path.name: path.read_bytes() for path in SCRIPTS.glob("*.py")}
         files |= {"input.bin": pack("input", 50_000), "journal.txt": b"first line\n"}
         for name, content in files.items():
@@ -113,11 +112,30 @@ class Job:
         for folder in self.folder.parents[:3]:
             sync_folder(folder)
 
+    def change_home(self, parent=None):
+        """Go on in the same folder with an empty TESSEL_HOME, as on a shared file system."""
+        self.tessel_home = (parent or self._home) / f"{self.name}.home{next(self._folders)}"
+
     def start(self):
         options = {"cluster": self._load.cluster, "job": self.name, "report": self.report}
         options["window"] = self.plan["window"]
         words = [*TESSEL, "run", *(f"--{name}={value}" for name, value in options.items())]
         self.run = Run(self, next(self._numbers), [*self._load.prefix, *words], {})
+
+    def note_end(self, run, status, harm):
+        stem = self.history.folder / f"{self.name}-{run}"
+        out, err = (Path(f"{stem}.{stream}") for stream in ("out", "err"))
+        reported = not status and self.report.exists()
+        self.history.note(
+            "ended",
+            job=self.name,
+            run=run,
+            status=status,
+            harm=harm,
+            stdout=out.read_text(),
+            stderr=err.read_text(),
+            report=json.loads(self.report.read_text()) if reported else None,
+        )
 
     def drive(self):
         """Run the job to its end."""
@@ -143,10 +161,15 @@ class Job:
         status = self.run.end()
         for thread in self.overtaken:
             thread.join()
-        if not status:
-            self.history.note("files", job=self.name, files=self._describe_files())
-            if not self._load.keep:
-                shutil.rmtree(self._home)
+        if status:
+            return
+        if self.volume:  # The files are now the only copies of what the job did.
+            self.volume.cut_power(random.Random(self.name))
+        self.history.note("files", job=self.name, files=self._describe_files())
+        if self.volume:
+            self.volume.remove()
+        if not self._load.keep:
+            shutil.rmtree(self._home)
 
     def _run_oracle(self):
         self.move()
@@ -167,9 +190,10 @@ class Job:
 class Load:
     """Keeps several jobs going. `prefix` is put before each command that reaches the cluster."""
 
-    def __init__(self, cluster, folder, history, seed, calls, prefix=(), keep=False):
+    def __init__(self, cluster, folder, history, seed, calls, prefix=(), keep=False, drives=None):
         self.cluster, self.folder, self.history = cluster, Path(folder).absolute(), history
         self.prefix, self.keep, self.heads = prefix, keep, Heads(cluster)
+        self.drives = drives  #: If given, each job's files are on a drive of their own.
         self._seed, self._calls = seed, calls
         self._jobs, self._threads = [], []
         self._ending = threading.Event()

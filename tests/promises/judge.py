@@ -17,7 +17,7 @@ class Violation(NamedTuple):
 
 
 class JobHistory:
-    def __init__(self, events):
+    def __init__(self, events, disks_read):
         self.of = defaultdict(list)
         for event in events:
             self.of[event["kind"]].append(event)
@@ -31,6 +31,16 @@ class JobHistory:
         self.attempts = [one for one in self.of["attempt"] if one["run"] != ORACLE_RUN]
         self.batches = [batch for view in self.of["ledger"] for batch in view["batches"]]
         self.visible, self.untraced = self._trace()
+        self.copies_at_rest = dict(self._count_copies(disks_read))
+
+    def _count_copies(self, disks_read):
+        """For each audit, count the copies of what was live whenever one of its disks was read."""
+        for label, disks in disks_read.items():
+            readings = [one for one in self.of["holdings"] if one["label"] == label]
+            if len(readings) >= disks:  # Otherwise the job began or ended meanwhile.
+                live = set.intersection(*(set(one["live"]) for one in readings))
+                held = Counter(number for one in readings for number in one["held"])
+                yield label, {number: held[number] for number in live}
 
     def comparable(self, text):
         return without_nonces(text) if self.plan["nonces"] == "random" else text
@@ -139,6 +149,12 @@ def two_copies(job):
             yield f"done, and on no disk: {audit['on_none'][:3]}"
 
 
+def two_copies_at_rest(job):
+    for label, copies in job.copies_at_rest.items():
+        if few := {number: count for number, count in copies.items() if count < 2}:
+            yield f"at {label}, {len(few)} extents had under two copies: {str(few)[:200]}"
+
+
 def fencing(job):
     for run, end in job.ended.items():
         if end["harm"] == "overtaken" and end["status"] == 0:
@@ -179,6 +195,7 @@ PROMISES = [
     resume_skips,
     ledger_only_grows,
     two_copies,
+    two_copies_at_rest,
     fencing,
     bounded_window,
     progress,
@@ -194,10 +211,11 @@ def judge(events, *, logs_lost=False):
     violations = [Violation("recovery", "", e["text"]) for e in others if e["kind"] == "trouble"]
     counts = Counter(f"fault: {event['name']}" for event in others if event["kind"] == "fault")
     counts["faults"] = counts.total()
+    disks_read = Counter(event["label"] for event in others if event["kind"] == "disk read")
     for name, own in sorted(by_job.items()):
         if not any(event["kind"] == "job" for event in own):
             continue  # The driver was stopped during the oracle's run.
-        job = JobHistory(own)
+        job = JobHistory(own, disks_read)
         for promise in PROMISES:
             violations += [Violation(promise.__name__, name, text) for text in promise(job)][:3]
         if job.untraced and not logs_lost:
@@ -222,4 +240,6 @@ def _count(job):
         "tasks done": sum(len(batch["done"]) for batch in job.batches),
         "tasks skipped": sum((end["report"] or {}).get("skipped", 0) for end in job.ended.values()),
         "extents audited": sum(audit["extents"] for audit in job.of["audit"]),
+        "extents audited at rest": sum(map(len, job.copies_at_rest.values())),
+        "jobs whose end was not seen": bool(job.of["unwatched"]),
     }

@@ -28,11 +28,12 @@ class Heads:
         threading.Thread(target=self._loop.run_forever, daemon=True).start()
         self._client = HeadClient(Cluster(Path(folder)))
 
-    def job_id(self, name):
+    def job_ids(self):
+        """Return the unfinished jobs' ids, by name."""
         answers = self._await(self._client.ask_all(Survey(nodes=False), _ANSWER_SECONDS / 2)) or {}
         overviews = [answer for answer in answers.values() if isinstance(answer, Overview)]
-        jobs = [view.job for overview in overviews for view in overview.jobs or []]
-        return next((job.id for job in jobs if job.name == name), None)
+        lists = [overview.jobs for overview in overviews if overview.jobs is not None]
+        return {view.job.name: view.job.id for one in lists for view in one} if lists else None
 
     def read(self, job_id):
         return self._await(self._client.read(job_id))
@@ -59,7 +60,7 @@ class LedgerWatch:
     def read(self):
         """Return the ledger's batches, or None if it can't be read just now."""
         with self._lock:
-            self.id = self.id or self._heads.job_id(self._job)
+            self.id = self.id or (self._heads.job_ids() or {}).get(self._job)
             asked = time.time()
             entries = self._heads.read(self.id) if self.id else None
             if entries is None:
@@ -106,6 +107,21 @@ class LedgerWatch:
 
     def _count(self, disks, extent):
         return sum(_holds(Path(disk, "packs-1", self.id), extent) for disk in disks)
+
+
+def note_holdings(heads, history, label, disk):
+    """Note which of all that is done and live is intact on one disk. Return whether it could."""
+    ids = heads.job_ids()
+    ledgers = {name: heads.read(job_id) for name, job_id in (ids or {}).items()}
+    if ids is None or None in ledgers.values():
+        return False
+    for name, entries in ledgers.items():
+        live = _live_extents(read_batches(entries))
+        folder = Path(disk, "packs-1", ids[name])
+        held = [number for number, extent in live.items() if _holds(folder, extent)]
+        history.note("holdings", job=name, label=label, live=list(live), held=held)
+    history.note("disk read", label=label)
+    return True
 
 
 def _describe(batch):

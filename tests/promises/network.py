@@ -4,9 +4,13 @@ This process first leaves the real network and mount table, so nothing here can 
 Without the right to do that, everything shares loopback, and there are no partitions.
 """
 
+import contextlib
 import ctypes
+import os
 import subprocess
 from pathlib import Path
+
+import psutil
 
 _NEW_MOUNTS, _NEW_NETWORK = 0x20000, 0x40000000
 _SUBNET = "198.18.0"
@@ -70,6 +74,25 @@ class PrivateNetwork:
 
     def heal(self, pairs):
         self.cut(pairs, "delete")
+
+    @contextlib.contextmanager
+    def unplugged(self, addresses):
+        """Drop all that these machines send, even the resets for their dead processes."""
+        for address in addresses:
+            _shell(f"ip rule add pref 8 from {address} blackhole")
+        yield
+        for address in addresses:
+            _shell(f"ip rule delete pref 8 from {address} blackhole")
+
+    def processes(self, addresses):
+        """Return all that run on these machines, orphans included."""
+        spaces = {(self._folder / one.rpartition(".")[2]).stat().st_ino for one in addresses}
+        found = []
+        for pid in psutil.pids():
+            with contextlib.suppress(OSError, psutil.Error):
+                if os.stat(f"/proc/{pid}/ns/net").st_ino in spaces:
+                    found.append(psutil.Process(pid))
+        return found
 
     def mount_small_disk(self, folder, size):
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "small", folder], check=True)

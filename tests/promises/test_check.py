@@ -8,38 +8,40 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.get_etcd import get_etcd
+from tests.promises.drives import can_cut_power
 from tests.promises.faults import stop_script
 from tests.promises.history import History, read_events
 from tests.promises.jobs import Job, Load
 from tests.promises.judge import PROMISES, judge
+from tests.promises.ledgers import note_holdings
+from tests.promises.network import can_isolate
 from tests.support.commands import Command, wait_until
 
-SMALL = [
-    "--users",
-    "2",
-    "--calls",
-    "250",
-    "--nodes",
-    "3",
-    "--slots",
-    "2",
-    "--longest",
-    "2",
-    "--gap",
-    "1",
-]
+SMALL = "--users 2 --calls 250 --nodes 3 --slots 2 --longest 2 --gap 1"
 NODE_FAULTS = "kill_worker kill_template kill_node pause_node wipe_node old_node_disk corrupt_node"
 OTHER_FAULTS = "kill_master move_script overtake_script wipe_head pause_head"
 NETWORK_FAULTS = "partition one_way_partition cut_node_from_peers fill_disks"
+POWER_FAULTS = "cut_script_power cut_all_power lose_script_machine"
 
 
-@pytest.mark.parametrize(
-    ("heads", "faults"), [(1, NODE_FAULTS), (3, f"{OTHER_FAULTS} {NETWORK_FAULTS}")], ids=["1", "3"]
-)
-def test_the_promises_hold_under_faults(heads, faults, tmp_path):
-    if heads > 1 and get_etcd() is None:
+def test_the_promises_hold_while_nodes_fail(tmp_path):
+    check(tmp_path, NODE_FAULTS, "--heads", 1)
+
+
+def test_the_promises_hold_while_scripts_heads_and_links_fail(tmp_path):
+    if get_etcd() is None:
         pytest.skip("etcd is not installed, and could not be fetched")
-    words = [sys.executable, "-m", "tests.promises", *SMALL, "--heads", heads, "--folder", tmp_path]
+    check(tmp_path, f"{OTHER_FAULTS} {NETWORK_FAULTS}", "--heads", 3)
+
+
+def test_the_promises_hold_through_losses_of_power(tmp_path):
+    if not (can_isolate() and can_cut_power(tmp_path / "probe")):
+        pytest.skip("this user cannot mount an ext4 image")
+    check(tmp_path, POWER_FAULTS, "--heads", 1, "--power", "ext4", "--lanes", 1, "--gap", 2)
+
+
+def check(folder, faults, *options):
+    words = [sys.executable, "-m", "tests.promises", *SMALL.split(), *options, "--folder", folder]
     words += ["--faults", len(faults.split()), "--only", *faults.split()]
     with Command(words, folder=Path(__file__).parents[2]) as check:
         try:
@@ -61,6 +63,8 @@ def events(cluster, tmp_path_factory):
     disks = [node["data_dir"] for node in cluster.status()["nodes"]]
     wait_until(lambda: job.ledger.audit(disks, []), "an audit")
     stop_script(job)
+    for disk in disks:
+        assert note_holdings(load.heads, history, "rest", disk)
     job.drive()
     load.close()
     return read_events(history.folder)
@@ -114,6 +118,11 @@ def submit_everything_at_once(events):
     events.insert(0, last(events, "ledger") | {"length": 0, "batches": []})
 
 
+def empty_all_disks_but_one(events):
+    for event in [event for event in events if event["kind"] == "holdings"][1:]:
+        event["held"] = []
+
+
 DOCTORS = {
     "stale value": ("sequential_values", edit("sync", "text", lambda t: t.replace(":", ":0"))),
     "lost line": ("sequential_output", edit("ended", "stdout", lambda t: t.partition("\n")[2])),
@@ -132,6 +141,7 @@ DOCTORS = {
     "old master appends": ("ledger_only_grows", add_batch(epoch=0)),
     "done at one copy": ("two_copies", edit("audit", "never_on_two", lambda _: ["an extent"])),
     "early free": ("two_copies", edit("audit", "on_none", lambda _: ["an extent"])),
+    "not synced": ("two_copies_at_rest", empty_all_disks_but_one),
     "old script finishes": ("fencing", edit("ended", "harm", lambda _: "overtaken")),
     "no throttle": ("bounded_window", submit_everything_at_once),
     "needless stop": ("progress", edit("ended", "harm", lambda _: "", run=1)),
@@ -144,6 +154,7 @@ def test_an_honest_history_passes(events):
     assert violations == []
     assert counts["tasks skipped"] >= 150
     assert counts["extents audited"] > 0
+    assert counts["extents audited at rest"] > 0
 
 
 @pytest.mark.parametrize("name", DOCTORS)

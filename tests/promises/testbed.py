@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from collections import deque
 from pathlib import Path
@@ -69,6 +70,7 @@ class Member:
         self.drive.mkdir(parents=True)
         self.disk, self.old_disk = self.drive / "data", testbed.folder / "drives" / f"{name}.old"
         self.small = False
+        self.volume = None  #: What is mounted on the drive, if it can lose power.
         self._popen = None
 
     def start(self):
@@ -91,13 +93,25 @@ class Member:
     def family(self):
         return [self.process, *descendants(self.process)]
 
+    def settle(self):
+        """Keep what was done to the disk from outside from being undone by a loss of power."""
+        if self.volume:
+            subprocess.run(["sync", "--file-system", self.drive], check=True)
+
+    @property
+    def running(self):
+        return self._popen.poll() is None
+
+    def check_alive(self):
+        if not self.running:
+            text = f"{self.name} ended by itself, with status {self._popen.returncode}"
+            self._testbed.history.note("trouble", text=text)
+
     def kill(self, *, alone=False):
         """`kill -9`. With `alone`, its children have to notice by themselves."""
         if self._popen is None:
             return
-        if self._popen.poll() is not None:
-            text = f"{self.name} ended by itself, with status {self._popen.returncode}"
-            self._testbed.history.note("trouble", text=text)
+        self.check_alive()
         send([self.process] if alone else self.family(), signal.SIGKILL)
         self.wait()
 
@@ -109,7 +123,7 @@ class Member:
 class Testbed:
     __test__ = False
 
-    def __init__(self, folder, history, network, heads, nodes, slots):
+    def __init__(self, folder, history, network, heads, nodes, slots, drives=None):
         self.folder, self.history, self.network, self.slots = Path(folder), history, network, slots
         self.cluster = self.folder / "cluster"
         self.heads = [Member(self, "head", f"head{number}") for number in range(heads)]
@@ -117,10 +131,21 @@ class Testbed:
         self.script_address, self.script_prefix = network.add_machine()
         self.lost_disks = deque()  #: The last few, as they were when they were lost.
         self._numbers = itertools.count(nodes)
+        self.drives = drives
+        self.local_disks = self.folder / "local"  #: Of scripts' machines.
         if network.isolated:
-            for node in self.nodes[::2]:
-                network.mount_small_disk(node.drive, SMALL_DISK_BYTES)
-                node.small = True
+            # With the home elsewhere, files are stashed at the top of their own file system.
+            for place in self.local_disks, self.folder / "work":
+                place.mkdir()
+                network.mount_small_disk(place, SMALL_DISK_BYTES)
+        self.disks_mounted = threading.Lock()  #: Held to read the disks, or to mount one anew.
+        for member in self.members:
+            member.small = network.isolated and member in self.nodes[::2]
+            if drives:
+                size = SMALL_DISK_BYTES if member.small else 8 * SMALL_DISK_BYTES
+                member.volume = drives.mount(member.drive, size)
+            elif member.small:
+                network.mount_small_disk(member.drive, SMALL_DISK_BYTES)
 
     @property
     def members(self):
@@ -171,5 +196,6 @@ class Testbed:
         """Put a new node, with a new name and an empty disk, where one was lost for good."""
         shutil.rmtree(node.disk, ignore_errors=True)
         shutil.rmtree(node.old_disk, ignore_errors=True)
+        node.settle()
         node.name = f"node{next(self._numbers)}"
         node.start()
