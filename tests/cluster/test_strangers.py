@@ -1,9 +1,12 @@
 """A peer that is not one of ours is refused by name, and the head carries on."""
 
 import asyncio
+import os
+import re
 import shutil
 import socket
 import ssl
+import sys
 
 import pytest
 
@@ -11,10 +14,11 @@ from tessel.wire import connection
 from tessel.wire import heads as wire
 from tessel.wire.certificates import make_certificates
 from tessel.wire.cluster import LOOPBACK, Cluster
-from tessel.wire.framing import MAX_FRAME_BYTES
-from tessel.wire.tls import client_context
+from tessel.wire.framing import MAX_FRAME_BYTES, Message, ProtocolError
+from tessel.wire.tls import AUTHORITY, client_context
 from tests.cluster.heads import Heads, refusal, until, with_client
 from tests.support.commands import wait_until
+from tests.support.scripts import write_files
 
 
 @pytest.fixture(scope="module")
@@ -89,6 +93,7 @@ def test_a_bad_frame_from_a_holder_of_the_key(plain, frame, complaint):
         peer = await connection.connect(address, credentials, wire.FromHead, lambda _: None)
         peer._transport.write(frame)
         await until(lambda: peer.closed)
+        assert complaint in str(peer.error)
 
     asyncio.run(send())
     assert_logged_and_carries_on(plain, complaint)
@@ -98,7 +103,50 @@ def test_certificates_of_another_cluster(encrypted, tmp_path):
     cluster = copy_of(encrypted, tmp_path)
     make_certificates(cluster.tls_folder, [LOOPBACK])
     assert "certificate is not from this cluster" in refusal("status", "--cluster", cluster.path)
-    assert encrypted.state(0).ready
+    assert_logged_and_carries_on(encrypted, "refused 127.0.0.1: the peer broke off the TLS")
+
+
+def test_a_client_whose_certificate_is_another_clusters(encrypted, tmp_path):
+    cluster = copy_of(encrypted, tmp_path)
+    make_certificates(cluster.tls_folder, [LOOPBACK])
+    shutil.copy(encrypted.cluster.tls_folder / AUTHORITY, cluster.tls_folder)
+    assert "certificate" in refusal("status", "--cluster", cluster.path)
+    assert_logged_and_carries_on(encrypted, "certificate is not from this cluster")
+
+
+def test_only_one_end_uses_tls(plain, encrypted):
+    async def dial(heads, other):
+        address, credentials = heads.cluster.head_addresses()[0], other.cluster.credentials()
+        await connection.connect(address, credentials, wire.FromHead, lambda _: None)
+
+    for pair in (plain, encrypted), (encrypted, plain):
+        with pytest.raises(ProtocolError, match="only one of us uses TLS"):
+            asyncio.run(dial(*pair))
+        assert_logged_and_carries_on(pair[0], "only one of us uses TLS")
+
+
+def test_a_head_that_cannot_read_our_questions_is_named(plain):
+    class Novelty(Message):
+        pass
+
+    with pytest.raises(ConnectionError, match=r"refused what we sent.*Novelty"):
+        plain.run(lambda client: client.ask(Novelty()))
+
+
+def test_a_master_whose_frames_the_nodes_refuse_stops(cluster, tmp_path):
+    patch = """
+        import sys
+        if "tessel.master" in sys.orig_argv:
+            from tessel.wire import nodes
+            nodes.Open = lambda pack, partner, Open=nodes.Open: Open("a pack", partner)
+    """
+    script = "import tessel\nprint(tessel.sync(tessel.task(lambda: 1)()))"
+    write_files(tmp_path, {"patch/sitecustomize.py": patch, "work/script.py": script})
+    path = os.pathsep.join([str(tmp_path / "patch"), *sys.path[1:]])
+    stopped = cluster.runner.run(tmp_path / "work", env={"PYTHONPATH": path})
+    assert stopped.status == 1
+    assert re.search(r"cannot work with node \S+: .*malformed frame", stopped.stderr), str(stopped)
+    assert cluster.runner.run(tmp_path / "work").stdout == "1\n"
 
 
 @pytest.mark.parametrize("door", ["port", "etcd_client_port", "etcd_peer_port"])

@@ -16,8 +16,9 @@ from tessel.records.checked import CheckedStore
 from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
 from tessel.wire import heads as wire
-from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, SiteEtcd, sync_folder
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, SiteEtcd
 from tessel.wire.connection import listen
+from tessel.wire.durable import sync_path
 
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
@@ -29,7 +30,7 @@ def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
     """Serve until SIGTERM."""
     if lock(data_dir / "head.lock") is None:
         raise ClusterError(f"another head is using {data_dir}")
-    sync_folder(data_dir.parent)
+    sync_path(data_dir.parent)
     uvloop.run(_serve(cluster, plan, data_dir))
 
 

@@ -135,7 +135,7 @@ class MasterProcess:
             )
 
         self._dialer = Dialer(
-            credentials, attach, self, lambda text: self.to_script(script.Notice(text))
+            credentials, attach, self, lambda text: self.to_script(script.Notice(text)), self._stop
         )
         self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)

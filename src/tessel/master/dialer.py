@@ -1,10 +1,11 @@
 """Keeping a connection to every node that the heads list."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable, Collection
 from typing import Protocol
 
-from tessel.master.hosts import Host
+from tessel.master.hosts import Halt, Host
 from tessel.wire.connection import Connection, Credentials, connect
 from tessel.wire.framing import Address, ProtocolError
 from tessel.wire.heads import Member
@@ -12,6 +13,7 @@ from tessel.wire.nodes import Attach, Attached, Discard, FromNode
 
 _REDIAL_SECONDS = 0.5
 _DISCARD_SECONDS = 2.0
+_MAX_REFUSALS = 3  # One may be a network's damage.
 _DIALS_AT_ONCE, _DIAL_SECONDS = 16, 0.04  # Or the first task would wait for every handshake.
 
 
@@ -30,13 +32,14 @@ class Dialer:
         attach: Callable[[str], Attach],
         listener: Listener,
         notify: Callable[[str], None],
+        halt: Callable[[Halt], None] = lambda reason: None,
     ) -> None:
         self._credentials, self._attach = credentials, attach
-        self._listener, self._notify = listener, notify
+        self._listener, self._notify, self._halt = listener, notify, halt
         self._members: dict[str, Member] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._connections: dict[str, tuple[Address, Connection]] = {}
-        self._refused: set[str] = set()
+        self._refusals: Counter[Address] = Counter()
         self._favoured: Collection[str] = ()
         self._pacing = False
 
@@ -72,16 +75,26 @@ class Dialer:
     async def _keep_connected(self, name: str) -> None:
         while member := self._members.get(name):
             try:
-                await self._converse(member)
+                if self._refusals[member.address] < _MAX_REFUSALS:
+                    await self._converse(member)
             except ProtocolError as error:
-                if name not in self._refused:
-                    self._refused.add(name)
-                    self._notify(f"node {name} is refused: {error}")
+                self._on_refusal(member, f"cannot work with node {name}: {error}")
             except OSError:
                 pass
             if name in self._members:
                 await asyncio.sleep(_REDIAL_SECONDS)
+            if name not in self._members:
+                del self._refusals[member.address]  # It may return at the same one.
         del self._tasks[name]
+
+    def _on_refusal(self, member: Member, reason: str) -> None:
+        self._refusals[member.address] += 1
+        if self._refusals[member.address] < _MAX_REFUSALS:
+            return
+        if sum(self._refusals[m.address] < _MAX_REFUSALS for m in self._members.values()) >= 2:
+            self._notify(reason)
+        else:
+            self._halt(Halt(f"{reason}. Every machine must run the same release of Tessel."))
 
     async def _converse(self, member: Member) -> None:
         closed = asyncio.Event()
@@ -106,5 +119,7 @@ class Dialer:
             self._connections[member.name] = member.address, connection
             connection.send(self._attach(member.name))
 
-        await connect(member.address, self._credentials, FromNode, opened)
+        connection = await connect(member.address, self._credentials, FromNode, opened)
         await closed.wait()
+        if isinstance(connection.error, ProtocolError):
+            raise connection.error

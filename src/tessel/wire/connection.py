@@ -3,10 +3,13 @@
 A network connection starts with a fixed-size exchange in which each end proves that it holds the
 cluster key. Nothing is decoded before that. After it, both ends send a keep-alive every second and
 close the connection when the other has been silent too long, so an owner learns of a dead, paused
-or cut-off peer in one way: `on_close`.
+or cut-off peer in one way: `on_close`. An end that cannot read a frame says why before it closes,
+so both owners then find a ProtocolError in `error`.
 """
 
 import asyncio
+import contextlib
+import functools
 import hmac
 import logging
 import os
@@ -14,13 +17,13 @@ import socket
 import ssl
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, ClassVar, cast
 
 from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 KEEP_ALIVE_SECONDS = 1.0
 SILENCE_LIMIT_BEATS = 5
 CONNECT_SECONDS = 5.0
@@ -29,8 +32,10 @@ _MAGIC = b"TESSEL"
 _NONCE_BYTES = 24
 _GREETING_BYTES = len(_MAGIC) + 2 + _NONCE_BYTES
 _HANDSHAKE_BYTES = _GREETING_BYTES + 32
+_LOG_SECONDS = 60  # A refused member keeps trying.
 
 log = logging.getLogger(__name__)
+_tasks: set[asyncio.Task[None]] = set()
 
 
 @dataclass(frozen=True)
@@ -44,6 +49,10 @@ class Credentials:
 
 class KeepAlive(Message):
     pass
+
+
+class Refusal(Message):
+    reason: str
 
 
 class Connection(asyncio.Protocol):
@@ -62,7 +71,7 @@ class Connection(asyncio.Protocol):
         self.error: Exception | None = None  #: Why it closed, if not in the ordinary way.
         self.opened = asyncio.Event()  #: Set when the handshake has ended, well or badly.
         self._on_open = on_open
-        self._reader = FrameReader(expected | KeepAlive)
+        self._reader = FrameReader(expected | KeepAlive | Refusal)
         self._key, self._role = key, role
         self._greeting = _MAGIC + PROTOCOL_VERSION.to_bytes(2) + os.urandom(_NONCE_BYTES)
         self._handshake = None if key is None else bytearray()
@@ -117,6 +126,8 @@ class Connection(asyncio.Protocol):
             self._loop.call_later(KEEP_ALIVE_SECONDS, self._beat)
 
     def data_received(self, data: bytes) -> None:
+        if self.error:
+            return
         try:
             if self._handshake is not None:
                 data = self._shake_hands(self._handshake, data)
@@ -124,11 +135,12 @@ class Connection(asyncio.Protocol):
                     return
             self._silent_beats = 0
             for message in self._reader.feed(data):
-                if not self.closed and type(message) is not KeepAlive:
+                if type(message) is Refusal:
+                    self.abort(ProtocolError(f"the peer refused what we sent: {message.reason}"))
+                elif not self.closed and type(message) is not KeepAlive:
                     self.on_message(message)
         except ProtocolError as error:
-            log.warning("refused %s: %s", self.peer, error)
-            self.abort(error)
+            self._refuse(error)
         except Exception as error:
             # A transport would only close quietly. This is a bug, and the loop's owner decides.
             self._loop.call_exception_handler({"message": "handler failed", "exception": error})
@@ -145,6 +157,17 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self._writable.set()
+
+    def _refuse(self, error: ProtocolError) -> None:
+        _log_refusal(self.peer, str(error))
+        if self._handshake is not None or self._key is None:
+            self.abort(error)
+            return
+        self.send(Refusal(str(error)[:1000]))
+        self.flush()
+        self.closed, self.error = True, error
+        # The peer hangs up when it reads that. Closing first, with data unread, could destroy it.
+        self._loop.call_later(KEEP_ALIVE_SECONDS, self._transport.abort)
 
     def _open(self) -> None:
         if self._key is not None:
@@ -214,15 +237,20 @@ async def connect(
     address: Address, credentials: Credentials, expected: Any, on_open: OnOpen
 ) -> Connection:
     """Connect to a member. Raises OSError if it is out of reach, ProtocolError if it is foreign."""
-    async with asyncio.timeout(CONNECT_SECONDS):
-        _, connection = await asyncio.get_running_loop().create_connection(
-            lambda: Connection(expected, on_open, credentials.key, b"client"),
-            *address,
-            ssl=credentials.client_tls,
-        )
+    try:
+        async with asyncio.timeout(CONNECT_SECONDS):
+            _, connection = await asyncio.get_running_loop().create_connection(
+                lambda: Connection(expected, on_open, credentials.key, b"client"),
+                *address,
+                ssl=credentials.client_tls,
+            )
+    except ssl.SSLError as error:
+        raise ProtocolError(_explain_tls(error)) from error
     await connection.opened.wait()
     if isinstance(connection.error, ProtocolError):
         raise connection.error
+    if isinstance(connection.error, ssl.SSLError):  # Our certificate is checked after its own.
+        raise ProtocolError("the peer does not accept our TLS certificate")
     if connection.closed:
         raise ConnectionError(f"{address[0]}:{address[1]} closed the connection")
     return connection
@@ -230,15 +258,60 @@ async def connect(
 
 async def listen(
     address: Address, credentials: Credentials, expected: Any, on_open: OnOpen
-) -> tuple[asyncio.Server, int]:
-    """Accept members that hold the key. Port 0 means any free one; the port is returned."""
-    server = await asyncio.get_running_loop().create_server(
-        lambda: Connection(expected, on_open, credentials.key, b"server"),
-        sock=socket.create_server(address),
-        ssl=credentials.server_tls,
-        backlog=4096,
-    )
-    return server, server.sockets[0].getsockname()[1]
+) -> tuple[asyncio.Task[None], int]:
+    """Accept members that hold the key, until the task is cancelled. Port 0 means any free one."""
+    loop, door = asyncio.get_running_loop(), socket.create_server(address, backlog=4096)
+    door.setblocking(False)
+
+    # An asyncio server would do this too, but it keeps failed TLS handshakes to itself.
+    async def admit(sock: socket.socket, peer: Address) -> None:
+        with sock, contextlib.suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            try:
+                await loop.connect_accepted_socket(
+                    lambda: Connection(expected, on_open, credentials.key, b"server"),
+                    sock.dup(),
+                    ssl=credentials.server_tls,
+                )
+            except OSError as error:
+                _log_refusal(peer, _explain_tls(error))
+                if isinstance(error, ssl.SSLError):
+                    sock.send(b"Tessel refuses this TLS handshake.\n")  # Or we would seem dead.
+
+    async def accept_forever() -> None:
+        with door:
+            while True:
+                try:
+                    _spawn(admit(*await loop.sock_accept(door)))
+                except OSError as error:
+                    log.warning("cannot accept a connection: %s", error)
+                    await asyncio.sleep(KEEP_ALIVE_SECONDS)
+
+    return _spawn(accept_forever()), door.getsockname()[1]
+
+
+def _spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    task = asyncio.create_task(work)
+    _tasks.add(task)
+    task.add_done_callback(_tasks.discard)
+    return task
+
+
+def _explain_tls(error: OSError) -> str:
+    if isinstance(error, ssl.SSLCertVerificationError):
+        return f"the peer's TLS certificate is not from this cluster ({error.verify_message})"
+    if isinstance(error, ssl.SSLError):
+        return f"the TLS handshake failed ({error.reason}); perhaps only one of us uses TLS"
+    return "the peer broke off the TLS handshake; its certificates may be another cluster's"
+
+
+def _log_refusal(peer: Any, reason: str) -> None:
+    _log_once(peer[0] if peer else "a local process", reason, time.monotonic() // _LOG_SECONDS)
+
+
+@functools.lru_cache(1024)
+def _log_once(host: str, reason: str, _period: float) -> None:
+    log.warning("refused %s: %s", host, reason)
 
 
 async def adopt(sock: socket.socket, expected: Any, on_open: OnOpen) -> Connection:

@@ -3,7 +3,6 @@
 import asyncio
 import itertools
 import random
-import ssl
 from collections.abc import Callable
 
 from tessel.wire import heads as wire
@@ -62,13 +61,13 @@ class HeadLink:
             try:
                 await self._connect()
             except (OSError, ProtocolError) as error:
-                self.foreign = isinstance(error, ProtocolError | ssl.SSLCertVerificationError)
-                self.problem = _explain(error)
+                self.foreign = isinstance(error, ProtocolError)
+                self.problem = str(error) or "it does not answer"
                 self._on_change(self)
                 delay = min(delay * 1.25, _LONGEST_RETRY_SECONDS)
             else:
                 await self._lost.wait()
-                delay = 10 * _FIRST_RETRY_SECONDS
+                delay = _LONGEST_RETRY_SECONDS if self.foreign else 10 * _FIRST_RETRY_SECONDS
             await asyncio.sleep(delay * random.uniform(0.5, 1))
 
     async def _connect(self) -> None:
@@ -82,25 +81,26 @@ class HeadLink:
             connection.close()
             return
         connection.on_message, connection.on_close = self._take, self._closed
-        self.connection, self.problem, self.foreign = connection, "", False
+        self.connection, self.problem = connection, ""
         self._lost.clear()
         self._on_change(self)
 
     def _closed(self) -> None:
-        self.connection, self.problem = None, "the connection was lost"
+        error = self.connection and self.connection.error
+        self.connection, self.foreign = None, isinstance(error, ProtocolError)
+        self.problem = str(error) if self.foreign else "the connection was lost"
         for number in list(self._waiting):
-            self._take(wire.Reply(number, wire.Unavailable(self.problem)))
+            self._answer(number, wire.Unavailable(self.problem))
         self._lost.set()
         self._on_change(self)
 
     def _take(self, message: wire.FromHead) -> None:
-        if type(message) is not wire.Reply:
+        self.foreign = False
+        if type(message) is wire.Reply:
+            self._answer(message.number, message.answer)
+        else:
             self._on_message(self, message)
-        elif not (waiting := self._waiting.pop(message.number)).done():
-            waiting.set_result(message.answer)
 
-
-def _explain(error: Exception) -> str:
-    if isinstance(error, ssl.SSLCertVerificationError):
-        return "the peer's TLS certificate is not from this cluster"
-    return str(error) or "it does not answer"
+    def _answer(self, number: int, answer: wire.Answer) -> None:
+        if not (waiting := self._waiting.pop(number)).done():
+            waiting.set_result(answer)
