@@ -3,6 +3,7 @@
 import getpass
 import json
 import os
+import re
 import signal
 import stat
 import sys
@@ -10,11 +11,15 @@ import sys
 import psutil
 import pytest
 
+from tessel.cli.choosing import matching
+from tessel.cli.survey import JobState, NodeState
+from tessel.cli.tables import show_nodes
+from tessel.launch.processes import log_tail
 from tessel.wire import heads as wire
 from tessel.wire.cluster import LOOPBACK, Cluster
 from tests.cluster.heads import is_alive, kill, members, refusal, until, with_client
 from tests.support.clusters import running_cluster
-from tests.support.commands import Command, tessel, wait_until
+from tests.support.commands import TESSEL, Command, tessel, wait_until
 
 
 def test_a_cluster_is_private_and_leaves_no_process(etcd, tmp_path):
@@ -97,6 +102,111 @@ def test_jobs_are_listed_and_discarded_by_their_owners(cluster):
     with pytest.raises(wire.Fenced, match="discarded"):
         with_client(Cluster(cluster.folder), lambda client: client.fence(theirs))
     assert "node0 joined" in tessel("logs", *where, "head0", "-n", 1000)
+    assert "discarded" in tessel("logs", *where, ours.id[:8])
+    assert "no log mentions it" in refusal("logs", *where, "node99")
+
+
+def test_a_stopped_job_shows_its_data_until_it_is_discarded(tmp_path):
+    def listed():
+        return {job["name"][-1]: job for job in json.loads(tessel("jobs", *where, "--json"))}
+
+    script = tmp_path / "study.py"
+    script.write_text(KEEP_AND_FAIL)
+    with running_cluster(tmp_path / "c") as cluster:
+        where = "--cluster", cluster.folder
+        for megabytes in 1, 2, 3:
+            with Command([TESSEL, "run", *where, script, megabytes]) as run:
+                assert run.wait() == 1
+        assert {name: job["stored_bytes"] // 10**6 for name, job in listed().items()} == {
+            "1": 2,
+            "2": 4,
+            "3": 6,
+        }
+        assert "3 jobs match" in refusal("discard", *where, "study.py")
+        assert "matches 'other'" in refusal("discard", *where, "study.py 1", "other")
+        assert "(2.0 MB)" in tessel("discard", *where, "study.py 1")
+        assert tessel("discard", *where, "--all").count("Discarded") == 2
+        wait_until(lambda: not list(cluster.folder.glob("data/node*/packs-*/*")), "the data to go")
+
+
+def test_discarding_a_job_leaves_its_files_and_removes_the_saved_originals(tmp_path):
+    (tmp_path / "input").write_text("a")
+    (tmp_path / "study.py").write_text(UPDATE_AND_FAIL)
+    env = {"TESSEL_HOME": str(tmp_path / "home")}
+    with Command([TESSEL, "run", "study.py"], folder=tmp_path, env=env) as run:
+        assert run.wait() == 1
+    assert list(tmp_path.glob("home/originals/*/*.log"))
+    tessel("discard", "study.py", env=env)
+    assert not list(tmp_path.glob("home/*/*"))
+    assert (tmp_path / "input").read_text() == "ab"
+
+
+UPDATE_AND_FAIL = """
+import tessel
+
+@tessel.task
+def append(path: tessel.ReadWriteFile):
+    with open(path, "a") as file:
+        file.write("b")
+
+append("input")
+tessel.barrier()
+raise KeyError
+"""
+KEEP_AND_FAIL = """
+import os, sys, tessel
+kept = tessel.task(lambda size: os.urandom(size))(int(sys.argv[1]) * 10**6)
+tessel.barrier()
+raise KeyError
+"""
+
+
+@pytest.mark.parametrize(
+    ("text", "exactly", "loosely"),
+    [
+        ("study.py", "ab", "ab"),
+        ("./study.py 1", "a", "a"),
+        ("my work/study.py", "b", "b"),
+        ("udy.py", "", "abc"),
+        ("10", "", "c"),
+        ("CCCC", "c", "c"),
+        ("named", "d", "d"),
+        ("", "", "abcd"),
+    ],
+)
+def test_a_job_to_remove_is_never_chosen_by_a_scrap_of_its_name(text, exactly, loosely):
+    names = "/x/study.py 1", "'/my work/study.py'", "/x/old_study.py 10 /y/study.py", "named"
+    jobs = [
+        JobState(i * 32, n, "", "stopped", 0, 0, "") for i, n in zip("abcd", names, strict=True)
+    ]
+    assert "".join(job.id[0] for job in matching(text, jobs)) == exactly
+    assert "".join(job.id[0] for job in matching(text, jobs, loosely=True)) == loosely
+
+
+@pytest.mark.parametrize("log", ["", "\n", "a1", "a1\n\nb\na2 a\n", "b\na1\na2"])
+@pytest.mark.parametrize("text", ["", "a", "z"])
+def test_a_log_is_read_from_its_end(tmp_path, log, text):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "node0.log").write_text(log)
+    for count in 1, 3, 9:
+        expected = [line for line in log.splitlines() if text in line][-count:]
+        assert log_tail(Cluster(tmp_path), "node0", count, text) == expected
+
+
+def test_a_large_cluster_lists_only_the_nodes_in_trouble(capsys):
+    nodes = [NodeState(f"n{i}", alive=i != 7, ready=i != 7, cores=64) for i in range(800)]
+    show_nodes(nodes, every=False)
+    _, row, total = capsys.readouterr().out.splitlines()
+    assert row.split()[:2] == ["n7", "down"]
+    assert total.startswith("800 nodes: 799 up, 1 down; 0 of 51,136 slots busy")
+
+
+def test_every_command_has_help():
+    names = re.findall(r"^  (\w+)", tessel("--help"), re.MULTILINE)
+    assert len(names) == 16
+    for name in names:
+        assert tessel(name, "-h").startswith(f"usage: tessel {name}")
+    assert re.fullmatch(r"tessel [\d.]+\w*\n", tessel("--version"))
 
 
 def test_a_member_that_cannot_start_says_why(tmp_path):
@@ -120,6 +230,14 @@ def test_a_member_that_cannot_start_says_why(tmp_path):
         (["init", "--head=a:7700", "--head=a:7701", "--head=b:7700"], "needed twice"),
         (["run", "--window", "lots", "script.py"], "is not a size"),
         (["run", "missing.py"], "there is no script"),
+        (["run", "--report", "/no/such/folder.json", __file__], "cannot write"),
+        (["run", "--trace", __file__, __file__], "would overwrite"),
+        (["up", "--memory", "200"], "is 200 bytes"),
+        (["up", "--slots", "0"], "not a number from 1 to 4096"),
+        (["up", "--hosts", "missing"], "cannot read the hosts file"),
+        (["discard"], "name the jobs"),
+        (["study.py"], "did you mean `tessel run study.py`"),
+        (["stauts"], "did you mean `tessel status`"),
     ],
 )
 def test_bad_input_is_named_and_makes_nothing(tmp_path, words, complaint):

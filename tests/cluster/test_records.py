@@ -147,7 +147,8 @@ def test_a_cancelled_master_is_told_and_its_job_can_be_resumed(heads, name):
 def test_a_node_is_told_to_delete_only_jobs_with_a_tombstone(heads, name):
     async def scenario(client):
         ended, live = [await client.open_job(name + n, "ann", fresh=False) for n in "12"]
-        status, told = wire.NodeStatus(1, 0, 0, [live.id, "0" * 32, ended.id]), []
+        status = wire.NodeStatus(1, 0, 0, dict.fromkeys([live.id, "0" * 32, ended.id], 1))
+        told = []
         member = wire.Member("holder", "machine", (LOOPBACK, 1), 1, 1)
         client.join(member, Path("data"), lambda: status, told.extend)
         await client.finish(ended)

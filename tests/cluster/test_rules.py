@@ -13,8 +13,7 @@ from tessel.head.return_rules import (
     should_stand_down,
     sponsors,
 )
-from tessel.launch.hosts import Machine, read_hosts
-from tessel.wire.cluster import Cluster, ClusterError
+from tessel.wire.cluster import Cluster
 from tessel.wire.heads import Member, Members, Presence, Standing
 from tessel.wire.membership import Membership
 from tessel.wire.sizes import parse_size
@@ -146,29 +145,3 @@ def test_sizes(text, size):
 def test_what_is_not_a_size_is_named(text):
     with pytest.raises(ValueError, match="is not a size"):
         parse_size(text)
-
-
-def test_hosts_files_as_people_write_them(tmp_path):
-    lines = [
-        "\ufeff# ours",
-        "",
-        " ann@big  Slots = 8 memory=2GB # fast",
-        "n[08-10]:4",
-        "pbs",
-        "PBS",
-    ]
-    (tmp_path / "hosts").write_bytes("\r\n".join([*lines, "10.0.0.1\t3", "plain"]).encode())
-    assert read_hosts(tmp_path / "hosts") == [
-        Machine("ann@big", 8, 2 * 10**9),
-        *(Machine(name, 4) for name in ("n08", "n09", "n10")),
-        Machine("pbs", 2),
-        Machine("10.0.0.1", 3),
-        Machine("plain"),
-    ]
-
-
-@pytest.mark.parametrize("line", ["-v", "a;b", "a slots=0", "a cores=2", "a b", "n[1-99999999]"])
-def test_a_bad_line_in_a_hosts_file_is_named(tmp_path, line):
-    (tmp_path / "hosts").write_text(f"good\n{line}\n")
-    with pytest.raises(ClusterError, match="hosts, line 2: "):
-        read_hosts(tmp_path / "hosts")

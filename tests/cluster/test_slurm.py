@@ -14,8 +14,8 @@ import psutil
 import pytest
 
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import LOOPBACK, Cluster
-from tests.cluster.heads import is_alive, with_client
+from tessel.wire.cluster import LOOPBACK
+from tests.cluster.heads import is_alive
 from tests.support.commands import TESSEL, Command, tessel, wait_until
 
 # Addresses as names, so that they resolve.
@@ -73,10 +73,10 @@ def run(*words):
 
 
 @contextlib.contextmanager
-def allocation(folder, machines):
+def allocation(folder, machines, then):
     """Run `tessel up --slurm` in a batch job, which is cancelled afterwards, as at its walltime."""
     log = folder.with_name(f"job-{machines}.log")
-    script = f"{TESSEL} up --slurm --cluster {folder} && sleep 600; echo ended"
+    script = f"{TESSEL} up --slurm --cluster {folder} && cd {folder.parent} && {then}; sleep 600"
     shape = f"--nodes={machines}", "--ntasks-per-node=2", "--mem=1000"
     job = run("sbatch", "--parsable", *shape, f"--output={log}", f"--wrap={script}")
     try:
@@ -88,24 +88,50 @@ def allocation(folder, machines):
         wait_until(lambda: not run("squeue", "-h"), "the job to end")
 
 
-def test_a_smaller_allocation_carries_on_from_a_larger(slurm, tmp_path):
-    async def append(client):
-        job = await client.open_job("job", "ann", fresh=False)
-        await client.append(job, job.length, b"run %d" % job.epoch)
-        return await client.read(job.id)
+STUDY = """
+import os, time, tessel
 
+@tessel.task
+def step(state: tessel.ReadWrite[list], year, folder):
+    while year == 5 and not os.path.exists(f"{folder}/go"):
+        time.sleep(0.05)
+    state.append(year)
+
+states = [[member] for member in range(3)]
+for year in range(10):
+    for state in states:
+        step(state, year, os.getcwd())
+    if year == 4:
+        tessel.barrier()
+        open("halfway", "w").close()
+print(tessel.sync(states))
+"""
+
+
+def test_a_smaller_allocation_carries_on_from_a_larger(slurm, tmp_path):
     folder = tmp_path / "cluster"
-    with allocation(folder, machines=3) as first:
+    (tmp_path / "study.py").write_text(STUDY)
+    study = f"{TESSEL} run --cluster {folder} --report report.json study.py > printed"
+    with allocation(folder, machines=3, then=study) as first:
         assert {(node["cores"], node["memory"]) for node in first["nodes"]} == {(2, 1000 * 2**20)}
-        assert with_client(Cluster(folder), append) == [b"run 1"]
+        wait_until((tmp_path / "halfway").exists, "half of the tasks to be done")
+        for command in "up --slurm", "down":  # Another allocation leaves this one alone.
+            words = TESSEL, *command.split(), "--cluster", folder
+            with Command(["srun", "--mem=100", *words]) as other:
+                assert other.wait() == 1
+                assert "is running in Slurm job 1" in other.stderr
         processes = [psutil.Process(one["pid"]) for one in first["heads"] + first["nodes"]]
     assert not any(map(is_alive, processes))
-    with allocation(folder, machines=2) as second:
+    (tmp_path / "go").touch()
+    with allocation(folder, machines=2, then=f"{study} && touch finished") as second:
         assert [node["data_dir"] for node in second["nodes"] if node["alive"]] == [
             node["data_dir"] for node in first["nodes"]
         ]
         assert sum(node["cores"] for node in second["nodes"]) == 4
-        assert with_client(Cluster(folder), append) == [b"run 1", b"run 2"]
+        wait_until((tmp_path / "finished").exists, "the script to finish")
+        assert (tmp_path / "printed").read_text() == f"{[[m, *range(10)] for m in range(3)]}\n"
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert (report["skipped"], report["executed"]) == (15, 15)
         processes = [psutil.Process(one["pid"]) for one in second["heads"] + second["nodes"]]
         tessel("down", "--cluster", folder)
         assert not any(map(is_alive, processes))

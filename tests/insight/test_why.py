@@ -9,7 +9,7 @@ import time
 import msgspec
 import pytest
 
-from tessel.cli.job_commands import all_jobs
+from tessel.cli.survey import all_jobs
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, tessel
 from tests.support.scripts import EMBEDDED, write_files
@@ -126,7 +126,7 @@ def await_limits(running, wanted, cluster=None):
     seen = {}
 
     def holds():
-        jobs = [job for job, _ in all_jobs(cluster and cluster.folder)]
+        jobs = all_jobs(cluster and cluster.folder)
         seen.update(msgspec.to_builtins(min(jobs, key=lambda job: job.opened, default={})))
         time.sleep(0.1)
         return seen.get("insight") and wanted(seen["insight"]["limits"])

@@ -1,14 +1,24 @@
 """The `tessel` command."""
 
+import os
+import signal
 import sys
 
 
 def main() -> None:
-    # `run` becomes the user's script, so it goes without typer, which is slow to import.
-    if sys.argv[1:2] == ["run"]:
-        from tessel.cli.run import run_script
+    from tessel.cli.app import parse
 
-        run_script(sys.argv[2:])
-    from tessel.cli.app import run_app
+    function, arguments = parse(sys.argv[1:])
+    try:
+        function(**arguments)
+    except KeyboardInterrupt:
+        sys.exit(128 + signal.SIGINT)
+    except BrokenPipeError:  # As in `tessel logs | head`.
+        os._exit(128 + signal.SIGPIPE)
+    except Exception as error:
+        from tessel.wire.cluster import ClusterError
+        from tessel.wire.heads import Fenced
 
-    run_app()
+        if not isinstance(error, ClusterError | Fenced | OSError):
+            raise
+        sys.exit(f"tessel: {error}")

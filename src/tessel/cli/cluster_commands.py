@@ -1,94 +1,105 @@
 """Commands that start, show and stop a cluster."""
 
+import sys
 from pathlib import Path
-from typing import Annotated
-
-import msgspec
-import typer
+from typing import Any
 
 from tessel.cli import options, tables
-from tessel.cli.survey import ask_heads, survey
-from tessel.cli.up import bring_up, drain_node
-from tessel.launch.hosts import MAX_MACHINES
-from tessel.launch.plans import Wishes, launcher_of
+from tessel.cli.changes import bring_up, drain_node
+from tessel.cli.options import command, flag, number, option
+from tessel.cli.survey import NodeState, ask_heads, survey, survey_all
+from tessel.launch.hosts import MAX_MACHINES, read_hosts
+from tessel.launch.plans import Wishes, launcher_of, site_etcd
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import Done, Recover
+from tessel.wire.wording import plural, some_of
 
 
-def up(
-    directory: options.Directory,
-    nodes: Annotated[
-        int | None, typer.Option(max=MAX_MACHINES, help="Default: one a machine, and at least 2.")
-    ] = None,
-    slots: options.Slots = None,
-    memory: options.Memory = None,
-    store_size: options.StoreSize = None,
-    heads: Annotated[
-        int | None, typer.Option(min=1, max=9, help="1, or 3 with etcd. Default: 3 with --hosts.")
-    ] = None,
-    hosts: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="Use these machines, over ssh.")
-    ] = None,
-    slurm: Annotated[bool, typer.Option("--slurm", help="Use this Slurm allocation.")] = False,
-    data: options.DataRoot = None,
-    tls: options.Tls = None,
-    etcd: options.EtcdUrls = None,
-    etcd_ca: options.EtcdAuthority = None,
-    etcd_cert: options.EtcdCertificate = None,
-    etcd_key: options.EtcdKey = None,
-) -> None:
-    """Start a cluster, or those of its members that are not running, and wait until it is ready."""
-    wishes = Wishes(
-        nodes=nodes,
-        slots=slots,
-        memory=memory,
-        store_size=store_size,
-        heads=heads,
-        tls=tls,
-        site_etcd=options.site_etcd(etcd, etcd_ca, etcd_cert, etcd_key),
-        data=None if data is None else str(data.absolute()),
-        hosts=hosts,
-        slurm=slurm,
-    )
+@command(
+    options.CLUSTER,
+    number("--nodes", among=range(MAX_MACHINES + 1), help="default: one a machine, at least 2"),
+    *options.NODE_SIZES,
+    number("--heads", among=range(1, 10), help="1, or 3 with etcd (default: 3 with --hosts)"),
+    option("--hosts", type=Path, metavar="FILE", help="use these machines, over ssh"),
+    flag("--slurm", "use this Slurm allocation"),
+    *options.FOUNDATION,
+)
+def up(directory: Path, hosts: Path | None, **given: Any) -> None:
+    """Start a cluster, or those of its members that are not running."""
+    site = site_etcd(*map(given.pop, ("etcd", "etcd_ca", "etcd_cert", "etcd_key")))
+    wishes = Wishes(hosts=read_hosts(hosts) if hosts else None, site_etcd=site, **given)
     cluster = Cluster(directory)
-    ready = [node for node in bring_up(cluster, wishes).nodes if node.ready]
-    print(f"{cluster.path} is ready: {len(ready)} nodes, {sum(n.cores for n in ready)} slots.")
-    if slots and not hosts and any(node.cores != slots for node in ready):
+    state, trouble = bring_up(cluster, wishes)
+    ready = [node for node in state.nodes if node.ready]
+    slots = sum(node.cores for node in ready)
+    print(f"{cluster.path} is ready: {plural(len(ready), 'node')}, {plural(slots, 'slot')}.")
+    _say_what_stays(cluster, wishes, ready)
+    if trouble:
+        sys.stdout.flush()
+        raise ClusterError(f"{trouble}\nMend them and run `tessel up`, or drain their nodes.")
+
+
+def _say_what_stays(cluster: Cluster, wishes: Wishes, ready: list[NodeState]) -> None:
+    plans = {plan.name: plan for plan in cluster.settings().nodes}
+    if any(
+        plans[node.name].slots not in (0, node.cores)
+        or plans[node.name].memory not in (0, node.memory)
+        for node in ready
+        if node.name in plans
+    ):
         print("Nodes that were running keep their sizes until `tessel down` and `tessel up`.")
+    listed = {machine.name for machine in wishes.hosts or []}
+    if listed and (left := [name for name in plans if plans[name].machine not in listed]):
+        print(f"Not in the hosts file, but kept until you `tessel drain` them: {some_of(left)}.")
 
 
-def down(directory: options.Directory) -> None:
-    """Stop a cluster. Its data stays, so unfinished jobs resume after the next `tessel up`."""
-    launcher_of(Cluster(directory)).stop()
+@command(options.CLUSTER)
+def down(directory: Path) -> None:
+    """Stop a cluster. Unfinished jobs resume after the next `tessel up`."""
+    cluster = Cluster(directory)
+    launcher_of(cluster).stop()
+    print(f"{cluster.path} is down. Its data is kept.")
 
 
-def status(directory: options.Directory, json: options.Json = False) -> None:
+@command(
+    options.CLUSTER_OR_EMBEDDED,
+    option("--all", dest="every", action="store_true", help="list every node of a large cluster"),
+    options.JSON,
+)
+def status(directory: Path | None, every: bool, json: bool) -> None:
     """Show a cluster's members and jobs."""
-    state = survey(Cluster(directory))
+    state = survey_all(directory)
     if json:
-        print(msgspec.json.format(msgspec.json.encode(state)).decode())
+        tables.show_json(state)
         return
-    tables.show_heads(state.heads)
-    print()
-    tables.show_nodes(state.nodes)
-    if state.knows_jobs:
+    if state.heads:
+        tables.show_heads(state.heads)
         print()
+    if state.nodes:
+        tables.show_nodes(state.nodes, every)
+        print()
+    if state.knows_jobs:
         tables.show_jobs(state.jobs)
+    else:
+        print("No head can list the jobs. `tessel up` starts the members that are down.")
 
 
-def drain(directory: options.Directory, node: str) -> None:
-    """Move a node's work and data to the others, then take it out of the cluster."""
+@command(option("node", metavar="NODE", help="as `tessel status` names it"), options.CLUSTER)
+def drain(directory: Path, node: str) -> None:
+    """Move a node's work and data to the others, then take it out."""
     drain_node(Cluster(directory), node)
+    print(f"{node} has left the cluster.")
 
 
-def recover(
-    directory: options.Directory,
-    only: Annotated[
-        str | None,
-        typer.Option("--from", metavar="HEAD", help="Carry on from this head's disk alone."),
-    ] = None,
-) -> None:
-    """Let etcd start without the heads that are lost. Records that only they had are lost too."""
+@command(
+    options.CLUSTER,
+    option("--from", dest="only", metavar="HEAD", help="carry on from this head's disk alone"),
+)
+def recover(directory: Path, only: str | None) -> None:
+    """Let etcd start without the heads that are lost.
+
+    Records that only they had are lost too.
+    """
     cluster = Cluster(directory)
     settings = cluster.settings()
     if not settings.runs_etcd:

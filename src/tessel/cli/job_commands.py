@@ -2,111 +2,106 @@
 
 import getpass
 from pathlib import Path
-from typing import Annotated
-
-import msgspec
-import typer
 
 from tessel.cli import options, tables
-from tessel.cli.survey import JobState, ask_any_head, survey
-from tessel.launch import embedded, processes
+from tessel.cli.choosing import JOB_HELP, matching, only_one, running_first
+from tessel.cli.options import command, flag, number, option
+from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, survey
+from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import CancelJob
+from tessel.wire.sizes import format_size
 from tessel.wire.wording import harmless
 
-Job = Annotated[str, typer.Argument(metavar="JOB", help="Its name, or the start of its id.")]
-AnyUser = Annotated[bool, typer.Option("--any-user", help="Allow another user's job.")]
+_ANY_USER = flag("--any-user", "allow another user's job")
 
 
-def jobs(directory: options.OptionalDirectory = None, json: options.Json = False) -> None:
+@command(options.CLUSTER_OR_EMBEDDED, options.JSON)
+def jobs(directory: Path | None, json: bool) -> None:
     """List the unfinished jobs."""
-    found = [job for job, _ in all_jobs(directory)]
-    if json:
-        print(msgspec.json.format(msgspec.json.encode(found)).decode())
-    else:
-        tables.show_jobs(found)
+    (tables.show_json if json else tables.show_jobs)(all_jobs(directory))
 
 
-def cancel(
-    job: Job, directory: options.OptionalDirectory = None, any_user: AnyUser = False
-) -> None:
+@command(option("job", metavar="JOB", help=JOB_HELP), options.CLUSTER_OR_EMBEDDED, _ANY_USER)
+def cancel(job: str, directory: Path | None, any_user: bool) -> None:
     """Stop a job. What is done is kept, and the same command resumes it."""
-    found, cluster = _own_job(job, directory, any_user)
+    found = only_one(job, running_first(matching(job, all_jobs(directory))))
+    _check_owner(found, any_user)
     if directory is not None or found.state == "running":
-        ask_any_head(cluster, CancelJob(found.id, found.epoch, discard=False))
-    print(f"Cancelled {found.id[: tables.SHORT_ID]}. `tessel discard` removes its data.")
+        ask_any_head(Cluster(Path(found.cluster)), CancelJob(found.id, found.epoch, discard=False))
+    print(f"Cancelled {found.id[:SHORT_ID]}. `tessel discard` removes its data.")
 
 
-def discard(
-    job: Job, directory: options.OptionalDirectory = None, any_user: AnyUser = False
-) -> None:
-    """Remove a job that is not running, and all its data. It can no longer be resumed."""
-    found, cluster = _own_job(job, directory, any_user)
-    if found.state == "running":
-        raise ClusterError("the job is running; stop it first with `tessel cancel`")
-    if directory is None:
-        embedded.discard_stopped(cluster.path)
-    else:
-        ask_any_head(cluster, CancelJob(found.id, found.epoch, discard=True))
-    print(f"Discarded {found.id[: tables.SHORT_ID]}.")
+@command(
+    option("names", nargs="*", metavar="JOB", help=JOB_HELP),
+    options.CLUSTER_OR_EMBEDDED,
+    option("--all", dest="every", action="store_true", help="all your jobs that are not running"),
+    _ANY_USER,
+)
+def discard(names: list[str], directory: Path | None, every: bool, any_user: bool) -> None:
+    """Remove stopped jobs and their data. They can no longer be resumed."""
+    from tessel.script.files import journal
+
+    if bool(names) == every:
+        raise ClusterError("name the jobs to discard, or give --all")
+    known = all_jobs(directory)
+    chosen = {job.id: job for job in (only_one(name, matching(name, known)) for name in names)}
+    if every:
+        own = [job for job in known if job.user == getpass.getuser()]
+        chosen = {job.id: job for job in own if job.state != "running"}
+    for job in chosen.values():  # Every check comes before the first removal.
+        _check_owner(job, any_user)
+        if job.state == "running":
+            raise ClusterError(f"{job.id[:SHORT_ID]} is running; stop it with `tessel cancel`")
+    for job in chosen.values():
+        if directory is None:
+            embedded.discard_stopped(Path(job.cluster))
+        else:
+            ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
+        journal.forget(f"{job.name} {job.cluster}", job.id)  # Its copies of overwritten inputs.
+        size = format_size(job.stored_bytes)
+        print(f"Discarded {job.id[:SHORT_ID]} ({size}): {harmless(job.name)}")
+    if not chosen:
+        print("You have no stopped jobs.")
 
 
-def logs(
-    subject: Annotated[
-        str | None, typer.Argument(metavar="[MEMBER|JOB]", help="Default: every member.")
-    ] = None,
-    directory: options.OptionalDirectory = None,
-    lines: Annotated[int, typer.Option("--lines", "-n", min=1, help="For each member.")] = 30,
-) -> None:
+def _check_owner(job: JobState, any_user: bool) -> None:
+    if job.user != getpass.getuser() and not any_user:
+        owner = repr(job.user) if job.user else "an unknown user"
+        raise ClusterError(f"{job.id[:SHORT_ID]} belongs to {owner}; add --any-user if you mean it")
+
+
+@command(
+    option(
+        "subject",
+        nargs="?",
+        default="",
+        metavar="MEMBER|JOB|TEXT",
+        help="one member's log, or the lines that mention a job or hold this text",
+    ),
+    options.CLUSTER_OR_EMBEDDED,
+    number("-n", "--lines", among=range(1, 10**9), default=30, help="of each log (default: 30)"),
+)
+def logs(subject: str, directory: Path | None, lines: int) -> None:
     """Show the end of the members' logs, or what they say about one job."""
     mention = ""
-    if directory is not None:
-        cluster = Cluster(directory)
-    elif subject is not None:
-        cluster = _own_job(subject, None, any_user=True)[1]
-    else:
-        raise ClusterError("name a cluster with --cluster, or a job from `tessel jobs`")
+    if directory is None:
+        if not subject:
+            raise ClusterError("name a cluster with --cluster, or a job from `tessel jobs`")
+        directory = Path(only_one(subject, matching(subject, all_jobs(None), loosely=True)).cluster)
+        subject = ""  # All that an embedded cluster does is for its one job.
+    cluster = Cluster(directory)
     names = list(cluster.settings().members)
     if subject in names:
         names = [subject]
-    elif subject is not None and directory is not None:
-        mention = _own_job(subject, directory, any_user=True)[0].id[: tables.SHORT_ID]
-    found = launcher_of(cluster).logs(names, lines, mention)
+    elif subject:
+        # A job that has ended, or whose heads are down, can still be found by its text.
+        found = matching(subject, survey(cluster).jobs)
+        mention = only_one(subject, running_first(found)).id[:SHORT_ID] if found else subject
+    tails = launcher_of(cluster).logs(names, lines, mention)
+    if mention and not any(tails.values()):
+        raise ClusterError(f"no member is named {subject!r}, and no log mentions it")
     for name in names:
-        for line in found[name]:
+        for line in tails[name]:
             print(f"{name}: {harmless(line)}")
-
-
-def _own_job(text: str, directory: Path | None, any_user: bool) -> tuple[JobState, Cluster]:
-    known, user = all_jobs(directory), getpass.getuser()
-    matches = [(job, cluster) for job, cluster in known if job.name == text] or [
-        (job, cluster) for job, cluster in known if text and job.id.startswith(text.lower())
-    ]
-    matches = [(job, cluster) for job, cluster in matches if job.user == user] or matches
-    if len(matches) != 1:
-        how_many = "more than one" if matches else "no"
-        raise ClusterError(f"{how_many} unfinished job matches {text!r}; see `tessel jobs`")
-    if matches[0][0].user != user and not any_user:
-        owner = matches[0][0].user or "an unknown user"
-        raise ClusterError(f"that job belongs to {owner!r}; add --any-user if you mean it")
-    return matches[0]
-
-
-def all_jobs(directory: Path | None) -> list[tuple[JobState, Cluster]]:
-    if directory is None:
-        return [(job, Cluster(path)) for path in embedded.folders() for job in _embedded(path)]
-    cluster = Cluster(directory)
-    state = survey(cluster)
-    if not state.knows_jobs:
-        reasons = "; ".join(f"{head.name}: {head.problem}" for head in state.heads)
-        raise ClusterError(f"no head can list the jobs ({reasons})")
-    return [(job, cluster) for job in state.jobs]
-
-
-def _embedded(path: Path) -> list[JobState]:
-    cluster = Cluster(path)
-    if processes.is_running(cluster, embedded.HEAD):
-        return survey(cluster).jobs
-    name, since = embedded.describe(path)
-    return [JobState(path.name.rpartition("-")[2], name, getpass.getuser(), "stopped", 0, since)]

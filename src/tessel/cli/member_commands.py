@@ -2,60 +2,62 @@
 
 import re
 import socket
-from typing import Annotated
+from pathlib import Path
+from typing import Any
 
-import typer
+from msgspec.structs import replace
 
 from tessel.cli import options
+from tessel.cli.options import command, number, option
 from tessel.cli.survey import ask_heads
 from tessel.launch.network import is_loopback
-from tessel.launch.plans import check_heads
+from tessel.launch.plans import check_heads, site_etcd
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 from tessel.wire.heads import Survey
 
 _HEAD = re.compile(r"(\w[\w.-]*):(\d{1,5})(?::(\d{1,5}):(\d{1,5}))?", re.ASCII)
 _NAME = re.compile(r"\w[\w.-]{0,99}", re.ASCII)
+_DATA_DIR = option(
+    "--data-dir", type=Path, metavar="DIR", help="default: data/NAME in the cluster's directory"
+)
 
 
+@command(
+    options.CLUSTER,
+    option(
+        "--head",
+        dest="heads",
+        action="append",
+        required=True,
+        metavar="HOST:PORT",
+        help="once for each head; etcd takes the next two ports, or HOST:PORT:CLIENT:PEER",
+    ),
+    *options.FOUNDATION,
+)
 def init(
-    directory: options.Directory,
-    heads: Annotated[
-        list[str],
-        typer.Option(
-            "--head",
-            metavar="HOST:PORT",
-            help="Once for each head. etcd takes the next two ports, or HOST:PORT:CLIENT:PEER.",
-        ),
-    ],
-    data: options.DataRoot = None,
-    tls: options.Tls = None,
-    etcd: options.EtcdUrls = None,
-    etcd_ca: options.EtcdAuthority = None,
-    etcd_cert: options.EtcdCertificate = None,
-    etcd_key: options.EtcdKey = None,
+    directory: Path, heads: list[str], data: str | None, tls: bool | None, **etcd: Any
 ) -> None:
-    """Write a cluster's directory, to copy to each machine, without starting anything."""
+    """Write a cluster's directory, to copy to each machine. Start nothing."""
     cluster = Cluster(directory)
     cluster.check_unused()
-    site = options.site_etcd(etcd, etcd_ca, etcd_cert, etcd_key)
+    site = site_etcd(**etcd)
     check_heads(len(heads), site)
     with_etcd = len(heads) > 1 and site is None
     plans = [_plan_head(f"head{i}", text, with_etcd) for i, text in enumerate(heads)]
     _check_ports(plans)
     if tls is None:
         tls = not all(is_loopback(plan.host) for plan in plans)
-    root = None if data is None else str(data.absolute())
-    cluster.save(Settings(launcher="other", tls=tls, heads=plans, site_etcd=site, data=root))
+    cluster.save(Settings(launcher="other", tls=tls, heads=plans, site_etcd=site, data=data))
     for plan in plans:
         print(f"On {plan.host}: tessel head --cluster {directory} --name {plan.name}")
 
 
-def head(
-    directory: options.Directory,
-    name: Annotated[str | None, typer.Option(help="Which head, if there are several.")] = None,
-    data_dir: options.DataDirectory = None,
-) -> None:
-    """Run one head in the foreground. In a new directory, it makes a cluster on this machine."""
+@command(options.CLUSTER, option("--name", help="which head, if there are several"), _DATA_DIR)
+def head(directory: Path, name: str | None, data_dir: Path | None) -> None:
+    """Run one head in the foreground.
+
+    In a new directory, it makes a cluster on this machine.
+    """
     from tessel.cli.members import serve
 
     cluster = Cluster(directory)
@@ -70,20 +72,22 @@ def head(
     serve(cluster, plans[name], data_dir)
 
 
+@command(
+    options.CLUSTER,
+    option("--name", help="default: this machine's name"),
+    *options.NODE_SIZES,
+    _DATA_DIR,
+    option("--host", metavar="ADDRESS", help="default: this machine's, on the way to a head"),
+    number("--port", among=range(2**16), default=0, help="default: a free one"),
+    option("--machine", help="nodes that fail together share this (default: the host name)"),
+)
 def node(
-    directory: options.Directory,
-    name: Annotated[str | None, typer.Option(help="Default: this machine's name.")] = None,
-    slots: options.Slots = None,
-    memory: options.Memory = None,
-    store_size: options.StoreSize = None,
-    data_dir: options.DataDirectory = None,
-    host: Annotated[
-        str, typer.Option(help="Its address. Default: this machine's, on the way to a head.")
-    ] = "",
-    port: Annotated[int, typer.Option(min=0, max=65535, help="Default: any free one.")] = 0,
-    machine: Annotated[
-        str | None, typer.Option(help="Nodes that fail together share this. Default: host name.")
-    ] = None,
+    directory: Path,
+    name: str | None,
+    data_dir: Path | None,
+    port: int,
+    machine: str | None,
+    **planned: Any,
 ) -> None:
     """Run one node in the foreground."""
     from tessel.cli.members import serve
@@ -96,14 +100,7 @@ def node(
     if isinstance(known, HeadPlan):
         raise ClusterError(f"{name} is the name of a head; choose another with --name")
     ask_heads(cluster, Survey(nodes=False))  # With the wrong key, stop now rather than retry.
-    plan = NodePlan(
-        name,
-        host or known.host,
-        slots or known.slots,
-        memory or known.memory,
-        store_size or known.store_size,
-        known.machine,
-    )
+    plan = replace(known, **{field: value for field, value in planned.items() if value})
     serve(cluster, plan, data_dir, port=port, machine=machine)
 
 

@@ -1,4 +1,4 @@
-"""Turns a process into members. Launchers run this module, which needs neither typer nor rich.
+"""Turns a process into members. Launchers run this module.
 
 start DIR NAME...     start these members in the background, unless they are running
 supervise DIR PID     keep all the members running for as long as process PID, our parent, does
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from tessel.head.main import run_head
 from tessel.launch import processes
 from tessel.launch.network import own_address
-from tessel.launch.resources import usable_cores, usable_memory
+from tessel.launch.resources import share, usable_cores, usable_memory
 from tessel.launch.supervisor import fork, run_step, supervise
 from tessel.node.main import run_node
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
@@ -50,13 +50,13 @@ def serve(
     if isinstance(plan, HeadPlan):
         run_head(cluster, plan, data_dir)
         return
-    sharers = max(1, sum(node.machine == plan.machine for node in settings.nodes))
+    sharers = [node.name for node in settings.nodes if node.machine == plan.machine]
     run_node(
         cluster,
         plan.name,
         data_dir,
-        slots=plan.slots or max(1, usable_cores() // sharers),
-        memory=plan.memory or usable_memory() // sharers,
+        slots=plan.slots or share(usable_cores(), plan.name, sharers),
+        memory=plan.memory or share(usable_memory(), plan.name, sharers),
         host=plan.host,
         port=port,
         machine=machine or socket.gethostname(),

@@ -1,69 +1,128 @@
-"""Options that several commands share."""
+"""How a command declares its options, and the options that several commands share."""
 
+import os
+from argparse import REMAINDER, Action, ArgumentParser, ArgumentTypeError, BooleanOptionalAction
+from collections.abc import Callable
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Any, NamedTuple
 
-import typer
+from tessel.wire.sizes import MAX_SLOTS, parse_size
 
-from tessel.wire.cluster import ClusterError, SiteEtcd
-from tessel.wire.sizes import parse_size
+Option = tuple[tuple[str, ...], dict[str, Any]]  #: The arguments of `add_argument`.
+
+
+class Command(NamedTuple):
+    function: Callable[..., None]  #: Its docstring is the help.
+    options: tuple[Option, ...]
+    usage: str | None
+
+
+def command(*options: Option, usage: str | None = None) -> Callable[[Callable[..., None]], Command]:
+    return lambda function: Command(function, options, usage)
+
+
+def option(*names: str, **settings: Any) -> Option:
+    return names, settings
+
+
+def flag(name: str, meaning: str) -> Option:
+    return option(name, action="store_true", help=meaning)
+
+
+def size(name: str, meaning: str) -> Option:
+    return option(name, type=_size, metavar="SIZE", help=meaning)
+
+
+def number(*names: str, among: range, **settings: Any) -> Option:
+    def convert(text: str) -> int:
+        if not text.strip().isdecimal() or int(text) not in among:
+            raise ArgumentTypeError(f"{text!r} is not a number from {among[0]} to {among[-1]}")
+        return int(text)
+
+    return option(*names, type=convert, **{"metavar": "N", **settings})
+
+
+def cluster(default: str = "") -> Option:
+    """`default` says what stands in for a cluster. With none, one must be named."""
+    named = os.environ.get("TESSEL_CLUSTER") or None
+    return option(
+        "--cluster",
+        dest="directory",
+        type=Path,
+        metavar="DIR",
+        default=named,
+        required=not (default or named),
+        help=f"the cluster's directory (default: $TESSEL_CLUSTER{default and ', or '}{default})",
+    )
 
 
 def _size(text: str) -> int:
     try:
-        return parse_size(text)
+        parsed = parse_size(text)
     except ValueError as error:
-        raise typer.BadParameter(str(error)) from None
+        raise ArgumentTypeError(str(error)) from None
+    if parsed < 1000:
+        raise ArgumentTypeError(f"{text!r} is {parsed} bytes; write a size such as '64MB' or '8GB'")
+    return parsed
 
 
-def _size_option(meaning: str) -> Any:
-    return typer.Option(parser=_size, metavar="SIZE", help=meaning)
+def _existing_file(text: str) -> str:
+    if not os.path.isfile(text):
+        raise ArgumentTypeError(f"there is no file {text}")
+    return os.path.realpath(text)
 
 
-def _file_option(meaning: str) -> Any:
-    return typer.Option(exists=True, dir_okay=False, resolve_path=True, help=meaning)
-
-
-_cluster = typer.Option(
-    "--cluster", envvar="TESSEL_CLUSTER", metavar="DIR", help="The cluster's directory."
-)
-Directory = Annotated[Path, _cluster]
-OptionalDirectory = Annotated[Path | None, _cluster]
-Json = Annotated[bool, typer.Option("--json", help="Print JSON.")]
-Slots = Annotated[
-    int | None,
-    typer.Option(min=1, max=4096, help="Cores for tasks on a node. Default: its share of them."),
-]
-Memory = Annotated[int | None, _size_option("Memory for tasks on a node. Default: its share.")]
-StoreSize = Annotated[int | None, _size_option("The most that a node stores. Default: the disk.")]
-DataDirectory = Annotated[
-    Path | None,
-    typer.Option(
-        "--data-dir", metavar="DIR", help="Default: data/NAME in the cluster's directory."
-    ),
-]
-DataRoot = Annotated[
-    Path | None,
-    typer.Option(metavar="DIR", help="The folder, on each machine, for the members' data."),
-]
-Tls = Annotated[bool | None, typer.Option(help="Mutual TLS. Default: only between machines.")]
-EtcdUrls = Annotated[
-    list[str] | None,
-    typer.Option("--etcd", metavar="URL", help="Use a site's own etcd. Repeat, or use commas."),
-]
-EtcdAuthority = Annotated[Path | None, _file_option("The authority of that etcd's certificate.")]
-EtcdCertificate = Annotated[Path | None, _file_option("A client certificate for that etcd.")]
-EtcdKey = Annotated[Path | None, _file_option("That certificate's key.")]
-
-
-def site_etcd(urls: list[str] | None, *files: Path | None) -> SiteEtcd | None:
-    """`files` are the authority, the certificate and its key."""
-    if not urls:
-        if any(files):
-            raise ClusterError("--etcd-ca, --etcd-cert and --etcd-key go with --etcd")
-        return None
-    urls = [url.rstrip("/") for text in urls for url in text.replace(",", " ").split()]
-    for url in urls:
+def _urls(text: str) -> list[str]:
+    urls = [url.rstrip("/") for url in text.replace(",", " ").split()]
+    for url in urls or [text]:
         if not url.lower().startswith(("http://", "https://")):
-            raise ClusterError(f"{url!r} is not a URL such as https://etcd1:2379")
-    return SiteEtcd(urls, *(None if file is None else str(file) for file in files))
+            raise ArgumentTypeError(f"{url!r} is not a URL such as https://etcd1:2379")
+    return urls
+
+
+class _ScriptAction(Action):
+    def __call__(self, parser: ArgumentParser, given: Any, words: Any, _: Any = None) -> None:
+        words = words[1:] if words[:1] == ["--"] else words
+        if not words:
+            parser.error("name the script to run")
+        if not os.path.exists(words[0]):
+            parser.error(f"there is no script {words[0]}")
+        setattr(given, self.dest, words)
+
+
+SCRIPT_USAGE = "%(prog)s [OPTIONS] SCRIPT [ARGUMENTS...]"
+SCRIPT = option(
+    "script",
+    nargs=REMAINDER,
+    action=_ScriptAction,
+    metavar="SCRIPT",
+    help="the script; all that follows is for the script, so put Tessel's options first",
+)
+CLUSTER = cluster()
+CLUSTER_OR_EMBEDDED = cluster("your embedded jobs")
+JSON = flag("--json", "print JSON")
+NODE_SIZES = (
+    number("--slots", among=range(1, MAX_SLOTS + 1), help="a node's cores (default: its share)"),
+    size("--memory", "a node's memory for tasks (default: its share)"),
+    size("--store-size", "the most that a node stores (default: the disk)"),
+)
+#: What is fixed when a cluster is made.
+FOUNDATION = (
+    option(
+        "--data",
+        type=lambda text: str(Path(text).absolute()),
+        metavar="DIR",
+        help="the folder, on each machine, for the members' data",
+    ),
+    option("--tls", action=BooleanOptionalAction, help="mutual TLS (default: between machines)"),
+    option(
+        "--etcd",
+        action="extend",
+        type=_urls,
+        metavar="URL",
+        help="use a site's own etcd; repeat, or use commas",
+    ),
+    option("--etcd-ca", type=_existing_file, metavar="FILE", help="that etcd's authority"),
+    option("--etcd-cert", type=_existing_file, metavar="FILE", help="a client certificate for it"),
+    option("--etcd-key", type=_existing_file, metavar="FILE", help="that certificate's key"),
+)

@@ -2,17 +2,21 @@
 
 import asyncio
 import contextlib
+import getpass
 import re
+from collections import Counter
+from pathlib import Path
 
 import msgspec
 
 from tessel.head.return_rules import NO_DISK
-from tessel.launch import processes
+from tessel.launch import embedded, processes
 from tessel.wire import heads as wire
-from tessel.wire.cluster import Cluster
+from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.head_client import HeadClient
 from tessel.wire.insight import Insight
 
+SHORT_ID = 8  #: How much of a job's id people see.
 _ANSWER_SECONDS = 3.0
 
 
@@ -52,6 +56,8 @@ class JobState(msgspec.Struct):
     state: str  #: running, stopped (no master), cancelled, or unknown (data with no record).
     epoch: int
     opened: float
+    cluster: str  #: Its cluster's directory.
+    stored_bytes: int = 0  #: In all copies, on the nodes that are up.
     submitted: int = 0
     done: int = 0
     skipped: int = 0
@@ -73,14 +79,17 @@ def survey(cluster: Cluster) -> ClusterState:
     overviews = [answer for answer in answers.values() if isinstance(answer, wire.Overview)]
     heads = {name: _head(name, answer) for name, answer in answers.items()}
     nodes = {
-        plan.name: NodeState(plan.name, cores=plan.slots, memory=plan.memory)
+        plan.name: NodeState(plan.name, plan.machine or None, cores=plan.slots, memory=plan.memory)
         for plan in cluster.settings().nodes
     }
     views = [view for overview in overviews for view in overview.nodes]
+    holdings = {}
     for view in sorted(views, key=lambda view: (view.alive, view.presence.started)):
         name, drained = view.presence.member.name, view.presence.member.draining and not view.alive
         if name in nodes or not drained:
             nodes[name] = _node(view)
+        if view.alive:
+            holdings[name] = view.status.jobs
     for name, process in processes.local_processes(cluster).items():
         running = processes.is_running(cluster, name)
         if process.role == "node":
@@ -91,12 +100,35 @@ def survey(cluster: Cluster) -> ClusterState:
             _add_process(heads[name], process, running, False)
     for node in nodes.values():
         node.problem = "" if node.ready else "no head hears from it"
+    stored: Counter[str] = Counter()
+    for held in holdings.values():
+        stored.update(held)
     return ClusterState(
         sorted(heads.values(), key=_in_counting_order),
         sorted(nodes.values(), key=_in_counting_order),
-        _jobs(overviews) + _strays(overviews),
+        _jobs(cluster, overviews, stored),
         any(overview.jobs is not None for overview in overviews),
     )
+
+
+def survey_all(directory: Path | None) -> ClusterState:
+    """Survey a cluster or, with none named, all this user's embedded clusters as if one."""
+    if directory is not None:
+        return survey(Cluster(directory))
+    whole = ClusterState([], [], [], knows_jobs=True)
+    for cluster in map(Cluster, embedded.folders()):
+        # Its script may finish, and remove the folder, at any moment.
+        with contextlib.suppress(FileNotFoundError, ClusterError):
+            _add_embedded(whole, cluster)
+    return whole
+
+
+def all_jobs(directory: Path | None) -> list[JobState]:
+    state = survey_all(directory)
+    if not state.knows_jobs:
+        reasons = "; ".join(f"{head.name}: {head.problem}" for head in state.heads)
+        raise ClusterError(f"no head can list the jobs ({reasons}); see `tessel status`")
+    return state.jobs
 
 
 def ask_heads(cluster: Cluster, question: wire.Question) -> dict[str, wire.Answer]:
@@ -121,6 +153,20 @@ def ask_any_head(cluster: Cluster, question: wire.Question) -> None:
     asyncio.run(ask())
 
 
+def _add_embedded(whole: ClusterState, cluster: Cluster) -> None:
+    path = cluster.path
+    if processes.is_running(cluster, embedded.HEAD):
+        state = survey(cluster)
+        for node in state.nodes if state.jobs else []:
+            node.name = f"{state.jobs[0].id[:SHORT_ID]}/{node.name}"
+            whole.nodes.append(node)
+        whole.jobs += state.jobs
+    else:
+        job_id, name, opened, size = embedded.describe(path)
+        user = getpass.getuser()
+        whole.jobs.append(JobState(job_id, name, user, "stopped", 0, opened, str(path), size))
+
+
 def _add_process(
     state: MemberState, process: processes.Process, running: bool, alive: bool
 ) -> None:
@@ -141,7 +187,7 @@ def _head(name: str, answer: wire.Answer) -> HeadState:
 
 
 def _node(view: wire.NodeView) -> NodeState:
-    member = view.presence.member
+    member, status = view.presence.member, view.status
     return NodeState(
         member.name,
         member.machine,
@@ -152,24 +198,25 @@ def _node(view: wire.NodeView) -> NodeState:
         draining=member.draining,
         cores=member.cores,
         memory=member.memory,
-        **msgspec.structs.asdict(view.status),
+        busy_cores=status.busy_cores,
+        stored_bytes=status.stored_bytes,
+        sent_bytes=status.sent_bytes,
+        jobs=list(status.jobs),
     )
 
 
-def _jobs(overviews: list[wire.Overview]) -> list[JobState]:
+def _jobs(cluster: Cluster, overviews: list[wire.Overview], stored: Counter[str]) -> list[JobState]:
     views = [view for overview in overviews for view in overview.jobs or []]
-    jobs = {}
+    jobs, where = {}, str(cluster.path)
     for view in sorted(views, key=lambda view: (view.job.opened, view.status is not None)):
         job = view.job
         state = "cancelled" if job.cancelled else "running" if view.status else "stopped"
         figures = msgspec.structs.asdict(view.status) if view.status else {}
-        jobs[job.id] = JobState(job.id, job.name, job.user, state, job.epoch, job.opened, **figures)
+        known = job.id, job.name, job.user, state, job.epoch, job.opened
+        jobs[job.id] = JobState(*known, where, stored[job.id], **figures)
+    for stray in sorted({job_id for overview in overviews for job_id in overview.strays}):
+        jobs.setdefault(stray, JobState(stray, "", "", "unknown", 0, 0, where, stored[stray]))
     return list(jobs.values())
-
-
-def _strays(overviews: list[wire.Overview]) -> list[JobState]:
-    ids = sorted({job_id for overview in overviews for job_id in overview.strays})
-    return [JobState(job_id, "", "", "unknown", 0, 0) for job_id in ids]
 
 
 def _in_counting_order(member: MemberState) -> str:

@@ -1,17 +1,20 @@
-"""A cluster's state, for people to read."""
+"""A cluster's state, for people and programs to read."""
 
 import datetime
+from collections import Counter
 from collections.abc import Iterable
 
-from rich.console import Console
-from rich.table import Column, Table
-from rich.text import Text
+import msgspec
 
-from tessel.cli.survey import HeadState, JobState, NodeState
+from tessel.cli.survey import SHORT_ID, HeadState, JobState, NodeState
 from tessel.wire.sizes import format_size
-from tessel.wire.wording import harmless
+from tessel.wire.wording import harmless, plural
 
-SHORT_ID = 8
+_MOST_NODES = 32  # More would push the heads and the trouble off the screen.
+
+
+def show_json(value: object) -> None:
+    print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
 def show_heads(heads: list[HeadState]) -> None:
@@ -24,38 +27,55 @@ def show_heads(heads: list[HeadState]) -> None:
     )
 
 
-def show_nodes(nodes: list[NodeState]) -> None:
-    _show(["NODE", "STATE", "MACHINE", "PID", "BUSY", "STORED", "SENT"], map(_node_row, nodes))
+def show_nodes(nodes: list[NodeState], every: bool) -> None:
+    """Of many nodes, list only those that need attention, unless `every`."""
+    listed = nodes
+    if len(nodes) > _MOST_NODES and not every:
+        listed = [node for node in nodes if _state(node) != "up"][:_MOST_NODES]
+    if listed:
+        _show(["NODE", "STATE", "MACHINE", "PID", "BUSY", "STORED", "SENT"], map(_node_row, listed))
+    ready = [node for node in nodes if node.ready]
+    states = ", ".join(f"{n:,} {state}" for state, n in Counter(map(_state, nodes)).most_common())
+    print(
+        f"{plural(len(nodes), 'node')}: {states}; {sum(node.busy_cores for node in ready):,} of"
+        f" {sum(node.cores for node in ready):,} slots busy;"
+        f" {format_size(sum(node.stored_bytes for node in ready))} stored."
+        + ("" if listed is nodes else " --all lists every node.")
+    )
 
 
 def show_jobs(jobs: list[JobState]) -> None:
     if not jobs:
         print("No unfinished jobs.")
         return
-    headings = ["JOB", "USER", "STATE", "SINCE", "DONE", "RUNNING", "FAILED", "NAME"]
-    _show(headings, map(_job_row, jobs))
+    headings = ["JOB", "USER", "STATE", "STARTED", "DONE", "RUNNING", "FAILED", "STORED", "NAME"]
+    _show(headings, map(_job_row, sorted(jobs, key=lambda job: job.opened)))
+
+
+def _state(node: NodeState) -> str:
+    return "down" if not node.alive else "draining" if node.draining else "up"
 
 
 def _node_row(node: NodeState) -> list[object]:
-    state = "down" if not node.alive else "draining" if node.draining else "up"
-    figures = [f"{node.busy_cores}/{node.cores}"]
+    figures: list[object] = [f"{node.busy_cores}/{node.cores}"]
     figures += map(format_size, (node.stored_bytes, node.sent_bytes))
-    return [node.name, state, node.machine, node.pid, *(figures if node.ready else [None] * 3)]
+    if not node.ready:
+        figures = [None] * 3
+    return [node.name, _state(node), node.machine, node.pid, *figures]
 
 
 def _job_row(job: JobState) -> list[object]:
     since = f"{datetime.datetime.fromtimestamp(job.opened):%Y-%m-%d %H:%M}" if job.opened else None
-    figures: list[object] = [f"{job.done}/{job.submitted}", job.running, job.failed]
+    figures: list[object] = [f"{job.done:,}/{job.submitted:,}", job.running, job.failed]
     if job.state != "running":
         figures = [None] * 3
-    return [job.id[:SHORT_ID], job.user, job.state, since, *figures, job.name]
+    stored = format_size(job.stored_bytes)
+    return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, job.name]
 
 
 def _show(headings: list[str], rows: Iterable[list[object]]) -> None:
-    table = Table(*(Column(one, overflow="fold") for one in headings), box=None, pad_edge=False)
-    for row in rows:
-        table.add_row(*(Text("-" if value is None else harmless(str(value))) for value in row))
-    console = Console()
-    if not console.is_terminal:
-        console.width = 10_000  # One line for each row, for grep.
-    console.print(table)
+    """Print one line for each row, however long, so that grep finds it whole."""
+    cells = [["-" if value is None else harmless(str(value)) for value in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(headings, *cells, strict=True)]
+    for row in headings, *cells:
+        print("  ".join(map(str.ljust, row, widths)).rstrip())

@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 class _Node:
     presence: wire.Presence
     connection: Connection
-    status: wire.NodeStatus = field(default_factory=lambda: wire.NodeStatus(0, 0, 0, []))
+    status: wire.NodeStatus = field(default_factory=lambda: wire.NodeStatus(0, 0, 0, {}))
     probe: int = 0  # The latest that it has answered.
 
 

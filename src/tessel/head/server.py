@@ -84,7 +84,9 @@ class Head:
                 self._roster.watch(connection)
 
     def _drop(self, connection: Connection) -> None:
-        self._masters.pop(connection, None)
+        if report := self._masters.pop(connection, None):
+            done, submitted = report.status.done, report.status.submitted
+            log.info("job %s: its script left, last at %d/%d done", report.job.id, done, submitted)
         self._grants.drop(connection)
         self._roster.drop(connection)
 
@@ -120,13 +122,16 @@ class Head:
                 return wire.Found(await (await self._records()).find(name, user))
             case wire.OpenJob(name, user):
                 if opened := await (await self._records()).open(question):
+                    log.info("job %s: %r began run %d of %r", opened.id, user, opened.epoch, name)
                     return wire.Opened(opened)
                 return await self._answer(wire.FindJob(name, user))
             case wire.FinishJob(job):
                 await (await self._records()).finish(job)
+                log.info("job %s: finished", job.id)
                 self._spawn(self._release(job.id))
             case wire.CancelJob(job_id, epoch, discard):
                 await (await self._records()).cancel(job_id, epoch, discard)
+                log.info("job %s: %s", job_id, "discarded" if discard else "cancelled")
             case wire.Survey(nodes):
                 return await self._overview(nodes)
             case wire.DrainNode():

@@ -5,6 +5,7 @@ import re
 import shutil
 import subprocess
 from pathlib import Path
+from typing import NamedTuple
 
 import xxhash
 
@@ -50,13 +51,27 @@ def folders() -> list[Path]:
     return sorted(file.parent for file in _home().glob("[!.]*/cluster.json"))
 
 
-def describe(path: Path) -> tuple[str, float]:
-    """Return a job's name, and when its latest run began."""
-    return (path / "name").read_text(errors="replace"), (path / "name").stat().st_mtime
+class Stopped(NamedTuple):
+    """What a job's folder tells of it without a head."""
+
+    id: str
+    name: str
+    opened: float  #: When its latest run began.
+    stored_bytes: int
+
+
+def describe(path: Path) -> Stopped:
+    stores = sorted(path.glob("data/node*/packs-*/*"), key=os.path.getmtime)  # Named by job id.
+    return Stopped(
+        stores[-1].name if stores else path.name.rpartition("-")[2],
+        (path / "name").read_text(errors="replace"),
+        (path / "name").stat().st_mtime,
+        sum(file.stat().st_blocks * 512 for store in stores for file in store.glob("*")),
+    )
 
 
 def discard_stopped(path: Path) -> None:
-    descriptor = _lock_folder(path, describe(path)[0])
+    descriptor = _lock_folder(path, describe(path).name)
     _remove(path)
     os.close(descriptor)
 

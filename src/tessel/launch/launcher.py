@@ -8,6 +8,14 @@ from tessel.launch.etcd import find_etcd
 from tessel.launch.hosts import Machine
 from tessel.launch.network import lasting_ports
 from tessel.wire.cluster import LOOPBACK, Cluster, ClusterError, HeadPlan
+from tessel.wire.wording import plural
+
+_MOST_LISTED = 20
+
+
+def describe_failures(failures: dict[str, str]) -> str:
+    lines = [f"\n  {machine}: {reason}" for machine, reason in failures.items()][:_MOST_LISTED]
+    return f"ssh failed on {plural(len(failures), 'machine')}:{''.join(lines)}" if lines else ""
 
 
 class Launcher:
@@ -25,9 +33,13 @@ class Launcher:
             for i in range(len(machines))
         ]
 
-    def start(self) -> None:
-        """Start the members that are not running, and return once each is marked as running."""
+    def start(self) -> dict[str, str]:
+        """Start the members that are not running, and return once each is marked as running.
+
+        The result has the machines that were out of reach, each with the reason.
+        """
         self.start_here(list(self.cluster.settings().members))
+        return {}
 
     def start_here(self, names: list[str]) -> None:
         # Each member holds the output pipes until it is marked, and `run` reads them to the end.

@@ -5,19 +5,21 @@ What is not asked for stays as it was. Nodes are added but never dropped, since 
 
 import itertools
 from collections import Counter
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from pathlib import Path
 
 from msgspec.structs import replace
 
-from tessel.launch.hosts import Machine, read_hosts
+from tessel.launch.hosts import Machine
 from tessel.launch.launcher import Launcher
+from tessel.launch.resources import share
 from tessel.launch.slurm import SlurmLauncher, allocation
 from tessel.launch.ssh import SshLauncher
 from tessel.wire.cluster import (
     LOOPBACK,
     Cluster,
     ClusterError,
+    HeadPlan,
     LauncherName,
     NodePlan,
     Settings,
@@ -40,7 +42,7 @@ class Wishes:
     tls: bool | None = None
     site_etcd: SiteEtcd | None = None
     data: str | None = None
-    hosts: Path | None = None
+    hosts: list[Machine] | None = None
     slurm: bool = False
 
 
@@ -57,10 +59,20 @@ def plan(cluster: Cluster, wishes: Wishes) -> Settings:
         _check_unchanged(cluster, old, kind, wishes)
         kind = old.launcher
     job, machines = allocation() if kind == "slurm" else (None, _machines(old, wishes))
+    if old is not None and kind == "slurm":
+        SlurmLauncher(cluster).check_free()
     settings = old or _new_settings(cluster, kind, machines, wishes)
     if kind == "slurm":
         settings = _move(replace(settings, allocation=job), machines)
     return replace(settings, nodes=_plan_nodes(settings, machines, wishes))
+
+
+def site_etcd(
+    etcd: list[str] | None, etcd_ca: str | None, etcd_cert: str | None, etcd_key: str | None
+) -> SiteEtcd | None:
+    if not etcd and (etcd_ca or etcd_cert or etcd_key):
+        raise ClusterError("--etcd-ca, --etcd-cert and --etcd-key go with --etcd")
+    return SiteEtcd(etcd, etcd_ca, etcd_cert, etcd_key) if etcd else None
 
 
 def check_heads(count: int, site_etcd: SiteEtcd | None) -> None:
@@ -70,7 +82,7 @@ def check_heads(count: int, site_etcd: SiteEtcd | None) -> None:
 
 def _machines(old: Settings | None, wishes: Wishes) -> list[Machine]:
     if wishes.hosts is not None:
-        return read_hosts(wishes.hosts)
+        return wishes.hosts
     names = dict.fromkeys(node.machine for node in old.nodes) if old else {}
     return [Machine(name) for name in names or [""]]
 
@@ -91,8 +103,8 @@ def _check_unchanged(cluster: Cluster, old: Settings, kind: LauncherName, wishes
     for option, (wished, present) in fixed.items():
         if wished is not None and wished != present:
             raise ClusterError(
-                f"{option} cannot be changed once a cluster exists ({cluster.path} has"
-                f" {present}); leave it out, or use a new directory"
+                f"{option} cannot be changed once a cluster exists, and {cluster.path} was made"
+                " otherwise; leave it out, or use a new directory"
             )
 
 
@@ -112,17 +124,25 @@ def _new_settings(
 
 def _move(settings: Settings, machines: list[Machine]) -> Settings:
     """Give each member whose machine has gone to the machine that has the fewest of its kind."""
-    moved = {}
+    moved: dict[str, str] = {}
     for plans in settings.heads, settings.nodes:
-        load = Counter({machine.name: 0 for machine in machines})
-        load.update(one.machine for one in plans if one.machine in load)
-        for one in plans:
-            if one.machine not in load:
-                moved[one.name] = min(load, key=load.__getitem__)
-                load[moved[one.name]] += 1
+        load = _load(machines, plans)
+        homeless = [one.name for one in plans if one.machine not in load]
+        moved |= dict(zip(homeless, _emptiest(load), strict=False))
     heads = [replace(one, machine=moved.get(one.name, one.machine)) for one in settings.heads]
     nodes = [replace(one, machine=moved.get(one.name, one.machine)) for one in settings.nodes]
     return replace(settings, heads=heads, nodes=nodes)
+
+
+def _load(machines: list[Machine], plans: Sequence[HeadPlan | NodePlan]) -> dict[str, int]:
+    counts = Counter(one.machine for one in plans)
+    return {machine.name: counts[machine.name] for machine in machines}
+
+
+def _emptiest(load: dict[str, int]) -> Iterator[str]:
+    """Yield the machine for each further member: always the first of those that have fewest."""
+    for level in itertools.count(min(load.values())):
+        yield from (machine for machine, count in load.items() if count <= level)
 
 
 def _plan_nodes(settings: Settings, machines: list[Machine], wishes: Wishes) -> list[NodePlan]:
@@ -133,22 +153,28 @@ def _plan_nodes(settings: Settings, machines: list[Machine], wishes: Wishes) -> 
             if wishes.nodes >= FEWEST_NODES
             else f"a cluster needs {FEWEST_NODES} nodes or more, since each output is kept on two"
         )
-    load = Counter({machine.name: 0 for machine in machines})
-    load.update(node.machine for node in nodes if node.machine in load)
-    names = (name for i in itertools.count() if (name := f"node{i}") not in settings.members)
+    load = _load(machines, nodes)
+    taken = settings.members
+    names = (name for i in itertools.count() if (name := f"node{i}") not in taken)
     model = nodes[0] if nodes else NodePlan("", LOOPBACK if settings.launcher == "local" else "")
-    while len(nodes) < (wishes.nodes or FEWEST_NODES) or not (wishes.nodes or all(load.values())):
-        machine = min(load, key=load.__getitem__)
-        load[machine] += 1
+    unused = sum(not count for count in load.values())
+    wanted = wishes.nodes or max(len(nodes) + unused, FEWEST_NODES)
+    for machine in itertools.islice(_emptiest(load), wanted - len(nodes)):
         nodes.append(replace(model, name=next(names), machine=machine))
     stated = {machine.name: machine for machine in machines}
-    return [_sized(node, stated.get(node.machine), load[node.machine], wishes) for node in nodes]
+    sharers: dict[str, list[str]] = {}
+    for node in nodes:
+        sharers.setdefault(node.machine, []).append(node.name)
+    return [_sized(node, stated.get(node.machine), sharers[node.machine], wishes) for node in nodes]
 
 
-def _sized(node: NodePlan, machine: Machine | None, sharers: int, wishes: Wishes) -> NodePlan:
+def _sized(node: NodePlan, machine: Machine | None, sharers: list[str], wishes: Wishes) -> NodePlan:
     """A size in the hosts file comes first, then one on the command line, then the old one."""
-    slots = max(1, machine.slots // sharers) if machine and machine.slots else wishes.slots
-    memory = machine.memory // sharers if machine and machine.memory else wishes.memory
+    slots, memory = wishes.slots, wishes.memory
+    if machine and machine.slots:
+        slots = share(machine.slots, node.name, sharers)
+    if machine and machine.memory:
+        memory = share(machine.memory, node.name, sharers)
     return replace(
         node,
         slots=slots or node.slots,

@@ -5,12 +5,12 @@ however the process ends, so neither a stale file nor a reused process id can pa
 """
 
 import contextlib
+import mmap
 import os
 import signal
 import socket
 import sys
 import time
-from collections import deque
 from pathlib import Path
 
 import msgspec
@@ -82,12 +82,18 @@ def forget(cluster: Cluster, name: str) -> None:
 
 
 def log_tail(cluster: Cluster, name: str, lines: int, containing: str = "") -> list[str]:
-    """Return the last lines of a member's log."""
-    try:
-        with cluster.log_file(name).open(errors="replace") as file:
-            return list(deque((line.rstrip() for line in file if containing in line), lines))
-    except FileNotFoundError:
+    """Return the last lines of a member's log. It is read from its end, since it may be long."""
+    path, wanted = cluster.log_file(name), os.fsencode(containing)
+    if not path.exists() or not path.stat().st_size:
         return []
+    found: list[str] = []
+    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as log:
+        end = len(log) - (log[-1:] == b"\n")
+        while end >= 0 and len(found) < lines and (hit := log.rfind(wanted, 0, end)) >= 0:
+            start, stop = log.rfind(b"\n", 0, hit) + 1, log.find(b"\n", hit)
+            found.append(log[start : stop if stop >= 0 else None].decode(errors="replace").rstrip())
+            end = start - 1
+    return found[::-1]
 
 
 def stop(cluster: Cluster) -> None:

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 _CGROUPS = Path("/sys/fs/cgroup")
+_CPU_FILES_V1 = "cpu.cfs_quota_us", "cpu.cfs_period_us"
+_MEMORY_FILES_V1 = ("memory.limit_in_bytes",)
 
 
 def usable_cores() -> int:
@@ -27,8 +29,12 @@ def usable_memory() -> int:
     return min(limits)
 
 
-_CPU_FILES_V1 = "cpu.cfs_quota_us", "cpu.cfs_period_us"
-_MEMORY_FILES_V1 = ("memory.limit_in_bytes",)
+def share(whole: int, node: str, sharers: list[str]) -> int:
+    """Return a node's part of its machine's cores or memory. The first nodes get the remainder."""
+    if node not in sharers:
+        return whole
+    part, remainder = divmod(whole, len(sharers))
+    return max(1, part + (sharers.index(node) < remainder))
 
 
 def _cgroup_limits(controller: str, *files: str) -> Iterator[list[str]]:

@@ -34,7 +34,7 @@ class SlurmLauncher(Launcher):
             )
         return [HeadPlan(f"head{i}", "", machine=one.name) for i, one in enumerate(machines)]
 
-    def start(self) -> None:
+    def start(self) -> dict[str, str]:
         log_file = self.cluster.log_file("srun")
         log_file.parent.mkdir(mode=0o700, exist_ok=True)
         log_file.unlink(missing_ok=True)  # An earlier step may still be writing to it.
@@ -51,17 +51,34 @@ class SlurmLauncher(Launcher):
         while True:
             ended, said = step.poll() is not None, log_file.read_text(errors="replace")
             if said.count(STARTED) >= len(self._machines()):
-                return
+                return {}
             if ended or time.monotonic() > deadline:
                 step.terminate()
                 raise ClusterError(f"srun did not start the members: {said.strip()[-2000:]}")
             time.sleep(0.05)
 
     def stop(self) -> None:
-        running = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A").split()
-        if self.cluster.settings().allocation in running:
+        if self._is_in_use():
+            if "SLURM_JOB_ID" in os.environ:
+                self.check_free()
             _run(*self._step("stop"))
         super().stop()
+
+    def check_free(self) -> None:
+        """Refuse to let one allocation take over, or stop, the members that another is running."""
+        owner = self.cluster.settings().allocation
+        if owner != os.environ.get("SLURM_JOB_ID") and self._is_in_use() and self._has_members():
+            raise ClusterError(
+                f"{self.cluster.path} is running in Slurm job {owner}; give each allocation its own"
+                f" directory, or submit this one with --dependency=afterany:{owner}"
+            )
+
+    def _is_in_use(self) -> bool:
+        running = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A").split()
+        return self.cluster.settings().allocation in running
+
+    def _has_members(self) -> bool:
+        return any(map(self.is_running, self.cluster.settings().members))
 
     def _machines(self) -> set[str]:
         return {plan.machine for plan in self.cluster.settings().members.values()}

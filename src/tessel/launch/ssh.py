@@ -17,7 +17,7 @@ import msgspec
 
 from tessel.launch import remote
 from tessel.launch.hosts import Machine
-from tessel.launch.launcher import Launcher
+from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.network import is_loopback
 from tessel.wire.cluster import ClusterError, HeadPlan
 
@@ -38,11 +38,12 @@ class SshLauncher(Launcher):
             plans.append(HeadPlan(f"head{number}", host, port, client_port, peer_port, name))
         return plans
 
-    def start(self) -> None:
+    def start(self) -> dict[str, str]:
         folder, etcd = self.cluster.path, os.environ.get("TESSEL_ETCD")
         files = {str(f.relative_to(folder)): f.read_bytes() for f in self.cluster.shared_files()}
         members = self._by_machine(self.cluster.settings().members)
-        self._call({one: remote.Start(files, names, etcd) for one, names in members.items()}, bool)
+        requests = {one: remote.Start(files, names, etcd) for one, names in members.items()}
+        return self._try(requests, bool)[1]
 
     def stop(self) -> None:
         machines = self._by_machine(self.cluster.settings().members)
@@ -58,7 +59,9 @@ class SshLauncher(Launcher):
     def logs(self, names: list[str], lines: int, containing: str = "") -> dict[str, list[str]]:
         members = self._by_machine(names)
         requests = {one: remote.Logs(names, lines, containing) for one, names in members.items()}
-        replies = self._call(requests, dict[str, list[str]])
+        replies, failures = self._try(requests, dict[str, list[str]])
+        for machine, reason in failures.items():
+            replies[machine] = {name: [f"(out of reach: {reason})"] for name in members[machine]}
         return {name: log for reply in replies.values() for name, log in reply.items()}
 
     def _inspect(self, machines: list[str], ports: int, etcd: bool) -> dict[str, remote.Findings]:
@@ -79,13 +82,19 @@ class SshLauncher(Launcher):
         return members
 
     def _call(self, requests: Mapping[str, remote.Request], reply: type[T]) -> dict[str, T]:
-        """Make each machine's request. If some fail, the others are still made."""
+        replies, failures = self._try(requests, reply)
+        if failures:
+            raise ClusterError(describe_failures(failures))
+        return replies
+
+    def _try(
+        self, requests: Mapping[str, remote.Request], reply: type[T]
+    ) -> tuple[dict[str, T], dict[str, str]]:
+        """Make each machine's request. Return the replies, and the reasons of those that failed."""
         with ThreadPoolExecutor(_MOST_AT_ONCE) as pool:
             calls = {one: pool.submit(self._ssh, one, requests[one], reply) for one in requests}
-        if failed := [f"{one}: {e}" for one, call in calls.items() if (e := call.exception())]:
-            heading = f"ssh failed on {len(failed)} of {len(calls)} machines:"
-            raise ClusterError("\n  ".join([heading, *failed[:20]]))
-        return {machine: call.result() for machine, call in calls.items()}
+        failures = {one: str(error) for one, call in calls.items() if (error := call.exception())}
+        return {one: call.result() for one, call in calls.items() if one not in failures}, failures
 
     def _ssh(self, machine: str, request: remote.Request, reply: Any) -> Any:
         ssh = shlex.split(os.environ.get("TESSEL_SSH") or "ssh")

@@ -89,7 +89,8 @@ class Node:
     def status(self) -> NodeStatus:
         sent = self._sent_bytes + sum(data.transfers.sent_bytes for data in self._jobs.values())
         needed = sum(data.shelf.stored_bytes for data in self._jobs.values() if not data.released)
-        return NodeStatus(needed, sent, self._cores.busy_cores, list(self._jobs))
+        jobs = {job: data.shelf.stored_bytes for job, data in self._jobs.items()}
+        return NodeStatus(needed, sent, self._cores.busy_cores, jobs)
 
     def _stored_bytes(self) -> int:
         return sum(data.shelf.stored_bytes for data in self._jobs.values())

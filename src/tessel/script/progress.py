@@ -9,7 +9,6 @@ import sys
 import threading
 import time
 from collections import deque
-from pathlib import Path
 from types import FrameType
 
 from tessel.script import sources, status_line
@@ -49,7 +48,7 @@ class Progress:
             if style == "auto" and status_line.can_show(2):
                 self._line = status_line.StatusLine(self._descriptor)
         if options.trace or options.graph:
-            link.observe(Recording(_writable(options.trace), _writable(options.graph)))
+            link.observe(Recording(str(options.trace or ""), str(options.graph or "")))
         link.on_snapshot, link.on_wait = self._on_snapshot, self._on_wait
         link.on_resume = self._on_resume
         threading.Thread(target=self._watch, name="tessel-progress", daemon=True).start()
@@ -196,15 +195,3 @@ def _style() -> str:
     if style not in ("auto", "plain", "off"):
         raise ClusterError(f"TESSEL_PROGRESS must be auto, plain or off, not {style!r}")
     return style
-
-
-def _writable(path: Path | None) -> str:
-    """Find out now, and not hours later, whether the master can write a file."""
-    if path is None:
-        return ""
-    try:
-        with path.open("ab") as file:
-            file.tell()
-    except OSError as error:
-        raise ClusterError(f"cannot write {path}: {error.strerror}") from None
-    return str(path.absolute())

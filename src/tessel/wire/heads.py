@@ -43,7 +43,7 @@ class NodeStatus(Record):
     stored_bytes: int
     sent_bytes: int
     busy_cores: int
-    jobs: list[str]  #: The ids of those with data on the node's disk.
+    jobs: dict[str, int]  #: The bytes of each that has data on the node's disk, by id.
 
 
 class JobStatus(Record):

@@ -2,6 +2,7 @@
 
 import re
 
+MAX_SLOTS = 4096  #: Of one node.
 _SIZE = re.compile(r"(\d+(?:\.\d*)?|\.\d+)\s*(?:([kmgtp])(i?))?b?", re.IGNORECASE)
 _PREFIXES = "kmgtp"
 

@@ -19,6 +19,16 @@ def format_rate(per_second: float) -> str:
     return f"{rate:,.0f}/{unit}" if rate >= 10 else f"{rate:.1f}/{unit}"
 
 
+def plural(count: int, noun: str) -> str:
+    """Return a count such as "1 node" or "1,200 nodes"."""
+    return f"{count:,} {noun}{'s' * (count != 1)}"
+
+
+def some_of(names: list[str], most: int = 10) -> str:
+    """Return a list such as "a, b and 98 more"."""
+    return ", ".join(names[:most]) + (f" and {len(names) - most:,} more" if names[most:] else "")
+
+
 def harmless(text: str) -> str:
     """Return text that may come from a user in a form that cannot steer the terminal."""
     return text if text.isprintable() else repr(text)

@@ -48,7 +48,10 @@ class Observer:
             return
         self._graph_file = message.graph
         if message.trace:
-            self._trace = Trace(message.trace, self._master.graph, self._began)
+            try:
+                self._trace = Trace(message.trace, self._master.graph, self._began)
+            except OSError as error:  # Such as for a pipe, which cannot be rewound.
+                self._to_script(Notice(f"there will be no trace: {error}"))
 
     def tick(self) -> None:
         """Call many times a second."""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from tessel.cli.survey import ClusterState, MemberState, NodeState, ask_heads, survey
 from tessel.launch import processes
-from tessel.launch.launcher import Launcher
+from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import DrainNode
@@ -19,21 +19,27 @@ _CHECK_SECONDS = 2.0
 _MOST_CHECKED = 3
 
 
-def bring_up(cluster: Cluster, wishes: Wishes) -> ClusterState:
-    """Start the members that are not running, and wait until all are ready."""
+def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
+    """Start the members that are not running, and wait until they are ready.
+
+    A large cluster always has a dead machine. If the rest can do without those that were out of
+    reach, return what went wrong with them too.
+    """
     settings = plan(cluster, wishes)
     if not cluster.exists() or cluster.settings() != settings:
         cluster.save(settings)
     launcher = launcher_of(cluster)
-    launcher.start()
+    failures = launcher.start()
+    planned = {name for name, one in settings.members.items() if one.machine not in failures}
+    if failures and not _can_do_with(cluster, planned):
+        raise ClusterError(describe_failures(failures))
     began = checked = time.monotonic()
     while True:
         state = survey(cluster)
         members: list[MemberState] = [*state.heads, *state.nodes]
-        planned = settings.members
         waiting = [one for one in members if one.name in planned and not one.ready]
         if not waiting:
-            return state
+            return state, describe_failures(failures)
         if time.monotonic() - checked > _CHECK_SECONDS:
             _check_running(launcher, [one.name for one in waiting if not one.alive])
             checked = time.monotonic()
@@ -41,6 +47,14 @@ def bring_up(cluster: Cluster, wishes: Wishes) -> ClusterState:
         if any(one.needs_operator for one in state.heads) or checked - began > READY_SECONDS:
             raise ClusterError(f"the cluster is not ready; see `tessel logs`:{reasons}")
         time.sleep(_POLL_SECONDS)
+
+
+def _can_do_with(cluster: Cluster, names: set[str]) -> bool:
+    settings = cluster.settings()
+    if sum(node.name in names for node in settings.nodes) < FEWEST_NODES:
+        return False
+    # etcd needs every head in order to start, though not to carry on.
+    return all(head.name in names for head in settings.heads) or survey(cluster).knows_jobs
 
 
 def _check_running(launcher: Launcher, names: list[str]) -> None:
