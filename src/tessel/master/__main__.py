@@ -130,9 +130,8 @@ class MasterProcess:
         self._master, self._observer = master, Observer(master, self.to_script)
 
         def attach(node: str) -> nodes.Attach:
-            return nodes.Attach(
-                job.id, user, job.epoch, start.setup, node, master.writers.next_pack
-            )
+            next_pack, place = master.writers.next_pack, (socket.gethostname(), str(self._folder))
+            return nodes.Attach(job.id, user, job.epoch, start.setup, node, next_pack, place)
 
         self._dialer = Dialer(
             credentials, attach, self, lambda text: self.to_script(script.Notice(text)), self._stop

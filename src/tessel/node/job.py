@@ -1,13 +1,16 @@
 """One job's data on this node. It outlives the job's masters, and serves peers without one."""
 
+import os
 from collections.abc import Callable
+from functools import partial
+from pathlib import Path
 
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Network, Transfers
 from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want, pack_epoch, pack_number
-from tessel.wire.work import Part
+from tessel.wire.work import LARGE_BYTES, Part
 
 
 class JobData:
@@ -26,6 +29,11 @@ class JobData:
         if epoch > self.epoch or position > self.position:
             self.epoch, self.position = max(epoch, self.epoch), max(position, self.position)
             self.shelf.disk.save_mark(self.epoch, self.position)
+
+    def borrow_blobs(self, epoch: int, folder: Path) -> None:
+        """Use the master's own files, unless they are another user's or in another container."""
+        if os.access(folder, os.R_OK | os.X_OK):
+            self.transfers.borrow(pack_number(epoch, 0), Disk(folder))
 
     def free(self, order: Free) -> None:
         self.obey(self.epoch, order.position)
@@ -53,6 +61,8 @@ class JobData:
             answer(None)
             return
         wants = [Want(extent, [request.writer]) for extent in request.extents]
+        for want in [want for want in wants if want.extent.size >= LARGE_BYTES][:-1]:
+            self.transfers.gather([want], partial(self._sync_early, want.extent))
         self._make_durable(wants, lambda missing: answer(None if missing else b""), urgent=True)
 
     def hold(self, order: Hold, answer: Callable[[Held], None], *, trim: bool) -> None:
@@ -88,3 +98,8 @@ class JobData:
             )
 
         self.transfers.gather(wants, gathered, urgent=urgent)
+
+    def _sync_early(self, extent: Extent, missing: list[Extent]) -> None:
+        """Keep the disk busy while the rest of a round arrives."""
+        if not missing:
+            self.shelf.disk.sync([extent], lambda: None)

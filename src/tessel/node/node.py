@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Iterable
 from functools import partial
+from pathlib import Path
 from typing import Protocol
 
 from tessel.node.cores import Cores
@@ -32,6 +33,7 @@ class Machine(Protocol):
 class Node:
     def __init__(self, member: Member, machine: Machine, network: Network) -> None:
         self._name, self._address = member.name, member.address
+        self._machine_name = member.machine
         self._cores = Cores(member.cores, member.memory)
         self._machine, self._network = machine, network
         self._jobs: dict[str, JobData] = {}
@@ -139,6 +141,8 @@ class Node:
             log.info("job %s of %s attached, in epoch %d", attach.job, attach.user, attach.epoch)
             data.released, data.next_pack = False, attach.next_pack
             data.obey(attach.epoch, data.position)
+            if attach.spool and attach.spool[0] == self._machine_name:
+                data.borrow_blobs(attach.epoch, Path(attach.spool[1]))
             self._sessions[line] = Session(
                 attach,
                 line,

@@ -157,7 +157,7 @@ class Session:
             self.line.send(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
 
     def _start(self, booking: Booking) -> None:
-        run, locate = booking.run, self.data.shelf.disk.locate
+        run, locate = booking.run, self.data.transfers.locate
         work = Work(run.body, [locate(want.extent) for want in run.inputs])
         self._workers.start(run.unit, self._kinds[run.kind], work)
 

@@ -15,6 +15,9 @@ from typing import NamedTuple, Protocol
 
 import xxhash
 
+from tessel.store.disk import Disk
+from tessel.store.pacing import Answer as Answer
+from tessel.store.pacing import Pacer
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.wire.framing import Address
@@ -30,8 +33,6 @@ _PATIENCE_SECONDS = 3.0
 _RELAY_PATIENCE_SECONDS = 20.0
 _PASSES_BY_RELAY = 3
 
-Answer = Callable[[bytes | None], None]
-
 
 class Network(Protocol):
     def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
@@ -43,6 +44,7 @@ class _Pull:
     want: Want
     waiters: list[Callable[[Extent, bool], None]]
     started: bool = False
+    rank: int = 0  # Short extents go first, but one that has waited long enough is not overtaken.
     failed: set[Address] = field(default_factory=set)
     spoilt_passes: int = 0
     requested: int = 0
@@ -86,6 +88,9 @@ class Transfers:
         self.sent_bytes = 0
         self.write_error: OSError | None = None  #: The latest, until somebody clears it.
         self._job, self._shelf, self._network = job, shelf, network
+        self._pacer = Pacer(network.ask)
+        self._lent: dict[int, Disk] = {}
+        self._received_bytes = 0
         self._now = 0.0
         self._pulls: dict[Extent, _Pull] = {}
         self._queued: deque[_Pull] = deque()
@@ -93,12 +98,20 @@ class Transfers:
         self._waiting: dict[Extent, list[_Waiting]] = {}
         self._checking: list[set[Extent]] = []  # Freeing an extent takes it out of these.
 
+    def borrow(self, pack: int, disk: Disk) -> None:
+        """Read a pack where it lies, on the disk of another member on this machine."""
+        self._lent = {pack: disk}
+
+    def locate(self, extent: Extent) -> tuple[str, int]:
+        """Return the file of an extent that has been gathered, and its offset in it."""
+        return self._disk(extent).locate(extent)
+
     def gather(
         self, wants: list[Want], done: Callable[[list[Extent]], None], *, urgent: bool = True
     ) -> None:
         """Put the extents on the shelf, then call `done` with those that could not be had."""
         shelf = self._shelf
-        absent = [want for want in wants if want.extent not in shelf]
+        absent = [want for want in wants if not self._has(want.extent)]
         unchecked = {
             want.extent
             for want in absent
@@ -121,8 +134,8 @@ class Transfers:
     def serve(self, read: Read, answer: Answer) -> None:
         extent = read.extent
         pull = self._pulls.get(extent)
-        if extent in self._shelf or (pull and read.position < pull.received):
-            data = self._shelf.disk.read(extent, read.position, CHUNK_BYTES)
+        if self._has(extent) or (pull and read.position < pull.received):
+            data = self._disk(extent).read(extent, read.position, CHUNK_BYTES)
             self.sent_bytes += len(data)
             answer(data)
         elif pull or read.patient:
@@ -165,6 +178,12 @@ class Transfers:
         self._now = now
         for extent in list(self._waiting):
             self._answer_waiting(extent, self._is_overdue, None)
+
+    def _has(self, extent: Extent) -> bool:
+        return extent in self._shelf or extent.pack in self._lent
+
+    def _disk(self, extent: Extent) -> Disk:
+        return self._lent.get(extent.pack, self._shelf.disk)
 
     def _is_overdue(self, waiting: _Waiting) -> bool:
         pull = self._pulls.get(waiting.read.extent)
@@ -212,7 +231,7 @@ class Transfers:
 
     def _start(self, pull: _Pull) -> None:
         self._active += 1
-        pull.started = True
+        pull.started, pull.rank = True, self._received_bytes + pull.want.extent.size
         if pull.want.extent.size >= LARGE_BYTES:
             self._shelf.disk.erase_large(pull.want.extent)  # A damaged copy may be mapped.
         self._request_more(pull)
@@ -229,7 +248,12 @@ class Transfers:
             self._finish(pull, False)
             return False
         read = Read(0, self._job, pull.want.extent, position, source not in pull.want.sources)
-        self._network.ask(source, read, partial(self._take, pull, source, position))
+        answer = partial(self._take, pull, source, position)
+        # A relay may sit on a request, which must not use up the room of those that it can answer.
+        if read.extent.size < LARGE_BYTES or read.patient:
+            self._network.ask(source, read, answer)
+        else:
+            self._pacer.ask(source, read, answer, pull.rank)
         return True
 
     def _take(self, pull: _Pull, source: Address, position: int, data: bytes | None) -> None:
@@ -268,6 +292,7 @@ class Transfers:
             pull.digest.update(chunk)
             pull.received += len(chunk)
             pull.moved_at = self._now
+            self._received_bytes += len(chunk)
 
     def _answer_waiting(
         self, extent: Extent, chosen: Callable[[_Waiting], bool], chunk: bytes | None

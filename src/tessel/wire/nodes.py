@@ -48,6 +48,8 @@ class Attach(Message):
     setup: Setup | None
     node: str = ""  #: Who is meant. Another node may have come to listen at its address.
     next_pack: int = 0  #: The master has stopped counting on the node to mirror any before this.
+    #: The master's machine, and its folder of blobs. A node there reads them in place.
+    spool: tuple[str, str] | None = None
 
 
 class Claim(Message):
