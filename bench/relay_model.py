@@ -39,10 +39,11 @@ class _NoDisk:
     def read(self, *_: object) -> bytes:
         return _CHUNK
 
-    def write(self, *_: object) -> None:
-        pass
+    def write_behind(self, *arguments: Any) -> None:
+        arguments[-1](None)
 
-    erase_large = write
+    def erase_large(self, extent: Extent) -> None:
+        pass
 
 
 class Model:

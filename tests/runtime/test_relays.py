@@ -13,7 +13,8 @@ from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import CHUNK_BYTES, Transfers
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Extent
+from tessel.wire.nodes import Extent, Want
+from tessel.wire.work import Part
 
 DATA = random.Random(0).randbytes(11 * CHUNK_BYTES + 17)
 EXTENT = Extent(1, 0, len(DATA), checksum(DATA))
@@ -27,6 +28,10 @@ class Tree:
         self.dead, self.missing, self._in_flight = set(), {}, deque()
         self.silent, self.unanswered = set(), []
         self.shelves = [Shelf(Disk(folder / str(node))) for node in HOLDERS + READERS]
+        for shelf in self.shelves:
+            shelf.disk._in_thread = lambda _, work, done: self._in_flight.append(
+                lambda: done(work())
+            )
         self.stores = [Transfers("job", shelf, self) for shelf in self.shelves]
         hosts = [Host(Member(str(n), str(n), ("", n), 1, 1), None) for n in HOLDERS + READERS]
         copies = Copies(Extents(), ("master", 0))
@@ -130,6 +135,41 @@ def test_readers_carry_on_when_their_sources_die_midway(tree, victims):
     tree.dead.update(victims)
     tree.deliver()
     tree.assert_arrived(set(READERS) - tree.dead)
+
+
+def test_an_extent_that_is_freed_while_a_write_is_under_way_leaves_no_file(tree, tmp_path):
+    node = READERS[0]
+    tree.fetch([node])
+    tree.deliver(until=lambda: any((tmp_path / str(node)).iterdir()))
+    tree.stores[node].free([EXTENT], [])
+    tree.deliver()
+    assert tree.missing[node] == [EXTENT]
+    assert not any((tmp_path / str(node)).iterdir())
+
+
+def test_extents_from_one_source_arrive_shortest_first(tree):
+    parts = DATA, DATA[1:], DATA[: 2 * CHUNK_BYTES]
+    extents = [Extent(2, n, len(part), checksum(part)) for n, part in enumerate(parts)]
+    arrivals = []
+    for extent, part in zip(extents, parts, strict=True):
+        tree.shelves[0].add(extent, Part(extent.size, extent.checksum, part))
+        tree.stores[2].gather(
+            [Want(extent, [("", 0)])],
+            lambda missing, n=extent.offset: arrivals.append((n, missing)),
+        )
+    tree.deliver()
+    assert arrivals[0] == (2, [])
+    assert sorted(arrivals[1:]) == [(0, []), (1, [])]
+
+
+def test_a_reader_that_borrows_a_pack_relays_it_without_a_copy(tree, tmp_path):
+    node = READERS[0]
+    tree.stores[node].borrow(EXTENT.pack, tree.shelves[0].disk)
+    tree.fetch(READERS)
+    tree.deliver()
+    tree.assert_arrived(READERS[1:])
+    assert tree.stores[node].locate(EXTENT) == tree.shelves[0].disk.locate(EXTENT)
+    assert tree.stores[node].sent_bytes and not any((tmp_path / str(node)).iterdir())
 
 
 def test_a_relay_that_never_starts_is_given_up_on(tree):

@@ -75,6 +75,10 @@ class SimulatedDisk(Disk):
         super().write(extent, position, data)
         self._unsynced.setdefault(self.locate(extent)[0], []).append(extent)
 
+    def write_behind(self, extent, position, chunks, done):
+        self.write(extent, position, b"".join(chunks))
+        self._in_thread(None, lambda: None, done)
+
     def sync(self, extents, done):
         extents = list(extents)
         paths = {self.locate(extent)[0] for extent in extents}

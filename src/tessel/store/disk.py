@@ -26,6 +26,7 @@ _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 # Apart, so that checking a restarted node's whole disk never holds up a commit.
 _syncers, _readers, _cleaner = ThreadPoolExecutor(8), ThreadPoolExecutor(2), ThreadPoolExecutor(1)
+_writers = ThreadPoolExecutor(4)
 
 
 def sync_path(path: str | Path) -> None:
@@ -79,6 +80,27 @@ class Disk:
                 written += os.pwrite(descriptor, data[written:], offset + position + written)
         finally:
             os.close(descriptor)
+
+    def write_behind(
+        self,
+        extent: Extent,
+        position: int,
+        chunks: list[bytes],
+        done: Callable[[OSError | None], None],
+    ) -> None:
+        """Write part of a large extent. The file is opened now, so erasing it later is final."""
+        descriptor = os.open(self.locate(extent)[0], os.O_WRONLY | os.O_CREAT, 0o600)
+
+        def work() -> OSError | None:
+            try:
+                with open(descriptor, "wb") as file:
+                    file.seek(position)
+                    file.writelines(chunks)
+            except OSError as error:
+                return error
+            return None
+
+        self._in_thread(_writers, work, done)
 
     def adopt(self, extent: Extent, path: str) -> None:
         """Take over a file as an extent."""

@@ -7,6 +7,7 @@ another (see `master/relays.py`), so a hot version flows through all of them at 
 fetched once, however many want it.
 """
 
+import itertools
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -25,7 +26,7 @@ from tessel.wire.nodes import Extent, Keep, Read, Want
 from tessel.wire.work import LARGE_BYTES
 
 CHUNK_BYTES = LARGE_BYTES  # So an extent of the log is one chunk, checked before it is written.
-_CHUNKS_AHEAD = 8
+_CHUNKS_AHEAD, _CHUNKS_AHEAD_IN_ALL = 8, 128  # They wait in memory if the disk is slow.
 _PULLS_AT_ONCE = 32
 _PATIENCE_SECONDS = 3.0
 # A relay that stalls has usually lost its own source, and needs several seconds to find that out.
@@ -48,10 +49,11 @@ class _Pull:
     failed: set[Address] = field(default_factory=set)
     spoilt_passes: int = 0
     requested: int = 0
-    received: int = 0
+    written: int = 0
+    writing: bool = False
     moved_at: float = 0.0
     digest: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
-    chunks: dict[int, bytes] = field(default_factory=dict)  # Those that came out of turn.
+    chunks: dict[int, bytes] = field(default_factory=dict)  # Here, but not yet written.
 
     def source(self, chunk: int) -> Address | None:
         """Return whom to ask for a chunk, if anybody is left."""
@@ -64,7 +66,7 @@ class _Pull:
     def start_over(self) -> None:
         """The whole did not have its checksum, and nothing says which chunk was wrong."""
         want = self.want
-        self.requested = self.received = 0
+        self.requested = self.written = 0
         self.spoilt_passes += 1
         self.digest.reset()
         # Relays have most likely passed on what they were given, and are starting over too.
@@ -134,8 +136,10 @@ class Transfers:
     def serve(self, read: Read, answer: Answer) -> None:
         extent = read.extent
         pull = self._pulls.get(extent)
-        if self._has(extent) or (pull and read.position < pull.received):
+        data = pull.chunks.get(read.position) if pull else None
+        if self._has(extent) or (pull and read.position < pull.written):
             data = self._disk(extent).read(extent, read.position, CHUNK_BYTES)
+        if data is not None:
             self.sent_bytes += len(data)
             answer(data)
         elif pull or read.patient:
@@ -237,7 +241,8 @@ class Transfers:
         self._request_more(pull)
 
     def _request_more(self, pull: _Pull) -> None:
-        limit = min(pull.want.extent.size or 1, pull.received + _CHUNKS_AHEAD * CHUNK_BYTES)
+        ahead = min(_CHUNKS_AHEAD, _CHUNKS_AHEAD_IN_ALL // self._active)
+        limit = min(pull.want.extent.size or 1, pull.written + ahead * CHUNK_BYTES)
         while pull.requested < limit and self._request(pull, pull.requested):
             pull.requested += CHUNK_BYTES
 
@@ -269,30 +274,49 @@ class Transfers:
             pull.failed.add(source)
             self._request(pull, position)
             return
-        pull.chunks[position] = data
+        pull.chunks[position], pull.moved_at = data, self._now
+        self._received_bytes += len(data)
+        self._answer_waiting(extent, lambda waiting: waiting.read.position == position, data)
+        self._write(pull)
+
+    def _write(self, pull: _Pull) -> None:
+        """Write the chunks that come next. Large extents go on a thread, since a disk can stall."""
+        extent, disk = pull.want.extent, self._shelf.disk
+        positions = itertools.count(pull.written, CHUNK_BYTES)
+        chunks = [
+            pull.chunks[at] for at in itertools.takewhile(pull.chunks.__contains__, positions)
+        ]
+        if pull.writing or not chunks or self._pulls.get(extent) is not pull:
+            return
+        pull.writing = True
         try:
-            self._write_in_order(pull)
+            if extent.size >= LARGE_BYTES:
+                disk.write_behind(extent, pull.written, chunks, partial(self._wrote, pull, chunks))
+                return
+            disk.write(extent, 0, chunks[0])
         except OSError as error:
+            self._wrote(pull, chunks, error)
+        else:
+            self._finish(pull, True)
+
+    def _wrote(self, pull: _Pull, chunks: list[bytes], error: OSError | None) -> None:
+        extent, pull.writing = pull.want.extent, False
+        if self._pulls.get(extent) is not pull:
+            return
+        if error:
             self.write_error = error
             self._finish(pull, False)
             return
-        if pull.received < extent.size:
-            self._request_more(pull)
-        elif pull.digest.intdigest() == extent.checksum:
-            self._finish(pull, True)
-        else:
+        for chunk in chunks:
+            pull.digest.update(pull.chunks.pop(pull.written))
+            pull.written += len(chunk)
+        if pull.written == extent.size:
+            if pull.digest.intdigest() == extent.checksum:
+                self._finish(pull, True)
+                return
             pull.start_over()
-            self._request_more(pull)
-
-    def _write_in_order(self, pull: _Pull) -> None:
-        extent = pull.want.extent
-        while (chunk := pull.chunks.pop(pull.received, None)) is not None:
-            self._answer_waiting(extent, lambda it: it.read.position == pull.received, chunk)
-            self._shelf.disk.write(extent, pull.received, chunk)
-            pull.digest.update(chunk)
-            pull.received += len(chunk)
-            pull.moved_at = self._now
-            self._received_bytes += len(chunk)
+        self._request_more(pull)
+        self._write(pull)
 
     def _answer_waiting(
         self, extent: Extent, chosen: Callable[[_Waiting], bool], chunk: bytes | None
