@@ -197,6 +197,14 @@ def move_script(turn):
     job.move()
 
 
+@fault(3)
+def change_script_home(turn):
+    job = turn.job()
+    turn.strike(job.name)
+    stop_script(job)
+    turn.pick([job.change_home, job.return_home])()
+
+
 @fault(1, "testbed")
 def cancel_job(turn):
     turn.claim(*turn.testbed.heads, "network")
@@ -226,7 +234,7 @@ def overtake_script(turn):
     turn.strike(f"{job.name}, {len(paused)} paused")
     send(paused, signal.SIGSTOP)
     old.harm = "overtaken"
-    turn.pick([job.move, job.change_home, lambda: None])()
+    turn.pick([job.move, job.change_home, job.return_home, lambda: None])()
     job.start()
     new, patience = job.run, time.monotonic() + 10
 

@@ -16,7 +16,8 @@ import threading
 import time
 from pathlib import Path
 
-from tessel.wire.cluster import sync_folder, write_durably
+from tessel.wire.cluster import write_durably
+from tessel.wire.durable import sync_path
 from tests.promises.history import read_events
 from tests.promises.judge import ORACLE_RUN
 from tests.promises.ledgers import Heads, LedgerWatch
@@ -81,6 +82,7 @@ class Job:
         self.name, self.plan, self.history = plan["job"], plan, load.history
         self.lock = threading.Lock()
         self.run, self.over = None, False
+        self._last_home = None
         self.overtaken = []  #: Threads that see older runs to their end.
         self._load, self._home = load, load.folder / self.name
         self.volume = load.drives and load.drives.mount(self._home, _DRIVE_BYTES)
@@ -104,16 +106,22 @@ class Job:
         """Go on in a new folder, with the inputs and an empty TESSEL_HOME, as on a new machine."""
         self.folder = self._home / f"folder{next(self._folders)}"
         self.folder.mkdir(parents=True)
+        self.tessel_home = None
         self.change_home()
         files = {path.name: path.read_bytes() for path in SCRIPTS.glob("*.py")}
         files |= {"input.bin": pack("input", 50_000), "journal.txt": b"first line\n"}
         for name, content in files.items():
             write_durably(self.folder / name, content)
         for folder in self.folder.parents[:3]:
-            sync_folder(folder)
+            sync_path(folder)
+
+    def return_home(self):
+        """Go on with the TESSEL_HOME before this one, if that ran in this folder."""
+        self.tessel_home, self._last_home = self._last_home or self.tessel_home, self.tessel_home
 
     def change_home(self, parent=None):
         """Go on in the same folder with an empty TESSEL_HOME, as on a shared file system."""
+        self._last_home = self.tessel_home
         self.tessel_home = (parent or self._home) / f"{self.name}.home{next(self._folders)}"
 
     def start(self):

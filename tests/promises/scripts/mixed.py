@@ -47,6 +47,11 @@ def split(call, seconds, size, source):
 
 
 @task
+def exchange(call, seconds, size, *neighbours):
+    return array(attempt(call, [unpack(one) for one in neighbours], seconds), size)
+
+
+@task
 def step(call, state: ReadWrite[dict], options):
     mark = attempt(call, [unpack(state["data"]), options["round"]])
     state["data"] = array(mark, len(state["data"]))
@@ -160,6 +165,15 @@ class Program:
             step(self.call(), state, self.options)
         self.keep(couple(*self.timed(), state, self.take()))
 
+    def ring(self):
+        """Short tasks that each read their neighbours' last results, as in a halo exchange."""
+        width, seconds = self.random.randint(3, 8), self.random.choice([0.001, 0.002, 0.005])
+        size, cells = self.random.choice([100, 3_000, 40_000]), [self.take()] * width
+        for _ in range(self.random.randint(10, 50)):
+            around = [(cells[at - 2], cells[at - 1], cells[at]) for at in range(width)]
+            cells = [exchange(self.call(), seconds, size, *three) for three in around]
+        self.keep(self.combine(cells))
+
     def renamed(self):
         overwrite(*self.timed(), self.buffer, self.take())
         self.keep(self.combine([self.buffer]))
@@ -215,9 +229,10 @@ class Program:
 
     def run(self, calls):
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
-        moves += [self.files, self.scratch, self.supply, self.look]
+        moves += [self.files, self.scratch, self.supply, self.look, self.ring]
+        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, self.random.choice([0, 0, 0.3, 3])]
         while self.calls < calls:
-            moves[self.random.choices(range(len(moves)), [16, 3, 4, 1, 4, 5, 2, 1, 1.5])[0]]()
+            moves[self.random.choices(range(len(moves)), weights)[0]]()
         tessel.barrier()
         self.show("values", [unpack(value) for value in tessel.sync(self.values)])
         self.show("states", [(unpack(state["data"]), state["steps"]) for state in self.states])
