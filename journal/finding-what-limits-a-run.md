@@ -40,3 +40,24 @@ exception in the observer now ends the watching, with a notice, and not the run.
 
 **Known guess.** When the window is full behind a chain, the master cannot see whether independent
 calls would follow. It blames the window unless that chain has already outlasted several windows.
+
+## A chain that has cost nothing yet
+
+**Problem.** Fifteen new scripts with known faults showed one wrong answer, on the fault that matters
+most. With 0.1 s simulations feeding a 0.08 s `ReadWrite` accumulator on 4 slots, the simulations
+fill the slots while the chain falls behind. No slot time is lost, so `why` said that more nodes
+would help. The time left read 11 s when 21 s remained.
+
+**Options.** A critical path over the whole graph is still too dear. But each task already has its
+depth on a strand, and the strand its length. So the chains of the 64 oldest running units, and of
+the oldest unsettled task, are each priced in constant time: links left, times the mean time of the
+next few. If the slowest outlasts the rest of the work by a quarter, it is reported as a forecast,
+and the time left is the chain's. That script then read 21 s left at 5.5 s, and 16 s at 11 s.
+
+**The window.** The same accumulator ends up filling any window, and the advice was to raise it. A
+chain whose every link reads a task called since the link before sums up the whole run, so it is now
+blamed at once. A member's chain reads only its own state, and leaves the blame with the window.
+
+**Other wrong figures.** A kind of task that had never run counted at the scheduler's 100 s
+placeholder. Counting it at the mean of the others gave 1 min 54 s where 10 s remained, so it now
+counts for nothing, and the time is marked as a lower bound.

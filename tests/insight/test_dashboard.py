@@ -49,7 +49,7 @@ def look():
         Job(f"{random.Random(i).getrandbits(128):032x}", f"/home/user{i}/ensemble.py --seed {i}",
             f"user{i}", "running" if i < 28 else "stopped", 3_000_000, 99_991 * i, 1700, i % 9 // 8,
             Insight(9e3, 51200, 1700, 170, 600.0 * (30 - i), 4e3, "window", 1, 10**12, 900,
-                    i % 11 // 10, [limit][: i % 4 // 3]) if i < 28 else None)
+                    i % 11 // 10, [limit][: i % 4 // 3]) if i < 28 else None, 10**12)
         for i in range(30)
     ]
     return View([Head(f"head{i}", True) for i in range(3)], nodes, jobs, True)
@@ -131,6 +131,7 @@ def test_metrics_follow_an_embedded_job(tmp_path):
         assert values("tessel_node_slots") == [2, 2]
         assert values("tessel_job_short_packs") == [0]
         assert sum(values("tessel_node_stored_bytes")) >= 2 * 3 * 2000
+        assert sum(values("tessel_job_stored_bytes")) >= 2 * 3 * 2000
 
 
 def test_the_page_follows_a_cluster(tmp_path, page):

@@ -153,6 +153,41 @@ def test_the_worst_limit_is_named_with_its_line(cause, tmp_path):
     assert limit["source"] == lines[number - 1].strip()
 
 
+def test_a_chain_that_falls_behind_is_named_while_other_tasks_still_fill_the_slots(tmp_path):
+    body = """
+        total = np.zeros(3)
+        for _ in range(10_000):
+            add(total, work(0.02))  # here
+    """
+    with start(EMBEDDED, tmp_path, body) as running:
+        job = await_limits(running, lambda limits: limits and limits[0]["ahead"] > 0.3)
+        assert "of the time left" in tessel("why")
+    limit = job["insight"]["limits"][0]
+    assert (limit["cause"], limit["source"][-6:]) == ("write_chain", "# here")
+    assert job["done"] < 10_000
+    assert job["insight"]["seconds_left"] >= 0.05 * (job["submitted"] / 2 - job["done"])
+
+
+def test_a_window_that_an_accumulator_has_filled_is_not_blamed(tmp_path):
+    body = """
+        total = np.zeros(3)
+        while True:
+            add(total, work(0.001))
+    """
+    with start(EMBEDDED, tmp_path, body, ["--window", "200kB"]) as running:
+        job = await_limits(running, lambda limits: any(x["recent"] > 0.3 for x in limits))
+    assert "window" not in [x["cause"] for x in job["insight"]["limits"] if x["recent"] > 0.3]
+
+
+def test_long_tasks_count_as_useful_before_they_end(tmp_path):
+    def is_mostly_useful():
+        insights = [job.insight for job in all_jobs(None) if job.insight]
+        return insights and insights[0].ideal_seconds > insights[0].seconds / 2
+
+    with start(EMBEDDED, tmp_path, "results = [work(600) for _ in range(8)]") as running:
+        running.wait_for(is_mostly_useful, "half of ideal speed")
+
+
 def test_the_text_has_the_line_and_the_remedy(tmp_path):
     with start(EMBEDDED, tmp_path, CASES["write_chain"]) as running:
         job = await_limits(running, is_worst("write_chain"))
@@ -182,6 +217,7 @@ def test_a_busy_job_is_held_back_only_once_another_shares_the_nodes(tmp_path):
                 tessel("why", "first/script.py", "--json", "--cluster", cluster.folder)
             )
             assert job["insight"]["limits"][0]["cause"] == "fair_share"
+            assert tessel("why", "--cluster", cluster.folder).count("of ideal speed") == 2
 
 
 def test_a_transfer_is_named(tmp_path):

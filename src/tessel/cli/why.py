@@ -60,7 +60,10 @@ def _without_limits(job: JobState, insight: Insight) -> str:
 
 
 def _describe(limit: Limit) -> list[str]:
-    lines = [f"{limit.recent:.0%} of the slots' time lately, {limit.overall:.0%} overall"]
+    whose = "the cluster's" if limit.cause == "fair_share" else "the slots'"
+    lines = [f"{limit.recent:.0%} of {whose} time lately, {limit.overall:.0%} overall"]
+    if limit.ahead > limit.recent:
+        lines = [f"{limit.ahead:.0%} of the time left, since a chain will outlast the other tasks"]
     if limit.site:
         lines.append(f"  {harmless(limit.site)}")
     if limit.source:

@@ -24,7 +24,6 @@ _COUNT_GAUGES = [
 _INSIGHT_GAUGES = [
     ("busy_slots", "busy_slots", "Slots that the job has work on."),
     ("window_used_ratio", "window_used", "The part of the window that is taken."),
-    ("stored_bytes", "stored_bytes", "Bytes that nodes store for the job."),
     ("packs", "packs", "Packs of stored outputs."),
     ("short_packs", "short_packs", "Packs with fewer than two whole copies in reach."),
 ]
@@ -53,7 +52,10 @@ class _Collector(Collector):
         for job in view.jobs:
             states.add_metric([job.id, job.name, job.user], job.state == "running")
         yield states
-        jobs = [([job.id, job.name, job.user], job) for job in view.jobs if job.insight]
+        every = [([job.id, job.name, job.user], job) for job in view.jobs]
+        stored = "stored_bytes", "stored_bytes", "Bytes that nodes store for the job."
+        yield from _gauges("job", labels, list(every), [stored])
+        jobs = [(values, job) for values, job in every if job.insight]
         yield from _gauges("job", labels, list(jobs), _COUNT_GAUGES)
         yield from _gauges("job", labels, [(v, job.insight) for v, job in jobs], _INSIGHT_GAUGES)
 

@@ -34,6 +34,7 @@ class Job(msgspec.Struct):
     running: int
     failed: int
     insight: Insight | None  #: None while it has no master.
+    stored_bytes: int = 0
 
 
 class View(msgspec.Struct):

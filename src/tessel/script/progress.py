@@ -154,10 +154,9 @@ def describe(snapshot: Snapshot) -> str:
     parts += [f"{snapshot.running:,} running", f"{snapshot.waiting:,} waiting"]
     if insight.rate:
         parts.append(format_rate(insight.rate))
-    if insight.seconds_left:
-        # Until the script is at its end, more calls may follow.
-        more = "" if insight.activity == "end" else "+"
-        parts.append(f"{format_duration(insight.seconds_left)}{more} left")
+    if (insight.seconds_left or 0) >= 1:  # A sync in a loop always has less, which says nothing.
+        more = "+" if insight.may_take_longer else ""
+        parts.append(f"{format_duration(insight.seconds_left or 0)}{more} left")
     return ", ".join(parts)
 
 

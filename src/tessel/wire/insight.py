@@ -38,6 +38,7 @@ class Limit(msgspec.Struct):
     overall: float  #: and since the run began.
     problem: str
     remedy: str
+    ahead: float = 0.0  #: The share of the time left that it will add, if that can be foreseen.
 
 
 class Insight(msgspec.Struct):
@@ -55,6 +56,7 @@ class Insight(msgspec.Struct):
     packs: int
     short_packs: int  #: Those with live data and fewer than two whole copies in reach.
     limits: list[Limit]  #: The worst of late comes first.
+    may_take_longer: bool = True  #: More calls may follow, or some tasks' time is unknown.
 
 
 class Failed(Record):

@@ -28,6 +28,9 @@ function duration(seconds) {
   return seconds < 6000 ? `${count(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
 
+const timeLeft = ({ seconds_left, may_take_longer }) =>
+  seconds_left >= 1 ? duration(seconds_left) + (may_take_longer ? "+" : "") : "";
+
 function bar(part, whole) {
   const filled = make("div", "");
   filled.style.width = `${whole ? (100 * part) / whole : 0}%`;
@@ -77,9 +80,10 @@ function showChart(selector, history, field, limitField, format) {
 }
 
 function limitCell(limit) {
-  if (!limit || limit.recent < 0.05) return make("td", "limit");
+  const part = limit ? Math.max(limit.recent, limit.ahead) : 0;
+  if (part < 0.05) return make("td", "limit");
   const place = limit.site ? `${limit.site.split("/").at(-1)}: ` : "";
-  const share = make("b", "", `${Math.round(100 * limit.recent)}% `);
+  const share = make("b", "", `${Math.round(100 * part)}% `);
   return titled(make("td", "limit", share, place, limit.problem), limit.remedy);
 }
 
@@ -90,9 +94,8 @@ function jobRow(job) {
   name.prepend(make("small", "", `${job.id.slice(0, 8)} `));
   const row = make("tr", "", name, text(job.user), make("td", insight ? "" : "warn", job.state));
   if (!insight) {
-    const rest = make("td", "");
-    rest.colSpan = 8;
-    row.append(rest);
+    const blank = (colSpan) => Object.assign(make("td", ""), { colSpan });
+    row.append(blank(5), number(bytes(job.stored_bytes)), blank(2));
     return row;
   }
   row.append(
@@ -100,8 +103,8 @@ function jobRow(job) {
     number(`${count(job.done)} / ${count(job.submitted)}`),
     number(count(insight.busy_slots)),
     number(count(job.failed), job.failed),
-    number(insight.seconds_left ? duration(insight.seconds_left) : ""),
-    number(bytes(insight.stored_bytes)),
+    number(timeLeft(insight)),
+    number(bytes(job.stored_bytes)),
     number(count(insight.short_packs), insight.short_packs),
     limitCell(insight.limits[0]),
   );

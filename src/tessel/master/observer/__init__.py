@@ -106,13 +106,14 @@ class Observer:
             busy_slots=min(placement.load, placement.cores),
             rate=pace.rate,
             seconds_left=pace.seconds_left,
-            ideal_seconds=losses.ideal_seconds,
+            ideal_seconds=losses.ideal_seconds + pace.underway_seconds / max(1, losses.slots),
             activity=losses.doing.activity,
             window_used=min(max(master.window_used, 0.0), 1.0),
             stored_bytes=sum(host.stored_bytes for host in hosts.values()),
             packs=len(master.copies.packs),
             short_packs=self._count_short_packs(),
-            limits=losses.limits(),
+            limits=losses.limits(pace.chain, pace.chain_share),
+            may_take_longer=pace.is_lower_bound or losses.doing.activity != "end",
         )
         counts = pace.submitted, pace.done, pace.skipped, pace.running, pace.waiting
         return Snapshot(*counts, master.graph.failed, insight, failures, lost)

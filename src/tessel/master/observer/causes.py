@@ -32,7 +32,7 @@ class Cause(Enum):
         " before the sync.",
     )
     WINDOW = (
-        "the window is full of tasks that must wait, so later calls cannot be submitted",
+        "the window is full of tasks that wait for {task}, so later calls cannot be submitted",
         "Raise --window, or order the loops so that independent calls come close together.",
     )
     SCRIPT = (

@@ -4,6 +4,9 @@ Everything is counted in seconds of the whole cluster, so useful time and losses
 time that has passed. Two measurements cover it. Slots that have *no unit* are sampled, and blamed
 on whatever keeps tasks from being ready just then. Slots that *have a unit* are accounted for when
 it commits: it waited for inputs, loaded and stored, or ran. Neither looks at each task.
+
+The job's own faults are reported as shares of what other jobs left it. Otherwise, with thirty users
+on a cluster, no fault could cost more than a thirtieth, and none would seem worth a mention.
 """
 
 import linecache
@@ -11,6 +14,7 @@ import math
 from collections import defaultdict
 
 from tessel.master.master import Master
+from tessel.master.observer import chains
 from tessel.master.observer.causes import Cause
 from tessel.master.observer.spans import Span
 from tessel.master.tables import DONE, RAN
@@ -19,15 +23,16 @@ from tessel.wire.work import LARGE_BYTES
 
 HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
 MEMORY_SECONDS = 30.0  #: How fast "lately" forgets.
-_CHAIN_LINKS = 4
 _SHORT_SECONDS = 0.002
 _BUSY_CALLS_A_SECOND = 5000  # A script that submits this many does little else.
 _SLOWEST_BYTES_A_SECOND = 10e6  # A longer delay than this explains is not a transfer's.
 _FIRST_SECONDS = 3.0
 _LEAST_SHARE, _MOST_LIMITS = 0.05, 5
+_LEAST_SHARE_AHEAD = 0.25  # A forecast is less sure than a measurement.
 
 #: A cause, the `file:line` that is to blame, and the name of the task.
 Blame = tuple[Cause, str, str]
+_FAIR_SHARE: Blame = Cause.FAIR_SHARE, "", ""
 
 
 class Losses:
@@ -45,10 +50,10 @@ class Losses:
 
     def review(self) -> None:
         """Look at all nodes, and let the recent past fade. Call about once a second."""
-        now, usable = self._master.now, self._master.dispatcher.placement.usable
+        now, healthy = self._master.now, self._master.roster._healthy
         hosts = self._master.copies.hosts.values()
         self.slots = sum(host.member.cores for host in hosts)
-        unusable = [host for host in hosts if host not in usable]
+        unusable = [host for host in hosts if host not in healthy]
         cause = Cause.DISKS if any(host.low_on_space for host in unusable) else Cause.NODES
         if now - self._began < _FIRST_SECONDS:
             cause = Cause.START
@@ -70,13 +75,14 @@ class Losses:
         cause, unusable = self._unusable
         if not placement.cores:
             self._charge((cause, "", ""), seconds)
-        elif placement.load < placement.cores:
+        elif placement.load < placement.cores or not self._graph.ready_count:
             # More nodes, or a larger share of them, would be idle too.
-            self._charge(self._blame_idleness(), seconds * (1 - placement.load / self.slots))
+            if (idle := self.slots - placement.load) > 0:
+                self._charge(self._blame_idleness(), seconds * idle / self.slots)
         elif withheld := self.slots - placement.cores:
             unusable = min(unusable, withheld)
             self._charge((cause, "", ""), seconds * unusable / self.slots)
-            self._charge((Cause.FAIR_SHARE, "", ""), seconds * (withheld - unusable) / self.slots)
+            self._charge(_FAIR_SHARE, seconds * (withheld - unusable) / self.slots)
 
     def on_span(self, span: Span) -> None:
         """Account for the slots that a unit had."""
@@ -101,18 +107,23 @@ class Losses:
         if running * share - useful > 1e-9:
             self._charge(self._blame(Cause.CLAIM, task), running * share - useful)
 
-    def limits(self) -> list[Limit]:
-        seconds = self._sampled_at - self._began
-        shares = {
-            blame: (self._recent[blame] / self._recent_seconds, lost / seconds)
-            for blame, lost in self._overall.items()
-        }
+    def limits(self, chain: int, chain_share: float) -> list[Limit]:
+        """The chain of the task `chain` will leave that share of the time left unused.
+
+        It need not have cost anything yet: other tasks fill the slots while it falls behind.
+        """
+        recent = _shares(self._recent, self._recent_seconds)
+        overall = _shares(self._overall, self._sampled_at - self._began)
+        shares = {blame: (recent[blame], overall[blame], 0.0) for blame in overall}
+        # Calls that are still to come may fill the slots, unless they will lengthen the chain too.
+        if chain_share >= _LEAST_SHARE_AHEAD and (
+            self.doing.activity in ("results", "end") or chains.gathers(self._graph, chain)
+        ):
+            blame = self._blame_chain(chain)
+            shares[blame] = recent.get(blame, 0.0), overall.get(blame, 0.0), chain_share
         worst = sorted(shares, key=lambda blame: max(shares[blame]))[-_MOST_LIMITS:]
-        return [
-            _describe(blame, *shares[blame])
-            for blame in sorted(worst, key=shares.__getitem__, reverse=True)
-            if max(shares[blame]) >= _LEAST_SHARE
-        ]
+        worst.sort(key=lambda blame: max(shares[blame][0], shares[blame][2]), reverse=True)
+        return [_describe(one, *shares[one]) for one in worst if max(shares[one]) >= _LEAST_SHARE]
 
     def _charge(self, blame: Blame, seconds: float) -> None:
         if seconds > 0:
@@ -157,21 +168,22 @@ class Losses:
     def _blame_script(self, task: int) -> Blame:
         """All that the script has submitted is running, like `task`, or waits for what is."""
         graph, tasks, doing = self._graph, self._graph.tasks, self.doing
-        length, depth = tasks.reach[tasks.strand[task] or task], tasks.depth[task]
+        left, depth = chains.links_left(graph, task), tasks.depth[task]
         if doing.activity == "running":
-            if length - depth >= _CHAIN_LINKS and tasks.state[task] < DONE:
+            if left >= chains.MIN_LINKS and tasks.state[task] < DONE:
                 return self._blame_chain(task)
             if self._submits_fast:
                 return self._blame(Cause.SHORT_TASKS, graph.count - 1)
             return Cause.SCRIPT, graph.sites[tasks.site[graph.count - 1]], ""
         if doing.activity == "window":
             # If one chain has outlasted several windows, a larger one would only hold more of it.
-            if depth > 3 * (length - depth) > 0 and depth > sum(graph.unfinished):
+            is_endless = depth > 3 * left > 0 and depth > sum(graph.unfinished)
+            if is_endless or chains.gathers(graph, task):
                 return self._blame_chain(task)
-            return Cause.WINDOW, doing.site, ""
+            return self._blame(Cause.WINDOW, tasks.successor[task] or task)
         if doing.repeats:
             return Cause.SYNC_IN_LOOP, doing.site, ""
-        if length >= _CHAIN_LINKS:
+        if depth + left >= chains.MIN_LINKS:
             return self._blame_chain(task)
         return self._blame(Cause.FEW_TASKS, task)
 
@@ -180,21 +192,19 @@ class Losses:
         link = graph.tasks.successor[task] or task
         if graph.kinds[graph.tasks.kind[link]].name.startswith(HELPER_PREFIX):
             return self._blame(Cause.REPLAY, link)
-        # A task's first output is its result, and the others are what it writes.
-        strand, producer = graph.tasks.strand[link], graph.versions.producer
-        is_written = any(
-            version > graph.tasks.ticket[producer[version]] + 1
-            and strand in (producer[version], graph.tasks.strand[producer[version]])
-            for version in graph.inputs(link)[:64]
-            if version > 0
-        )
+        is_written = chains.is_through_an_argument(graph, link)
         return self._blame(Cause.WRITE_CHAIN if is_written else Cause.RESULT_CHAIN, link)
 
 
-def _describe(blame: Blame, recent: float, overall: float) -> Limit:
+def _shares(lost: dict[Blame, float], seconds: float) -> dict[Blame, float]:
+    own = max(seconds - lost.get(_FAIR_SHARE, 0.0), 1e-9)
+    return {blame: lost[blame] / (seconds if blame == _FAIR_SHARE else own) for blame in lost}
+
+
+def _describe(blame: Blame, recent: float, overall: float, ahead: float) -> Limit:
     cause, site, task = blame
     file, _, line = site.rpartition(":")
     source = linecache.getline(file, int(line)).strip()[:200] if site else ""
     shares = round(min(recent, 1.0), 3), round(min(overall, 1.0), 3)
     problem = cause.problem.format(task=f"{task}()")
-    return Limit(cause.name.lower(), site, source, *shares, problem, cause.remedy)
+    return Limit(cause.name.lower(), site, source, *shares, problem, cause.remedy, round(ahead, 3))
