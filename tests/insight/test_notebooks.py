@@ -1,6 +1,7 @@
 """Tasks in a real Jupyter kernel, and at IPython's prompt."""
 
 import contextlib
+import json
 import os
 import sys
 import textwrap
@@ -210,6 +211,35 @@ def test_a_restarted_kernel_resumes(tmp_path):
             assert notebook.run("tessel.sync([counted(1), counted(2)])").result == "[2, 3]"
         wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
     assert (tmp_path / "tally").read_text() == ".."
+
+
+def test_the_cell_that_imports_tessel_sees_values(tmp_path):
+    with kernel(tmp_path) as notebook:
+        cell = notebook.run("""
+            import json, tessel
+            @tessel.task
+            def same(x):
+                return x
+            def is_missing(x):
+                return same(x) is None
+            print(same(None) is None, is_missing(None), json.dumps(same([1])))
+            type(same(2))
+        """)
+    assert (cell.stdout, cell.result, cell.stderr) == ("True True [1]\n", "int", "")
+
+
+def test_why_names_the_cell_and_shows_its_line(notebook):
+    def worst():
+        limits = json.loads(tessel("why", "--json"))["insight"]["limits"]
+        return limits and limits[0]["site"].startswith("In[") and limits[0]
+
+    notebook.run("square(1)")
+    request = notebook.start("while True:\n    int(task(lambda: time.sleep(0.05) or 1)())")
+    limit = wait_until(worst, "a finding")
+    notebook.manager.interrupt_kernel()
+    assert "tessel/script" not in notebook.finish(request).traceback
+    assert (limit["cause"], limit["site"][-2:]) == ("sync_in_loop", ":2")
+    assert limit["source"].startswith("int(task(")
 
 
 def test_ipython_runs_tasks(tmp_path):

@@ -2,6 +2,7 @@
 
 import atexit
 import builtins
+import functools
 import os
 import sys
 import time
@@ -24,7 +25,7 @@ def start_hosted() -> engine.Engine:
         options = options._replace(job=f"interactive {os.getpid()} {time.time_ns()}")
     session = startup.start_session(options)
     session.is_resumable = keep
-    if shell := _ipython():
+    if shell := ipython():
         from tessel.script.notebook import Cells
 
         Cells(shell, session)
@@ -38,9 +39,10 @@ def _is_run_as_script() -> bool:
 
 
 def gate_notebook() -> None:
-    """Rewrite the cells that IPython runs from now on, and the modules that they import."""
-    if shell := _ipython():
+    """Rewrite the code that IPython runs from now on, and the modules that it imports."""
+    if shell := ipython():
         from tessel.script import loader
+        from tessel.script.first_cell import gate_rest_of_cell
         from tessel.script.rewrite import CellRewriter
 
         loader.add_gate(shell.user_global_ns)
@@ -49,9 +51,18 @@ def gate_notebook() -> None:
         shell.ast_transformers.append(CellRewriter())
         loader.gate_imports()
         loader.note_running_cell()
+        gate_rest_of_cell()
+        shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
 
 
-def _ipython() -> Any:
+def _show_traceback(show: Callable[..., None], *arguments: Any, **options: Any) -> None:
+    if (error := sys.exception()) is not None:
+        runner.hide_own_frames(error)
+    show(*arguments, **options)
+
+
+def ipython() -> Any:
+    """Return IPython's shell, if this process has one."""
     module = sys.modules.get("IPython")
     return module.get_ipython() if module else None
 
@@ -63,7 +74,7 @@ def finish_at_exit(session: engine.Engine) -> Callable[[], None]:
     def finish() -> None:
         if os.getpid() != process:
             return
-        is_script = not (hasattr(sys, "ps1") or _ipython() or "pytest" in sys.modules)
+        is_script = not (hasattr(sys, "ps1") or ipython() or "pytest" in sys.modules)
         shown = getattr(sys, "last_value", None) if is_script else None
         error = session.finish(shown)
         if error is not None and error is not shown:

@@ -4,6 +4,7 @@ A call costs nothing here. A wait notes its line. One thread does the rest, ten 
 """
 
 import contextlib
+import linecache
 import os
 import sys
 import threading
@@ -13,27 +14,28 @@ from types import FrameType
 
 from tessel.script import sources, status_line
 from tessel.script.files import hooks
+from tessel.script.hosted import ipython
 from tessel.script.link import JobStopped, Link
 from tessel.script.options import RunOptions
+from tessel.script.progress_lines import describe, summarize
 from tessel.values.report import read_report
 from tessel.wire.cluster import ClusterError
-from tessel.wire.insight import Doing, Failed, Recording, Snapshot
+from tessel.wire.insight import Cell, Doing, Failed, Recording, Snapshot
 from tessel.wire.script import Report
-from tessel.wire.wording import format_duration, format_rate, harmless
+from tessel.wire.wording import format_duration, harmless
 
 _SAMPLE_SECONDS = 0.1
 _QUIET_SECONDS = 2.0  # A script that ends sooner shows nothing.
 _FIRST_LOG_SECONDS, _MAX_LOG_SECONDS = 5.0, 60.0
-_NOTABLE_SHARE = 0.25
 _MESSAGE_CHARACTERS = 300
-_RUNNING, _AT_END = Doing(), Doing("end")
+_RUNNING, _AT_END, _IDLE = Doing(), Doing("end"), Doing("idle")
 
 
 class Progress:
     def __init__(self, link: Link, options: RunOptions, started: float) -> None:
         self._link, self._started = link, started
         self._is_interactive = not options.script.name
-        self._doing = _RUNNING
+        self._doing = self._between_waits = _RUNNING
         self._waits: dict[str, tuple[int, int]] = {}  # By line: repeats, and tasks at the last.
         self.latest: Snapshot | None = None
         self._news: deque[Failed | str] = deque()
@@ -51,6 +53,11 @@ class Progress:
             link.observe(Recording(str(options.trace or ""), str(options.graph or "")))
         link.on_snapshot, link.on_wait = self._on_snapshot, self._on_wait
         link.on_resume = self._on_resume
+        self._shell, self._first_ticket = ipython(), 0
+        self._cells: set[str] = set()  # The files of those that the master knows.
+        if self._shell:
+            self._shell.events.register("pre_execute", self._begin_cell)
+            self._shell.events.register("post_execute", self._end_cell)
         threading.Thread(target=self._watch, name="tessel-progress", daemon=True).start()
 
     def close(self, finished: bool = True) -> None:
@@ -65,6 +72,22 @@ class Progress:
                     self._say(line)
                 if not finished and self.latest.done:
                     self._say("the done tasks are kept, and the same command resumes the job")
+
+    def _begin_cell(self) -> None:
+        """Each cell gets progress of its own, as a script would."""
+        self._doing = self._between_waits = _RUNNING
+        self._first_ticket = self._link.next_ticket
+        self._started, self._next_log = time.perf_counter(), _FIRST_LOG_SECONDS
+        self._waits.clear()
+
+    def _end_cell(self) -> None:
+        self._doing = self._between_waits = _IDLE
+
+    def _introduce_cells(self, snapshot: Snapshot) -> None:
+        for file in {limit.site.rpartition(":")[0] for limit in snapshot.insight.limits}:
+            if file not in self._cells and (label := self._shell.compile.format_code_name(file)):
+                self._cells.add(file)
+                self._link.observe(Cell(file, label[1], linecache.getlines(file)))
 
     def _on_wait(self, for_window: bool) -> None:
         if threading.current_thread().name.startswith("tessel"):
@@ -83,7 +106,7 @@ class Progress:
 
     def _on_resume(self) -> None:
         if not threading.current_thread().name.startswith("tessel"):
-            self._doing = _RUNNING
+            self._doing = self._between_waits
 
     def _on_snapshot(self, snapshot: Snapshot) -> None:
         if self._descriptor is not None:
@@ -99,6 +122,8 @@ class Progress:
         while not self._closed.wait(_SAMPLE_SECONDS):
             if (doing := self._doing) != told:
                 self._link.observe(told := doing)
+            if self._shell and self.latest:
+                self._introduce_cells(self.latest)
             seconds = time.perf_counter() - self._started
             is_due = seconds >= _QUIET_SECONDS or str in map(type, list(self._news))
             if is_due and self.latest is not shown:
@@ -112,8 +137,8 @@ class Progress:
         while self._news:
             if isinstance(news := self._news.popleft(), str):
                 self._say(news)
-            elif is_active or not self._is_interactive:  # Or else its cell has shown it.
-                # Its report may be on a node that is out of reach, so this can take long.
+            elif news.ticket >= self._first_ticket and (is_active or not self._is_interactive):
+                # Otherwise its cell has shown it. Its report may be out of reach for long.
                 threading.Thread(target=self._tell, args=[news], name="tessel", daemon=True).start()
         if self._line is not None:
             if is_active or (snapshot.submitted and not self._is_interactive):
@@ -141,41 +166,6 @@ class Progress:
         assert self._descriptor is not None
         with contextlib.suppress(OSError):
             os.write(self._descriptor, f"tessel: {harmless(text)}\n".encode())
-
-
-def describe(snapshot: Snapshot) -> str:
-    """Return the state of a run in one line, with what matters most at the front."""
-    insight = snapshot.insight
-    parts = [f"{snapshot.done:,}/{snapshot.submitted:,} done"]
-    if snapshot.failed:
-        parts.append(f"{snapshot.failed:,} failed")
-    if insight.activity == "window":
-        parts.append("window full")
-    parts += [f"{snapshot.running:,} running", f"{snapshot.waiting:,} waiting"]
-    if insight.rate:
-        parts.append(format_rate(insight.rate))
-    if (insight.seconds_left or 0) >= 1:  # A sync in a loop always has less, which says nothing.
-        more = "+" if insight.may_take_longer else ""
-        parts.append(f"{format_duration(insight.seconds_left or 0)}{more} left")
-    return ", ".join(parts)
-
-
-def summarize(snapshot: Snapshot, seconds: float) -> list[str]:
-    insight = snapshot.insight
-    counts = f"{snapshot.done:,} of {snapshot.submitted:,} tasks done"
-    if snapshot.skipped:
-        counts += f" ({snapshot.skipped:,} by earlier runs)"
-    if snapshot.failed:
-        counts += f", {snapshot.failed:,} failed,"
-    lines = [
-        f"{counts} in {format_duration(seconds)}:"
-        f" {min(insight.ideal_seconds / seconds, 1):.0%} of ideal speed on {insight.slots} slots"
-    ]
-    worst = max(insight.limits, key=lambda limit: limit.overall, default=None)
-    if worst is not None and worst.overall >= _NOTABLE_SHARE:
-        place = f"{os.path.basename(worst.site)}: " if worst.site else ""
-        lines.append(f"{place}{worst.problem} ({worst.overall:.0%} of the slots' time)")
-    return lines
 
 
 def _waiting_line() -> str:

@@ -96,7 +96,7 @@ def report(error: BaseException | None) -> int | str | None:
         return error.code
     if _is_job_stopped(error):
         return f"tessel: {error}"
-    _hide_own_frames(error)
+    hide_own_frames(error)
     sys.excepthook(type(error), error, error.__traceback__)
     if isinstance(error, KeyboardInterrupt):
         return 128 + signal.SIGINT
@@ -108,13 +108,16 @@ def _is_job_stopped(error: BaseException) -> bool:
     return link is not None and isinstance(error, link.JobStopped)
 
 
-def _hide_own_frames(error: BaseException) -> None:
+def hide_own_frames(error: BaseException) -> None:
     if os.environ.get("TESSEL_DEBUG"):
         return
     kept: list[types.TracebackType] = []
-    entry = error.__traceback__
+    entry, is_own = error.__traceback__, False
     while entry is not None:
-        if not entry.tb_frame.f_code.co_filename.startswith(_OWN_FOLDER):
+        file = entry.tb_frame.f_code.co_filename
+        # Ctrl-C mostly lands in one of Tessel's waits.
+        is_own = file.startswith(_OWN_FOLDER) or (is_own and file == threading.__file__)
+        if not is_own:
             kept.append(entry)
         entry = entry.tb_next
     for entry, following in zip(kept, [*kept[1:], None], strict=False):

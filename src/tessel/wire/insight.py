@@ -6,8 +6,9 @@ import msgspec
 
 from tessel.wire.framing import Message, Record
 
-#: What the script is doing: running, or waiting for the window, for results, or at its end.
-Activity = Literal["running", "window", "results", "end"]
+#: What the script is doing: running, or waiting for the window, for results, at its end, or for
+#: a notebook's next cell.
+Activity = Literal["running", "window", "results", "end", "idle"]
 
 
 class Doing(Message):
@@ -25,7 +26,15 @@ class Recording(Message):
     graph: str
 
 
-Observe = Doing | Recording
+class Cell(Message):
+    """A notebook's cell, whose file does not exist."""
+
+    file: str
+    name: str  #: Such as `In[4]`.
+    lines: list[str]
+
+
+Observe = Doing | Recording | Cell
 
 
 class Limit(msgspec.Struct):

@@ -19,7 +19,7 @@ from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
 from tessel.wire.framing import Message
 from tessel.wire.heads import JobStatus
-from tessel.wire.insight import Doing, Failed, Insight, Observe, Snapshot
+from tessel.wire.insight import Cell, Doing, Failed, Insight, Observe, Snapshot
 from tessel.wire.script import Notice
 
 _SNAPSHOT_SECONDS = 0.5
@@ -45,6 +45,9 @@ class Observer:
         """Take in a message from the script."""
         if isinstance(message, Doing):
             self._losses.doing = message
+            return
+        if isinstance(message, Cell):
+            self._losses.cells[message.file] = message
             return
         self._graph_file = message.graph
         if message.trace:
@@ -101,7 +104,7 @@ class Observer:
         lost, master.roster.lost = sorted(set(master.roster.lost)), []
         failures, self._failures = self._failures, []
         insight = Insight(
-            seconds=master.now - self._began,
+            seconds=losses.seconds,
             slots=losses.slots,
             busy_slots=min(placement.load, placement.cores),
             rate=pace.rate,

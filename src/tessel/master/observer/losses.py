@@ -18,7 +18,7 @@ from tessel.master.observer import chains
 from tessel.master.observer.causes import Cause
 from tessel.master.observer.spans import Span
 from tessel.master.tables import DONE, RAN
-from tessel.wire.insight import Doing, Limit
+from tessel.wire.insight import Cell, Doing, Limit
 from tessel.wire.work import LARGE_BYTES
 
 HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
@@ -39,7 +39,8 @@ class Losses:
     def __init__(self, master: Master) -> None:
         self.doing = Doing()
         self.slots = 0  #: On the nodes in reach.
-        self.ideal_seconds = 0.0
+        self.cells: dict[str, Cell] = {}
+        self.seconds = self.ideal_seconds = 0.0  #: Time between a notebook's cells is left out.
         self._master, self._graph = master, master.graph
         self._began = self._sampled_at = self._reviewed_at = master.now
         self._overall: defaultdict[Blame, float] = defaultdict(float)
@@ -70,6 +71,9 @@ class Losses:
         """Account for the slots that have no unit."""
         now, placement = self._master.now, self._master.dispatcher.placement
         seconds, self._sampled_at = now - self._sampled_at, now
+        if self.doing.activity == "idle" and not placement.load:
+            return
+        self.seconds += seconds
         self._recent_seconds += seconds
         self.slots = max(self.slots, placement.cores)  # Nodes may have joined since the review.
         cause, unusable = self._unusable
@@ -113,7 +117,7 @@ class Losses:
         It need not have cost anything yet: other tasks fill the slots while it falls behind.
         """
         recent = _shares(self._recent, self._recent_seconds)
-        overall = _shares(self._overall, self._sampled_at - self._began)
+        overall = _shares(self._overall, self.seconds)
         shares = {blame: (recent[blame], overall[blame], 0.0) for blame in overall}
         # Calls that are still to come may fill the slots, unless they will lengthen the chain too.
         if chain_share >= _LEAST_SHARE_AHEAD and (
@@ -123,7 +127,18 @@ class Losses:
             shares[blame] = recent.get(blame, 0.0), overall.get(blame, 0.0), chain_share
         worst = sorted(shares, key=lambda blame: max(shares[blame]))[-_MOST_LIMITS:]
         worst.sort(key=lambda blame: max(shares[blame][0], shares[blame][2]), reverse=True)
-        return [_describe(one, *shares[one]) for one in worst if max(shares[one]) >= _LEAST_SHARE]
+        notable = [blame for blame in worst if max(shares[blame]) >= _LEAST_SHARE]
+        return [self._describe(blame, *shares[blame]) for blame in notable]
+
+    def _describe(self, blame: Blame, *shares: float) -> Limit:
+        cause, site, task = blame
+        file, _, line = site.rpartition(":")
+        source = linecache.getline(file, int(line)) if site else ""
+        if cell := self.cells.get(file):
+            site, source = f"{cell.name}:{line}", "".join(cell.lines[int(line) - 1 : int(line)])
+        recent, overall, ahead = (round(min(share, 1.0), 3) for share in shares)
+        texts = cause.problem.format(task=f"{task}()"), cause.remedy
+        return Limit(cause.name.lower(), site, source.strip()[:200], recent, overall, *texts, ahead)
 
     def _charge(self, blame: Blame, seconds: float) -> None:
         if seconds > 0:
@@ -198,13 +213,4 @@ class Losses:
 
 def _shares(lost: dict[Blame, float], seconds: float) -> dict[Blame, float]:
     own = max(seconds - lost.get(_FAIR_SHARE, 0.0), 1e-9)
-    return {blame: lost[blame] / (seconds if blame == _FAIR_SHARE else own) for blame in lost}
-
-
-def _describe(blame: Blame, recent: float, overall: float, ahead: float) -> Limit:
-    cause, site, task = blame
-    file, _, line = site.rpartition(":")
-    source = linecache.getline(file, int(line)).strip()[:200] if site else ""
-    shares = round(min(recent, 1.0), 3), round(min(overall, 1.0), 3)
-    problem = cause.problem.format(task=f"{task}()")
-    return Limit(cause.name.lower(), site, source, *shares, problem, cause.remedy, round(ahead, 3))
+    return {one: lost[one] / (max(seconds, own) if one == _FAIR_SHARE else own) for one in lost}
