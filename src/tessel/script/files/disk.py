@@ -11,7 +11,7 @@ import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from functools import cached_property
+from functools import cached_property, partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
@@ -23,7 +23,7 @@ from tessel.script.files.journal import (
     locked,
     sync_tree,
 )
-from tessel.script.files.leases import Leases, latest_journal, revoke_earlier
+from tessel.script.files.leases import Leases
 from tessel.script.files.merge import (
     changed_meanwhile,
     is_folder,
@@ -33,6 +33,8 @@ from tessel.script.files.merge import (
 )
 from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
+from tessel.script.files.recovery import Recovery, stop_earlier_runs
+from tessel.script.files.trail import Trail
 from tessel.script.link import Link
 from tessel.values import tree
 from tessel.wire.durable import sync_path
@@ -63,44 +65,56 @@ class Disk:
         self._devices: dict[int, str] = {}
         self._receipts = Receipts(link)
         self._restored = False
-        self._journalled: set[str] = set()  # Originals that a journal has dealt with.
+        self._trail = Trail(link, self._receipts.directory)
         if exists(self._home):
-            self._recover()
+            job = link.ready().job_id
+            with locked(self._home):
+                link.fence()
+                self._recovery.from_home(job)
             self.restore_without_journal()
 
     @cached_property
     def journal(self) -> Journal:
         ready = self._link.ready()
         os.makedirs(self._home, 0o700, exist_ok=True)
-        return Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
+        journal = Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
+        journal.on_sync = partial(self._trail.extend, journal.file)
+        return journal
+
+    @cached_property
+    def _recovery(self) -> Recovery:
+        return Recovery(self.journal, self._trail, self.made_earlier, self.parents_made_earlier)
 
     @cached_property
     def _leases(self) -> Leases:
         return Leases(self._link, self.journal)
 
     def restore_without_journal(self, reading: str | None = None) -> None:
-        """Restore originals by their receipts, before the first call or the script's first read.
+        """Undo what runs elsewhere did, before the first call or the script's first look at a file.
 
         This waits for the master, so reads that are only part of starting up do not count.
         """
         if self._restored or (reading and not self._is_data(reading)):
             return
         self._restored = True
-        revoke_earlier(self._link)
-        originals = self._receipts.overwritten(self._journalled)
-        if originals:
-            read = [path for path in originals if self._use(path)]
-            with self.publishing():
-                for path, original in originals.items():
-                    self.publish(path, [("", original)], guarded=False)
-                    del self._first_use[hash(path)]
+        runs = self._trail.earlier()
+        if not runs and not self._receipts.exist():
+            return
+        stop_earlier_runs(runs)
+        recovery = self._recovery
+        with self.publishing(), recovery.from_elsewhere(self._receipts.directory):
+            originals = self._receipts.overwritten(recovery.settled, recovery.ours)
+            read = [path for path in {*originals, *recovery.ours} if self._was_seen(path)]
+            for path, original in originals.items():
+                self.publish(path, [("", original)], guarded=False)
+                self._first_use.pop(hash(path), None)
             self.flush()
-            if read:
-                raise RuntimeError(
-                    f"the script read {read[0]} as an earlier run of this job had left it. Its "
-                    "original is now back: run the same command again"
-                )
-        self._receipts.clear()
+            self._receipts.clear()
+        if read:
+            raise RuntimeError(
+                f"the script read {read[0]} as an earlier run of this job had left it. Its "
+                "original is now back: run the same command again"
+            )
 
     def _is_data(self, path: str) -> bool:
         is_code = path.endswith(".py") or "/__pycache__/" in path or path.startswith(sys.prefix)
@@ -113,6 +127,7 @@ class Disk:
 
     def saw_look(self, path: str) -> None:
         """The script has asked about a path itself, or (with a final slash) listed a folder."""
+        self.restore_without_journal(path)
         self._looks.update(map(hash, (path, *parents(path))))
 
     def saw_write(self, path: str) -> None:
@@ -124,7 +139,13 @@ class Disk:
 
     def saw_change(self, path: str) -> None:
         """The script, or a library or program that it calls, may change what is at or in `path`."""
-        if "journal" not in self.__dict__ or not (originals := self.journal.originals):
+        if "journal" not in self.__dict__:
+            return
+        made = [folder for folder in parents(path) if folder in self.journal.made]
+        if made := [folder for folder in made if folder in self.journal.states]:
+            self.journal.expect_change(made)
+            self.journal.sync()
+        if not (originals := self.journal.originals):
             return
         affected = originals.keys() & {path, *parents(path)}
         if len(self.journal.touched) < len(originals) and is_folder(path or "/"):
@@ -187,6 +208,10 @@ class Disk:
             # These change in several steps, so the run may die before their new state is noted.
             for path in {*above, *(self._unguarded.keys() & paths)} - self.journal.touched:
                 self.journal.record("touched", path)
+            self.journal.expect_change(above)
+            for folder in {os.path.dirname(path) for path in paths}:
+                self.journal.temporary(folder)
+            self.journal.sync()
             yield
             for folder in above:
                 self.journal.note_state(folder)
@@ -233,40 +258,6 @@ class Disk:
             journal.close(delete=finished or not journal.needed())
             if os.listdir(self._home) == ["lock"]:
                 tree.remove(self._home)
-
-    def _recover(self) -> None:
-        """Clear up after earlier runs of this name, and restore the originals of this very job."""
-        job = self._link.ready().job_id
-        with locked(self._home):
-            self._link.fence()
-            for name in sorted(set(os.listdir(self._home)) - {"lock"}, reverse=True):
-                if not name.endswith(".log"):
-                    continue
-                earlier = Journal.read(f"{self._home}/{name}")
-                earlier.seal()
-                if name.startswith(job):
-                    # Or else it would take the work of a run elsewhere for the user's edits.
-                    if name >= latest_journal(self._link):
-                        self._journalled.update(earlier.originals)
-                    for path in earlier.restore():
-                        self.made_earlier.add(path)
-                        self.journal.record("made", path)
-                        self.journal.note_state(path)
-                    for path in earlier.unverified():
-                        self.parents_made_earlier.add(path)
-                        self.journal.record("made", path)
-                    if earlier.made:  # The only other record of them is about to go.
-                        self.journal.sync()
-                    if earlier.originals:
-                        print(
-                            f"tessel: resuming, so {len(earlier.originals)} path(s) that this job "
-                            f"used and then overwrote go back to how it found them, such as "
-                            f"{next(iter(earlier.originals))}",
-                            file=sys.stderr,
-                        )
-                    for path in earlier.originals:
-                        sync_path(os.path.dirname(path))
-                earlier.close(delete=True)
 
     def _use(self, path: str) -> int:
         """Return how the content at `path` was first used, alone or as part of a folder."""

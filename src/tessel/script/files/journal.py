@@ -16,7 +16,7 @@ placeholder.
 
 The log is not synced for each file set aside, so a power cut may lose lines. Nothing is lost with
 them: a placeholder names its stash, an item there is named after its path, and unknown items are
-never deleted.
+never deleted. What is synced also goes to the ledger: see `tessel.script.files.trail`.
 """
 
 import fcntl
@@ -27,8 +27,11 @@ import shutil
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterator
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from functools import cached_property
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISLNK
 from typing import Any
@@ -40,6 +43,7 @@ from tessel.wire.durable import sync_path
 
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 _FORMAT = 1
+_DISPENSABLE = ("format", "aside", "settled", "touched")  # Lines that need no sync.
 _LATER = ".later"  # Ends the name of an item whose path has an original in the stash too.
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
 _WATCH = """trap '' HUP INT TERM
@@ -99,7 +103,7 @@ def locked(home: str) -> Iterator[None]:
 class Journal:
     """One run's log, and what it adds up to. Use it under `locked`."""
 
-    def __init__(self, file: str) -> None:
+    def __init__(self, file: str, written_as: str = "") -> None:
         self.file = file
         self.aside: dict[str, str] = {}  #: Path, and where its old content is.
         self.originals: dict[str, str] = {}  #: The same, with "" if there was nothing.
@@ -109,7 +113,13 @@ class Journal:
         self.touched: set[str] = set()  #: Originals' paths that the script itself may have changed.
         #: Those that changed while the run was alive, but not by its publishing.
         self._changed: set[str] = set()
-        self._stashes: list[str] = []
+        self.changing: set[str] = (
+            set()
+        )  #: Folders that the run may have changed since their states.
+        self.stashes: list[str] = []
+        self.leases: list[str] = []
+        self._unsynced: deque[bytes] = deque()
+        self._syncing = threading.RLock()
         self._litter: set[str] = set()
         self._sealed = self._died = False
         self._ended_ns: float = math.inf  # 0 if nobody saw when the run ended.
@@ -117,16 +127,23 @@ class Journal:
         self._log: int | None = None
         self._watcher: subprocess.Popen[bytes] | None = None
         self.on_stash: Callable[[str], None] = lambda stash: None  #: Before its first use.
-        self.tag = ".tessel-" + xxhash.xxh3_64_hexdigest(os.fsencode(file))
+        self.on_sync: Callable[[bytes], None] = lambda lines: None
+        self.tag = ".tessel-" + xxhash.xxh3_64_hexdigest(os.fsencode(written_as or file))
 
     @classmethod
-    def read(cls, file: str) -> "Journal":
-        journal = cls(file)
-        with open(file, "rb") as lines:
-            written_ns = os.fstat(lines.fileno()).st_mtime_ns
-            for line in lines:
-                with suppress(ValueError):  # A power cut leaves half lines, and runs of zeros.
-                    journal._apply(*json.loads(line.rpartition(b"\0")[2].decode()))
+    def parse(cls, file: str, lines: bytes, written_as: str = "") -> "Journal":
+        journal = cls(file, written_as)
+        for line in lines.split(b"\n"):
+            with suppress(ValueError):  # A power cut leaves half lines, and runs of zeros.
+                journal._apply(*json.loads(line.rpartition(b"\0")[2].decode()))
+        return journal
+
+    @classmethod
+    def read(cls, file: str, written_as: str = "") -> "Journal":
+        """Open an earlier run's journal, to finish it."""
+        with open(file, "rb") as log:
+            written_ns = os.fstat(log.fileno()).st_mtime_ns
+            journal = cls.parse(file, log.read(), written_as)
         journal._ended_ns = written_ns if journal._died else 0
         journal._log = os.open(file, os.O_WRONLY | os.O_APPEND)
         os.write(journal._log, b"\n")
@@ -136,12 +153,22 @@ class Journal:
         if self._log is None:
             self._start()
         assert self._log is not None
-        os.write(self._log, json.dumps(event).encode() + b"\n")
+        os.write(self._log, line := json.dumps(event).encode() + b"\n")
+        if event[0] not in _DISPENSABLE:
+            self._unsynced.append(line)
         self._apply(*event)
 
     def sync(self) -> None:
-        if self._log is not None:
-            os.fdatasync(self._log)
+        """Make the lines that recovery cannot do without survive the loss of this machine."""
+        with self._syncing:
+            if self._log is not None and self._unsynced:
+                lines = [self._unsynced.popleft() for _ in range(len(self._unsynced))]
+                os.fdatasync(self._log)
+                self.on_sync(b"".join(lines))
+
+    def expect_change(self, folders: Iterable[str]) -> None:
+        for folder in set(folders) - self.changing:
+            self.record("changing", folder)
 
     def note_state(self, path: str, content: str | None = None) -> None:
         """Record what is at `path`, or what is at `content` and about to be moved there."""
@@ -226,7 +253,7 @@ class Journal:
             self.note_state(path)
         if self._ended_ns:
             self.record("sealed")
-        self.sync()
+        os.fdatasync(self._log)
 
     def _is_accounted_for(self, path: str) -> bool:
         known = self.states.get(path, [])
@@ -238,12 +265,30 @@ class Journal:
         """Whether a resumed run would have any use for this journal."""
         return bool(self.originals or self.made)
 
-    def restore(self) -> set[str]:
-        """Put the originals back. Return the paths that this job made and nobody has changed."""
+    @cached_property
+    def unchanged(self) -> set[str]:
+        """The paths that were found as the run left them, or that it was cut off while changing."""
         same = {path for path in self.states if _state(path) in self.states[path]}
+        self._changed |= self.changing - same
+        same |= self.changing
         # A file kept before its folder was is still changed in that folder's original.
         folders = same & self.originals.keys()
-        same |= {path for path in self.originals if not folders.isdisjoint(_folders_above(path))}
+        return same | {p for p in self.originals if not folders.isdisjoint(_folders_above(p))}
+
+    def moved(self, old: str, new: str) -> "Journal":
+        """Return what the run made, for a directory that has been moved or copied since."""
+        moved = Journal(self.file)
+        moved._sealed = self._sealed
+        for path in self.made - self.originals.keys():
+            place = new + path.removeprefix(old) if path.startswith(old) else path
+            moved.made.add(place)
+            if path in self.states:
+                moved.states[place] = self.states[path]
+        return moved
+
+    def refuse_unexplained(self) -> None:
+        """Raise if an original's path holds what may be the job's work, or may be the user's."""
+        same = self.unchanged
         for path, item in self.originals.items():
             is_clear = path in same or (self._sealed and path not in self._changed - self.touched)
             if is_clear or not (exists(item) and exists(path)) or _state(path) == _state(item):
@@ -254,6 +299,10 @@ class Journal:
                 f"an earlier run of this job {what} {path}. To resume, move its original back "
                 f"from {item}, or delete that to keep what is there"
             )
+
+    def restore(self) -> None:
+        """Put the originals back, where nobody else has changed their paths."""
+        same = self.unchanged
         for path, item in reversed(self.originals.items()):
             if (path in same or not exists(path)) and (not item or exists(item)):
                 if path in self._changed and exists(path):
@@ -265,7 +314,6 @@ class Journal:
         for path in sorted(self.made & same & self._changed - self.originals.keys()):
             if exists(path):
                 self._save(path)
-        return set(filter(exists, self.made & same))
 
     def unverified(self) -> set[str]:
         """Return the folders that it made, if it died before their states could be noted."""
@@ -286,7 +334,7 @@ class Journal:
         if delete:
             for item in filter(None, self.originals.values()):
                 tree.remove(item)
-            for stash in self._stashes:
+            for stash in self.stashes:
                 with suppress(OSError):
                     if set(os.listdir(stash)) <= {"journal", "placeholder", "lease"}:
                         tree.remove(stash)
@@ -325,7 +373,7 @@ class Journal:
             hosts = [home, *above] if lstat(home).st_dev == device else [*above, home]
             self._hosts = {parent: hosts}
         for host in hosts:
-            if (stash := f"{host}/{self.tag}") not in self._stashes:
+            if (stash := f"{host}/{self.tag}") not in self.stashes:
                 self.record("stash", stash)
                 os.mkdir(stash, 0o700)
                 with suppress(OSError):  # With no links, there will be no placeholders either.
@@ -350,12 +398,18 @@ class Journal:
                 self.made.add(path)
             case "state":
                 self.states[path] = [*self.states.get(path, [])[-1:], detail]
+                self.changing.discard(path)
+            case "changing":
+                self.changing.add(path)
+            case "lease":
+                self.leases.append(path)
+                self._litter.add(path)
             case "touched":
                 self.touched.add(path)
             case "changed":
                 self._changed.add(path)
             case "stash":
-                self._stashes.append(path)
+                self.stashes.append(path)
             case "litter":
                 self._litter.add(path)
             case "died":

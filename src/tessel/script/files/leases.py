@@ -8,16 +8,14 @@ next run reads of them there, and removes under its lock each one that it can re
 """
 
 import fcntl
-import json
 import os
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from tessel.script.files.journal import Journal, exists, locked, seal_dead_run
+from tessel.script.files.journal import Journal, exists, locked
 from tessel.script.link import Link
 
-_NOTE = "files.1.lease."
 # A run with --fresh is another job, and has no record of these leases. It is noticed by asking.
 _ASK_SECONDS = 1.0
 
@@ -49,37 +47,21 @@ class Leases:
             self._claim(self._paths[-1])
 
     def _claim(self, path: str) -> None:
-        self._journal.litter(path)
-        lease = json.dumps([path, self._journal.file]).encode()
-        if _lock(path, self._locks, os.O_CREAT):
-            try:
-                self._link.note(_NOTE + ascii(path), lease)
-            except BaseException:
+        self._journal.record("lease", path)
+        _lock(path, self._locks, os.O_CREAT)  # This fails if the script has removed its stash.
+        try:
+            self._journal.sync()
+        except BaseException:
+            with suppress(FileNotFoundError):
                 os.unlink(path)  # The journal that would clear it away may be gone.
-                raise
-        else:
-            self._link.fence()  # Its stash has been removed.
+            raise
 
 
-def latest_journal(link: Link) -> str:
-    """Return the file name of the journal of the job's last run that changed any file."""
-    return max((os.path.basename(journal) for _, journal in _earlier(link)), default="")
-
-
-def revoke_earlier(link: Link) -> None:
-    """Stop the job's earlier runs from changing files, and put back what they had set aside."""
-    leases = _earlier(link)
-    for path, _ in leases:
-        with ExitStack() as locks:
-            if _lock(path, locks):
-                os.unlink(path)
-    for journal in {journal for _, journal in leases}:
-        seal_dead_run(journal)
-
-
-def _earlier(link: Link) -> list[tuple[str, str]]:
-    """Return the leases of the job's earlier runs, each with its journal."""
-    return [json.loads(value) for key, value in link.ready().notes.items() if key.startswith(_NOTE)]
+def revoke(path: str) -> None:
+    """Take a lease from an earlier run, once that has finished the step that it is in."""
+    with ExitStack() as locks:
+        if _lock(path, locks):
+            os.unlink(path)
 
 
 def _lock(path: str, locks: ExitStack, flags: int = 0) -> bool:

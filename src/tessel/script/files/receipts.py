@@ -12,7 +12,7 @@ from typing import Any
 
 import xxhash
 
-from tessel.script.files.journal import exists
+from tessel.script.files.journal import exists, is_placeholder
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
@@ -47,14 +47,18 @@ class Receipts:
         states = [(p.removeprefix(self.directory), checksum_all(tree.Packed(p))) for p in paths]
         self._note(_CURRENT, states)
 
-    def overwritten(self, skip: set[str]) -> dict[str, tree.Tree]:
-        """Return the originals of the paths that hold what an earlier run put there."""
+    def exist(self) -> bool:
+        return bool(self._read(_ORIGINAL))
+
+    def overwritten(self, skip: set[str], known: set[str]) -> dict[str, tree.Tree]:
+        """Return the originals of the paths that hold an earlier run's work, or are `known` to."""
         originals, published = {}, set(self._read(_CURRENT))
         for name, checksum, item, content in self._read(_ORIGINAL):
             path = os.path.join(self.directory, name)
             if path in skip or (now := checksum_all(tree.Packed(path))) == checksum:
                 continue
-            ours = not exists(path) or (name, now) in published
+            ours = path in known or (name, now) in published
+            ours = ours or not exists(path) or is_placeholder(path)
             if not ours or not (content or checksum_all(tree.Packed(item)) == checksum):
                 raise RuntimeError(
                     f"an earlier run of this job changed its input {path}, and its journal is not "
