@@ -80,6 +80,20 @@ def test_nodes_are_added_by_up_and_removed_by_drain(tmp_path):
         assert list(members(cluster)) == ["head0", "node0", "node2"]
 
 
+def test_both_holders_of_a_stopped_jobs_data_can_be_drained_at_once(tmp_path):
+    (tmp_path / "study.py").write_text(KEEP_AND_FAIL)
+    with running_cluster(tmp_path / "c", nodes=2, slots=1) as cluster:
+        where = "--cluster", cluster.folder
+        with Command([TESSEL, "run", *where, tmp_path / "study.py", 1]) as run:
+            assert run.wait() == 1
+        tessel("up", *where, "--nodes", 4)
+        assert "too few nodes" in refusal("drain", *where, "node0", "node1", "node2")
+        assert "no node 'node9'" in refusal("drain", *where, "node0", "node9")
+        tessel("drain", *where, "node0", "node1")
+        stored = {node["name"]: node["stored_bytes"] // 10**6 for node in cluster.status()["nodes"]}
+        assert stored == {"node2": 1, "node3": 1}
+
+
 def test_jobs_are_listed_and_discarded_by_their_owners(cluster):
     def listed():
         return {job["id"]: job["state"] for job in json.loads(tessel("jobs", *where, "--json"))}

@@ -65,7 +65,7 @@ def test_three_machines_get_three_heads_with_etcd_and_tls(sshd, etcd, tmp_path):
         (tmp_path / "more").write_text("ash\nelm\noak\ndead\n")
         assert "dead: ssh: connect" in refusal("up", *where, "--hosts", tmp_path / "more")
         assert "node3: (out of reach" in tessel("logs", *where)
-        tessel("drain", *where, "node3")
+        assert tessel("drain", *where, "--machine", "dead") == "Drained node3.\n"
         (tmp_path / "fewer").write_text("ash slots=5\nelm\n")
         said = tessel("up", *where, "--hosts", tmp_path / "fewer")
         assert "keep their sizes" in said

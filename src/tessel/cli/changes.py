@@ -1,4 +1,4 @@
-"""Bringing a cluster up, and taking a node out of it."""
+"""Bringing a cluster up, and taking nodes out of it."""
 
 import sys
 import time
@@ -12,6 +12,7 @@ from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import DrainNode
 from tessel.wire.sizes import format_size
+from tessel.wire.wording import plural, some_of
 
 READY_SECONDS = 120.0
 _POLL_SECONDS = 0.05
@@ -64,42 +65,66 @@ def _check_running(launcher: Launcher, names: list[str]) -> None:
             raise ClusterError("\n  ".join([f"{name} failed to start; its log ends:", *log]))
 
 
-def drain_node(cluster: Cluster, name: str) -> None:
-    """Wait for a node's work to end and its data to move. Then stop it, and start it no more."""
+def drain_nodes(cluster: Cluster, names: list[str], machines: list[str]) -> list[str]:
+    """Wait for the nodes' work to end and their data to move. Then stop them for good.
+
+    They drain together, so that none takes in what another gives up. Return their names.
+    """
     nodes = survey(cluster).nodes
-    node = _find(nodes, name)
-    if sum(one.ready and not one.draining for one in nodes if one is not node) < FEWEST_NODES:
-        raise ClusterError(f"draining {name} would leave too few nodes to keep two copies")
-    if not node.ready:
-        print(f"tessel: {name} is down; jobs copy its data again from elsewhere", file=sys.stderr)
-    else:
-        _wait_until_empty(cluster, name)
-        while any(one.name == name and one.ready for one in survey(cluster).nodes):
-            ask_heads(cluster, DrainNode(name, stop=True))
+    leaving = {node.name: node for node in _find(cluster, nodes, names, machines)}
+    staying = [one for one in nodes if one.name not in leaving and one.ready and not one.draining]
+    if len(staying) < FEWEST_NODES:
+        raise ClusterError(
+            f"draining {some_of([*leaving])} would leave too few nodes for two copies"
+        )
+    live = [name for name, node in leaving.items() if node.ready]
+    if down := [name for name in leaving if name not in live]:
+        print(
+            f"tessel: {some_of(down)}: down, so jobs copy its data from elsewhere", file=sys.stderr
+        )
+    _wait_until_empty(cluster, live)
+    while live := [one.name for one in survey(cluster).nodes if one.name in live and one.ready]:
+        _tell(cluster, live, stop=True)
     settings = cluster.settings()
-    cluster.save(replace(settings, nodes=[one for one in settings.nodes if one.name != name]))
-    processes.forget(cluster, name)
+    cluster.save(replace(settings, nodes=[n for n in settings.nodes if n.name not in leaving]))
+    for name in leaving:
+        processes.forget(cluster, name)
+    return list(leaving)
 
 
-def _wait_until_empty(cluster: Cluster, name: str) -> None:
+def _wait_until_empty(cluster: Cluster, names: list[str]) -> None:
     said, empty_before = "", False
-    while True:
-        ask_heads(cluster, DrainNode(name, stop=False))
-        node = _find(survey(cluster).nodes, name)
-        if not node.ready:
-            raise ClusterError(f"{name} went out of reach before it was empty")
-        empty = node.draining and not node.stored_bytes and not node.busy_cores
+    while names:
+        _tell(cluster, names, stop=False)
+        nodes = [node for node in survey(cluster).nodes if node.name in names and node.ready]
+        if lost := sorted(set(names) - {node.name for node in nodes}):
+            raise ClusterError(f"{some_of(lost)} went out of reach before it was empty")
+        stored, busy = sum(n.stored_bytes for n in nodes), sum(n.busy_cores for n in nodes)
+        empty = all(node.draining for node in nodes) and not stored and not busy
         if empty and empty_before:  # Twice, since masters take a moment to hear of the change.
             return
         empty_before = empty
-        left = f"{format_size(node.stored_bytes)} and {node.busy_cores} busy cores"
-        if not empty and said != (said := left):
-            print(f"tessel: {name} still has {left}", file=sys.stderr)
+        left = f"{format_size(stored)} and {plural(busy, 'busy core')}"
+        if (stored or busy) and said != (said := left):
+            print(f"tessel: waiting for {left}", file=sys.stderr)
         time.sleep(1)
 
 
-def _find(nodes: list[NodeState], name: str) -> NodeState:
-    for node in nodes:
-        if node.name == name:
-            return node
-    raise ClusterError(f"there is no node {name!r}; `tessel status` lists them")
+def _tell(cluster: Cluster, names: list[str], *, stop: bool) -> None:
+    for name in names:
+        ask_heads(cluster, DrainNode(name, stop))
+
+
+def _find(
+    cluster: Cluster, nodes: list[NodeState], names: list[str], machines: list[str]
+) -> list[NodeState]:
+    """A machine goes by its own name, or by the one in the hosts file."""
+    planned = {plan.name: plan.machine.rpartition("@")[2] for plan in cluster.settings().nodes}
+    places = {node.name: {node.machine, planned.get(node.name) or None} for node in nodes}
+    for kind, unknown in (
+        ("node", set(names) - places.keys()),
+        ("machine", set(machines).difference(*places.values())),
+    ):
+        if unknown:
+            raise ClusterError(f"there is no {kind} {min(unknown)!r}; see `tessel status --all`")
+    return [node for node in nodes if node.name in names or places[node.name] & set(machines)]

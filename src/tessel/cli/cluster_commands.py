@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from tessel.cli import options, tables
-from tessel.cli.changes import bring_up, drain_node
+from tessel.cli.changes import bring_up, drain_nodes
 from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import NodeState, ask_heads, survey, survey_all
 from tessel.launch.hosts import MAX_MACHINES, read_hosts
@@ -84,11 +84,16 @@ def status(directory: Path | None, every: bool, json: bool) -> None:
         print("No head can list the jobs. `tessel up` starts the members that are down.")
 
 
-@command(option("node", metavar="NODE", help="as `tessel status` names it"), options.CLUSTER)
-def drain(directory: Path, node: str) -> None:
-    """Move a node's work and data to the others, then take it out."""
-    drain_node(Cluster(directory), node)
-    print(f"{node} has left the cluster.")
+@command(
+    option("nodes", nargs="*", metavar="NODE", help="as `tessel status` names it"),
+    options.CLUSTER,
+    option("--machine", nargs="+", default=[], metavar="NAME", help="all nodes on these machines"),
+)
+def drain(directory: Path, nodes: list[str], machine: list[str]) -> None:
+    """Move some nodes' work and data to the others, then take them out."""
+    if not nodes and not machine:
+        raise ClusterError("name the nodes to drain, or give --machine")
+    print(f"Drained {some_of(drain_nodes(Cluster(directory), nodes, machine))}.")
 
 
 @command(

@@ -38,6 +38,7 @@ function bar(part, whole) {
 }
 
 const text = (content) => titled(make("td", "text", content), content);
+const spanning = (colSpan, ...content) => Object.assign(make("td", "", ...content), { colSpan });
 const number = (content, isBad) => make("td", isBad ? "number bad" : "number", content);
 
 function showTiles({ heads, nodes, jobs }, now) {
@@ -94,8 +95,7 @@ function jobRow(job) {
   name.prepend(make("small", "", `${job.id.slice(0, 8)} `));
   const row = make("tr", "", name, text(job.user), make("td", insight ? "" : "warn", job.state));
   if (!insight) {
-    const blank = (colSpan) => Object.assign(make("td", ""), { colSpan });
-    row.append(blank(5), number(bytes(job.stored_bytes)), blank(2));
+    row.append(spanning(5), number(bytes(job.stored_bytes)), spanning(2));
     return row;
   }
   row.append(
@@ -113,7 +113,7 @@ function jobRow(job) {
 
 function showJobs(jobs) {
   const ordered = jobs.toSorted((a, b) => !a.insight - !b.insight);
-  const none = make("tr", "", make("td", "", "No unfinished jobs."));
+  const none = make("tr", "", spanning(11, "No unfinished jobs."));
   $("#jobs tbody").replaceChildren(...(jobs.length ? ordered.map(jobRow) : [none]));
 }
 
