@@ -31,7 +31,7 @@ class Roster:
         self._job, self._copies, self._dispatcher, self._notify = job, copies, dispatcher, notify
         self._hosts = copies.hosts
         self._members: set[str] = set()
-        self._healthy: dict[Host, None] = {}
+        self.healthy: dict[Host, None] = {}
         self._claims = Claims(graph, dispatcher, self._place)
         self._began = self._last_usable = now
         self._gathered = self._surveyed = self._enough = self._all_low = False
@@ -49,7 +49,7 @@ class Roster:
         self.cover_kinds()
 
     def cover_kinds(self) -> None:
-        self._claims.cover(self._healthy)
+        self._claims.cover(self.healthy)
 
     def demand(self, now: float) -> Needs:
         self._claims.sample(now)
@@ -116,9 +116,9 @@ class Roster:
             and (self._all_low or not host.low_on_space)
         )
         if healthy:
-            self._healthy[host] = None
+            self.healthy[host] = None
         else:
-            self._healthy.pop(host, None)
+            self.healthy.pop(host, None)
         self._place(host)
 
     def tick(self, now: float, *, waiting: bool) -> None:
@@ -138,7 +138,7 @@ class Roster:
             )
 
     def _place(self, host: Host) -> None:
-        self._dispatcher.placement.update(host, host.claim > 0 and host in self._healthy)
+        self._dispatcher.placement.update(host, host.claim > 0 and host in self.healthy)
 
     def _review(self, now: float) -> bool:
         """Work out what depends on all hosts. Return whether each had to be looked at again."""

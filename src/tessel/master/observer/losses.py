@@ -51,7 +51,7 @@ class Losses:
 
     def review(self) -> None:
         """Look at all nodes, and let the recent past fade. Call about once a second."""
-        now, healthy = self._master.now, self._master.roster._healthy
+        now, healthy = self._master.now, self._master.roster.healthy
         hosts = self._master.copies.hosts.values()
         self.slots = sum(host.member.cores for host in hosts)
         unusable = [host for host in hosts if host not in healthy]
