@@ -168,9 +168,9 @@ REFUSED = {
     "append-to-an-older-file": (
         """
         @task
-        def log(path: WriteFile):
-            open(path, "a").close()
-        log("old")
+        def log(path: WriteFile, mode):
+            open(path, mode).close()
+        log("old", "a")
         """,
         "script.py:27 appended to",
     ),

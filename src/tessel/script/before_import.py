@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from tessel.script import loader, sources
+from tessel.script.rewrite import changed_table
 from tessel.values import patches
 from tessel.values.generators import GENERATORS
 
@@ -22,6 +23,8 @@ def catch_up(script: ast.Module, next_line: int) -> None:
         for node in nodes:
             if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
                 patches.note(_find(node.value, vars(module)), node.attr, is_done=True)
+            elif table := changed_table(node):
+                patches.note_contents(_find(table.value, vars(module)), table.attr)
             elif isinstance(node, ast.Call) and (node.args or node.keywords):
                 _note_if_seeding(_find(node.func, vars(module)))
 
@@ -36,7 +39,7 @@ def _note_if_seeding(function: Any) -> None:
 
 def _run_at_import(parent: ast.AST) -> Iterator[Any]:
     for node in ast.iter_child_nodes(parent):
-        if isinstance(node, ast.Attribute | ast.Call):
+        if isinstance(node, ast.Attribute | ast.Call | ast.Subscript):
             yield node
         if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             yield from _run_at_import(node)

@@ -6,6 +6,7 @@ use of it shows. Nothing stops the run, so one run finds every fault.
 """
 
 import functools
+import os
 import sys
 from collections.abc import Callable
 from types import FrameType
@@ -16,13 +17,13 @@ import numpy as np
 from tessel.script import sources
 from tessel.script.check_files import FileCheck
 from tessel.script.containers import Search
-from tessel.script.modes import Mode, Shape
+from tessel.script.modes import Mode, Parameters, Shape
 from tessel.script.options import RunOptions
 from tessel.script.plan import for_each_written
 from tessel.script.sequential import Sequential
 from tessel.script.tasks import Task
 from tessel.script.trap import Traps, disarm
-from tessel.values import blanks, builtin, codec, definitions, places, recorder
+from tessel.values import blanks, builtin, codec, definitions, places, recorder, settings
 from tessel.values.compare import difference
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.generators import GENERATORS
@@ -63,6 +64,8 @@ class Checker(Sequential):
     def run(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
+        if "parameters" not in vars(task):
+            task.parameters = Parameters(task.function, as_declared=True)
         shape = task.shape(args, kwargs)
         given = shape.spread(args, kwargs)
         self._caller = caller
@@ -96,14 +99,15 @@ class Checker(Sequential):
     def finish(self, error: BaseException | None) -> BaseException | None:
         self.barrier()
         super().finish(error)
-        print(f"tessel: --check found {len(self._faults) or 'no'} faults", file=sys.stderr)
+        count = len(self._faults)
+        print(f"tessel: --check found {count or 'no'} fault{'s' * (count != 1)}", file=sys.stderr)
         return error or (SystemExit(1) if self._faults else None)
 
     def release(self, instance: object) -> None:
         _, writer = self._unsynced[id(instance)]
         self._forget(instance)
         kind = type(instance).__name__
-        self._report(f"this uses a {kind} that {writer} wrote, with no tessel.sync between")
+        self._report(f"this uses the {kind} that {writer} wrote, with no tessel.sync between")
 
     def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
         disarm(instance)
@@ -130,7 +134,7 @@ class Checker(Sequential):
 
             passed[use.key] = for_each_written(given[use.key], use.mode, use.depth, stand_in)
         checks = self._watch_reads(task, shape, given, [item for item, *_ in written])
-        checks.append(self._watch_generators())
+        checks += [self._watch_generators(), _watch_process()]
         result = None
         with self._files.watching(task.name, [(u.mode, given[u.key]) for u in shape.paths]):
             try:
@@ -230,6 +234,27 @@ class Checker(Sequential):
             if fault not in self._faults:
                 self._faults.add(fault)
                 print(fault, file=sys.stderr)
+
+
+def _watch_process() -> Callable[[], None]:
+    before = _process_state()
+
+    def check() -> None:
+        now = _process_state()
+        if changed := sorted(key for key in before | now if before.get(key) != now.get(key)):
+            raise TaskMisuse(
+                f"it leaves {', '.join(changed)} changed, which the script and other tasks would"
+                " never see. Undo the change in the task, or make it in the script"
+            )
+
+    return check
+
+
+def _process_state() -> dict[str, str]:
+    state = {f"the variable {name}": value for name, value in os.environ.items()}
+    state |= {f"the {table} setting {key}": repr(value) for table, key, value in settings.find()}
+    numpy = repr((np.geterr(), np.get_printoptions()))
+    return state | {"the directory": os.getcwd(), "NumPy's settings": numpy}
 
 
 def _replay(item: object, handle: Any) -> None:

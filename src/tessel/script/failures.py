@@ -18,6 +18,7 @@ _ADVICE = (
     "No sync saw this exception. To catch it, put `try` straight around the call, inside any loop,"
     " or around a tessel.sync of its result."
 )
+_MISSING_FILE = "If a task writes or reads this file undeclared, `tessel run --check` will say."
 
 
 class TaskCrashed(RuntimeError):
@@ -83,6 +84,8 @@ class Failures:
             self._sites.of_replays.get(report.ticket, [report.site] * (log + 1))[log]
         ]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
+        if isinstance(error, FileNotFoundError):
+            _add_note(error, _MISSING_FILE)
         _add_note(error, f"The task {site.name} was called here:\n{site}")
         return error
 

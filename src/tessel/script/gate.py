@@ -19,7 +19,7 @@ import types
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
-from tessel.script import loader, native
+from tessel.script import loader, native, text
 from tessel.script.by_class import ByClass
 from tessel.script.containers import ATOMS, is_users_class
 from tessel.script.forwarding import ARITHMETIC
@@ -49,6 +49,7 @@ _PASSES = frozenset(map(id, _PLUMBING))
 #: These look at their first argument, and at nothing inside it.
 _SHALLOW = frozenset(map(id, (isinstance, hasattr, getattr, setattr, callable, id)))
 _SHALLOW_RELEASING = frozenset(map(id, (type, vars, super)))
+_EVALUATORS = frozenset(map(id, (eval, exec)))
 #: These give their other arguments to their first.
 _APPLIERS = frozenset(map(id, (map, itertools.starmap, functools.reduce, functools.partial)))
 #: These take all of an iterator before they do anything that a script could see.
@@ -118,6 +119,25 @@ def beside(left: Any, right: Any) -> Any:
     return right
 
 
+def leading(left: Any) -> Any:
+    """Return a left operand that is not a name, and so cannot be looked at again."""
+    return _List(left) if type(left) in _SEQUENCES and _holds_futures(left) else left
+
+
+def compared(item: Any) -> Any:
+    """Return an operand of `==` or `<`."""
+    if type(item) in ATOMS:
+        return item
+    item = value(item)
+    return deep(item) if type(item) in _SEQUENCES and _holds_futures(item) else item
+
+
+def changing(item: Any) -> Any:
+    """Pass on a library's function that changes a setting."""
+    hooks.state_changed()
+    return item
+
+
 def beside_text(left: str, right: Any) -> Any:
     """The same, where the left operand is not a name. It is looked up again only if need be."""
     if type(right) in ATOMS:
@@ -140,6 +160,11 @@ def _joins(item: Any) -> bool:
 
 def patching(owner: Any, name: str) -> Any:
     patches.note(owner, name)
+    return owner
+
+
+def filling(owner: Any, name: str) -> Any:
+    patches.note_contents(owner, name)
     return owner
 
 
@@ -205,6 +230,10 @@ class _Operand:
         self.left = left
 
 
+class _List(_Operand):
+    pass
+
+
 class _Reflected:
     def __init__(self, right: Any) -> None:
         self.right = right
@@ -214,13 +243,19 @@ def _synced_left(operation: Any) -> Any:
     return lambda self, left: operation(deep(left), self.right)
 
 
+def _synced_unless_joined(operation: Any) -> Any:
+    return lambda self, right: operation(self.left if _joins(right) else deep(self.left), right)
+
+
 def _synced(operation: Any) -> Any:
     return lambda self, right: operation(self.left, deep(right))
 
 
 for _name in ARITHMETIC:
-    setattr(_Operand, f"__{_name}__", _synced(getattr(operator, f"__{_name}__")))
-    setattr(_Reflected, f"__r{_name}__", _synced_left(getattr(operator, f"__{_name}__")))
+    _operation = getattr(operator, f"__{_name}__")
+    setattr(_Operand, f"__{_name}__", _synced(_operation))
+    setattr(_List, f"__{_name}__", _synced_unless_joined(_operation))
+    setattr(_Reflected, f"__r{_name}__", _synced_left(_operation))
 
 
 def target(container: Any) -> Any:
@@ -295,8 +330,8 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
         args = (known(args[0]), *args[1:])
     elif key in _SHALLOW_RELEASING:
         args = tuple(map(value, args))
-    elif function is eval and args and (len(args) == 1 or NAME in (args[1] or ())):
-        args = (loader.compile_expression(args[0]), *args[1:])
+    elif key in _EVALUATORS and args and not kwargs and (code := _gated_text(function, args)):
+        args = (code, *args[1:])
     elif not (key in _APPLIERS and args and _passes_futures(args[0], type(args[0]))):
         paths = _files is not None and _files.active and _may_open_files(function)
         if paths or not _all_atoms(map(type, values)):
@@ -308,6 +343,35 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
             if kwargs:
                 kwargs = dict(zip(kwargs, values[len(args) :], strict=True))
     return _PreparedCall(function, *args, **kwargs)
+
+
+def _gated_text(function: Any, args: tuple[Any, ...]) -> types.CodeType | None:
+    return text.with_gate(function, tuple(map(value, args)), sys._getframe(2))
+
+
+def compiling(function: Any) -> Any:
+    """Stand in for `callee` where the function is named `compile`, to keep the text."""
+    if function is not compile:
+        return callee(function)
+    flags = sys._getframe(1).f_code.co_flags
+
+    def compile_and_note(*args: Any, **kwargs: Any) -> Any:
+        return text.compile_and_note(flags, *deep(args), **deep(kwargs))
+
+    return compile_and_note
+
+
+def querying(function: Any) -> Any:
+    """The same for `query` and its like, which look for variables in the caller's frame."""
+    if _package_of(function) not in ("pandas", "numexpr"):
+        return callee(function)
+
+    def prepare(*args: Any, **kwargs: Any) -> _PreparedCall:
+        if args and type(expression := known(args[0])) is str and "local_dict" not in kwargs:
+            kwargs["local_dict"] = text.variables_in(expression, sys._getframe(1))
+        return _prepare(function, *args, **kwargs)
+
+    return prepare
 
 
 def _wrap(function: Any, item: Any) -> Any:

@@ -1,7 +1,8 @@
 """Loads the user's code with the gate in it, and finds the original for those that need it.
 
 Workers and Numba get functions as they were written. The original of a rewritten function is found
-by compiling its file again, and taking the code with the same name and place.
+by compiling its file again, and taking the code with the same name and place. For workers it has
+one change of its own: see `path_text`.
 """
 
 import __future__
@@ -18,12 +19,16 @@ from collections.abc import Sequence
 from types import CodeType, FrameType
 from typing import Any
 
-from tessel.script import sources
+from tessel.script import path_text, sources
 from tessel.script.rewrite import NAME, Rewriter, imported_names
 from tessel.values import hooks
+from tessel.values.modules import is_user_module
 
-_FUTURE_FLAGS = __future__.annotations.compiler_flag
+Places = dict[tuple[str, int], list[CodeType]]  #: By qualified name and first line.
+
+FUTURE_FLAGS = __future__.annotations.compiler_flag
 _ungated: set[CodeType] = set()  # Code that was already loaded when the gate came.
+_originals_of_text: dict[CodeType, CodeType] = {}
 #: Whether Tessel runs a script here, and is not a guest in another program.
 has_script = False
 
@@ -33,17 +38,24 @@ def compile_gated(
 ) -> CodeType:
     """`whole` is the module, if `tree` is only the end of it."""
     Rewriter(imported_names(whole or tree)).visit(tree)
-    code: CodeType = compile(tree, file, "exec", flags & _FUTURE_FLAGS, dont_inherit=True)
+    code: CodeType = compile(tree, file, "exec", flags & FUTURE_FLAGS, dont_inherit=True)
     return code
 
 
-def compile_expression(text: Any) -> Any:
-    """Gate what `eval` is given. A function made from text could not travel with the gate in it."""
-    if type(text) is not str or "lambda" in text:
-        return text
-    return compile(
-        Rewriter().visit(ast.parse(text.lstrip(" \t"), "<string>", "eval")), "<string>", "eval"
-    )
+def compile_text(text: str | bytes, file: str, mode: str, flags: int) -> CodeType:
+    """Gate code that may have no file, from which its original could be made later."""
+    flags &= FUTURE_FLAGS
+    tree: Any = ast.parse(text, file, mode)
+    with warnings.catch_warnings(action="ignore"):
+        originals = _by_place(compile(tree, file, mode, flags, dont_inherit=True))
+    may_catch = any(isinstance(n, ast.Try | ast.TryStar | ast.With) for n in ast.walk(tree))
+    Rewriter(imported_names(tree)).visit(tree)
+    gated: CodeType = compile(tree, file, mode, flags, dont_inherit=True)
+    _, *inner = parts = list(sources.nested_code(gated))
+    _originals_of_text.update((code, _closest(code, originals)) for code in inner)
+    if may_catch:  # Without the text, a call cannot tell whether it is inside the `try`.
+        _ungated.update(parts)
+    return gated
 
 
 def parse(file: str, data: bytes) -> ast.Module:
@@ -92,6 +104,27 @@ def users_modules() -> list[types.ModuleType]:
         and (file := vars(module).get("__file__"))
         and (file.endswith(".py") or module.__name__ == "__main__")
         and sources.is_users(file)
+    ]
+
+
+def imported_libraries() -> list[str]:
+    return list(_imported_libraries(len(sys.modules)))
+
+
+@functools.lru_cache(maxsize=1)
+def _imported_libraries(module_count: int) -> list[str]:
+    files = [str(module.__file__) for module in users_modules()] if has_script else []
+    names = {name for file in files for name in sources.imports_at_load(file)}
+    loaded = {name: sys.modules.get(name) for name in sorted(names)}
+    return [n for n, m in loaded.items() if type(m) is types.ModuleType and not is_user_module(m)]
+
+
+def globals_of_functions() -> list[Any]:
+    """Return the values of the globals that the user's functions name."""
+    return [
+        vars(module).get(name)
+        for module in users_modules()
+        for name in sources.names_in_functions(str(module.__file__))
     ]
 
 
@@ -149,26 +182,39 @@ def note_running_cell() -> None:
 
 
 def is_ungated(frame: FrameType) -> bool:
-    is_evaluated = frame.f_code.co_filename == "<string>"
-    lacks_gate = is_evaluated or NAME not in frame.f_globals or frame.f_code in _ungated
-    return lacks_gate and sources.is_users(frame.f_code.co_filename)
+    code = frame.f_code
+    is_plain_text = code.co_filename == "<string>" and NAME not in code.co_names
+    lacks_gate = is_plain_text or NAME not in frame.f_globals or code in _ungated
+    return lacks_gate and sources.is_users(code.co_filename)
 
 
-def original_code(code: CodeType) -> CodeType:
+def original_code(code: CodeType, *, for_tasks: bool = False) -> CodeType:
     if not any(NAME in inner.co_names for inner in sources.nested_code(code)):
         return code
-    originals = _originals(code.co_filename, code.co_flags & _FUTURE_FLAGS)
+    if code in _originals_of_text:
+        return _originals_of_text[code]
+    return _closest(code, _originals(code.co_filename, code.co_flags & FUTURE_FLAGS, for_tasks))
+
+
+def _closest(code: CodeType, originals: Places) -> CodeType:
     candidates = originals.get((code.co_qualname, code.co_firstlineno), [code])
     places = set(code.co_positions())  # These tell apart two lambdas on one line.
     return max(candidates, key=lambda other: len(places.intersection(other.co_positions())))
 
 
 @functools.cache
-def _originals(file: str, flags: int) -> dict[tuple[str, int], list[CodeType]]:
-    found: dict[tuple[str, int], list[CodeType]] = {}
+def _originals(file: str, flags: int, for_tasks: bool) -> Places:
     flags |= ast.PyCF_ALLOW_TOP_LEVEL_AWAIT
     with warnings.catch_warnings(action="ignore"):
-        top = compile(sources.tree_of(file), file, "exec", flags, dont_inherit=True)
+        tree = sources.tree_of(file)
+        if for_tasks and tree.body:
+            tree = ast.parse(text := sources.text_of(file), file)
+            path_text.rewrite(tree, may_be_compiled="numba" in text)
+        return _by_place(compile(tree, file, "exec", flags, dont_inherit=True))
+
+
+def _by_place(top: CodeType) -> Places:
+    found: Places = {}
     for code in sources.nested_code(top):
         found.setdefault((code.co_qualname, code.co_firstlineno), []).append(code)
     return found
@@ -187,4 +233,5 @@ def restore(item: Any) -> Any:
     return item
 
 
-hooks.original_code = original_code
+hooks.original_code = functools.partial(original_code, for_tasks=True)
+hooks.libraries = imported_libraries

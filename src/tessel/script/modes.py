@@ -55,6 +55,7 @@ class Declaration(NamedTuple):
     mode: Mode
     depth: int  #: How many containers lie around what has the mode: 1 in `list[Write[T]]`.
     part: tuple[int, int] | None = None  #: Its position in a tuple of fixed length, and the length.
+    is_dated: bool = False  #: Whether the files at a path need their modification times.
 
 
 class Use(NamedTuple):
@@ -73,6 +74,7 @@ class Shape:
         self.keys = keys  #: Where each named parameter's argument is.
         self.objects: list[Use] = []
         self.paths: list[Use] = []
+        self.dated: set[int | str] = set()  #: Keys of the paths whose files need their times.
         #: Defaults to pass explicitly, since they have a mode: positional ones, and by keyword.
         self.more_args: tuple[object, ...] = ()
         self.more_kwargs: dict[str, object] = {}
@@ -110,7 +112,7 @@ class Shape:
 class Parameters:
     """The declarations of one function."""
 
-    def __init__(self, function: Callable[..., Any]) -> None:
+    def __init__(self, function: Callable[..., Any], *, as_declared: bool = False) -> None:
         self.signature = _signature(function)
         scope = getattr(inspect.unwrap(function), "__globals__", {})
         self.declarations: dict[str, list[Declaration]] = {}
@@ -119,8 +121,8 @@ class Parameters:
                 found = _declarations(list(_leaves(parameter.annotation, scope, 0)))
             except ValueError as error:
                 raise TypeError(f"parameter {name!r} of {function.__name__}: {error}") from None
-            if any(each.mode in _KEEPING for each in found) and _asks_if_there(function, name):
-                found = [each._replace(mode=_KEEPING.get(each.mode, each.mode)) for each in found]
+            if any(each.mode.is_path for each in found) and not as_declared:
+                found = _suit_to_code(found, function, name)
             if found:
                 self.declarations[name] = found
 
@@ -142,19 +144,25 @@ class Parameters:
             else:
                 shape.more_kwargs[name] = parameter.default
                 places = [name]
-            for key, (mode, depth, part) in itertools.product(places, self.declarations[name]):
+            for key, declaration in itertools.product(places, self.declarations[name]):
+                mode, depth, part, is_dated = declaration
                 if part is not None:
                     shape.tuples[key] = part[1]
                 use = Use(key if part is None else f"{key}[{part[0]}]", name, mode, depth)
+                shape.dated.update([use.key] if is_dated else [])
                 (shape.paths if mode.is_path else shape.objects).append(use)
         return shape
 
 
-def _asks_if_there(function: Callable[..., Any], name: str) -> bool:
-    from tessel.script import sources  # Not earlier: a worker needs only the modes.
+def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[Declaration]:
+    """Give a path what the function's code shows that it needs, though its mode does not."""
+    from tessel.script import path_flow  # Not earlier: a worker needs only the modes.
 
-    code = getattr(inspect.unwrap(function), "__code__", None)
-    return code is not None and sources.asks_if_there(code, name)
+    if (code := getattr(inspect.unwrap(function), "__code__", None)) is None:
+        return found
+    if any(each.mode in _KEEPING for each in found) and path_flow.wants_old_content(code, name):
+        found = [each._replace(mode=_KEEPING.get(each.mode, each.mode)) for each in found]
+    return [each._replace(is_dated=path_flow.wants_times(code, name)) for each in found]
 
 
 def _signature(function: Callable[..., Any]) -> inspect.Signature:

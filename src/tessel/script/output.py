@@ -8,6 +8,9 @@ When no task is unfinished, descriptor 1 is given back, and printing costs nothi
 If `sys.stdout` is some other object at a call (`redirect_stdout`, a notebook), what the task prints
 through `sys.stdout` goes to that object, which a `_Redirect` wraps to keep the script's writes in
 turn. Each change of stream waits for the tasks that print to the old one.
+
+Other effects take their turn in the same queue: a task's *events*, such as its log records, and the
+script's *actions*. They are *replayed* on whichever thread finds them due.
 """
 
 import io
@@ -28,9 +31,16 @@ from typing import Any
 from tessel.script.files import hooks
 from tessel.script.link import JobStopped, Link
 
+#: A length of the spool, text for the redirected stream, or an action.
+Item = int | str | Callable[[], object]
+
 _POLL_SECONDS = 0.05
 _CHUNK_BYTES = 2**20
 _MAX_QUEUED = 200_000
+
+
+def _raise_mark() -> None:
+    """Stands in the queue where a failure was raised."""
 
 
 class _Redirect:
@@ -68,18 +78,26 @@ class Output:
     """One run's standard output."""
 
     def __init__(self, link: Link) -> None:
+        #: By the name of an event. Listeners are part of the output, and notices only hear of it.
+        self.listeners: dict[str, Callable[..., None]] = {}
+        self.notices: dict[str, Callable[..., None]] = {}
+        self.is_muted = False  #: While it is, tasks' output is dropped.
+        self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
+        self._site = 0  # Of the task whose output is being shown.
+        self._replayer: int | None = None  # The id of a thread.
         self._link = link
         self._lock = threading.RLock()
         self._base = sys.__stdout__
         self._spool = self._real = -1
         self._diverted = False
         self._marked = self._copied = 0
-        # The ticket that each item precedes, and a length of the spool or text for `_stream`.
-        self._queue: deque[tuple[int, int | str]] = deque()
-        self._printed: deque[tuple[int, bytes]] = deque()
+        # With the ticket that each item precedes.
+        self._queue: deque[tuple[int, Item]] = deque()
+        self._printed: deque[tuple[int, int, bytes]] = deque()
         self._settled = 1
         self._failed: deque[int] = deque()
         self._released: set[int] = set()
+        self._raised = 0, 0  # The last failure that the script met, and the spool's length then.
         self._stream: Any = None  # Where tasks' `sys.stdout` leads, if not to descriptor 1.
         self._error: OSError | None = None
         self._closed = False
@@ -101,8 +119,32 @@ class Output:
             self._marked = length
             self._enqueue(length)
 
-    def progress(self, settled: int, printed: list[tuple[int, bytes]], failed: list[int]) -> None:
-        """Take what newly settled tasks printed. What follows a failure waits for `release`."""
+    def in_turn(self, action: Callable[[], object]) -> None:
+        """Do something once all that comes before it has been shown."""
+        if not self.is_replaying() and self._spool >= 0 and os.getpid() == self._process:
+            if self._diverted and sys.stdout is self._base:
+                self.before_call()
+            with self._lock:
+                self._advance()
+                if not self._is_due():
+                    self._queue.append((self._link.next_ticket, action))
+                    return
+        action()
+
+    def is_replaying(self) -> bool:
+        return self._replayer == threading.get_ident()
+
+    def object_to(self, error: BaseException) -> None:
+        """Blame the task whose events are being replayed."""
+        self.objection = self.objection or (error, self._site)
+
+    def progress(
+        self, settled: int, printed: list[tuple[int, int, bytes]], failed: list[int]
+    ) -> None:
+        """Take the ticket, site and output of newly settled tasks.
+
+        What follows a failure waits for `release`.
+        """
         with self._lock:
             self._printed += printed
             self._failed += failed
@@ -114,6 +156,14 @@ class Output:
         with self._lock:
             self._released.add(ticket)
             self._advance()
+
+    def note_raise(self, ticket: int) -> None:
+        """A task's failure is being raised. What handlers print is shown even if it is fatal."""
+        self._flush()
+        with self._lock:
+            if ticket == self._held():
+                self._raised = ticket, os.lseek(self._spool, 0, 2)
+                self._queue.append((self._link.next_ticket, _raise_mark))
 
     def release_all(self) -> None:
         """The script goes on after every failure so far."""
@@ -127,7 +177,7 @@ class Output:
 
     def catch_up(self) -> None:
         """Show all that can be shown, and give descriptor 1 back if no task is unfinished."""
-        if self._diverted and self._idle():
+        if self._diverted and self._idle() and not self.is_replaying():
             self._flush()
             with self._lock:
                 self._give_back()
@@ -138,7 +188,7 @@ class Output:
 
     def drain(self) -> None:
         """Wait for every task, and show everything."""
-        if self._settled < self._abandoned:
+        if self._settled < self._abandoned or self.is_replaying():
             return
         if not self._closed and self._spool >= 0 and os.getpid() == self._process:
             self._link.wait()
@@ -146,19 +196,32 @@ class Output:
 
     def write_in_turn(self, stream: Any, text: str) -> None:
         with self._lock:
-            idle = self._closed or (self._idle() and not self._queue)
-            if idle or self._settled < self._abandoned or stream is not self._stream:
+            if self._is_due() or self.is_replaying() or stream is not self._stream:
                 stream.write(text)
                 return
         self._enqueue(text)
 
-    def close(self) -> None:
-        """Show what is due, discard what follows a failure or an unfinished task, and stop."""
+    def close(self, ending: int | None) -> None:
+        """Show what is due, discard what follows a failure or an unfinished task, and stop.
+
+        `ending` is the ticket of the failure that came out of the script, if one did.
+        """
         hooks.stop_listening(self._handlers)
         if self._spool >= 0:
             self._flush()
         with self._lock:
             self._advance()
+            items, due = [item for _, item in self._queue], bytearray()
+            if self._held() is None:  # A log should not lose the script's lines to an interrupt.
+                items = list(filter(callable, items))
+            elif ending == self._raised[0] == self._held():
+                self._copied = self._raised[1]
+                items = [*items[items.index(_raise_mark) :], os.lseek(self._spool, 0, 2)]
+            else:
+                items = []
+            for item in items:
+                self._take_turn(item, due)
+            self._write(due)
             self._give_back()
             self._closed = True
         if type(sys.stdout) is _Redirect:
@@ -166,6 +229,11 @@ class Output:
 
     def _idle(self) -> bool:
         return self._settled >= self._link.next_ticket and not self._held()
+
+    def _is_due(self) -> bool:
+        """Say whether nothing has to come before what the script does now."""
+        is_idle = self._idle() and not self._queue
+        return is_idle or self._closed or self._settled < self._abandoned
 
     def _flush(self) -> None:
         if (base := self._base) and not base.closed:
@@ -223,7 +291,7 @@ class Output:
             os.dup2(self._real, 1)
         self._diverted = False
 
-    def _enqueue(self, item: int | str) -> None:
+    def _enqueue(self, item: Item) -> None:
         self._queue.append((self._link.next_ticket, item))
         if len(self._queue) > _MAX_QUEUED and not self._held():
             self._link.wait(self._queue[_MAX_QUEUED // 2][0] - 1)
@@ -248,7 +316,7 @@ class Output:
             return self._failed[0] if self._failed else None
 
     def _advance(self) -> None:
-        if self._closed or self._spool < 0:
+        if self._closed or self._spool < 0 or self.is_replaying():
             return
         held = self._held()
         turn = held or self._settled  # Everything that precedes this task is due, and its own.
@@ -259,25 +327,59 @@ class Output:
         while True:
             ticket = printed[0][0] if printed and printed[0][0] <= turn else turn
             while queue and queue[0][0] <= ticket:
-                item = queue.popleft()[1]
-                if isinstance(item, int):
-                    self._copy(item, due)
-                else:
-                    self._write_text(item, due)
+                self._take_turn(queue.popleft()[1], due)
             if not printed or printed[0][0] > turn:
                 break
-            self._show(marshal.loads(printed.popleft()[1]), due)
+            _, self._site, pieces = printed.popleft()
+            self._show(marshal.loads(pieces), due)
         if idle:
             self._copy(length, due)
         self._write(due)
 
-    def _show(self, pieces: list[bytes], due: bytearray) -> None:
+    def _take_turn(self, item: Item, due: bytearray) -> None:
+        if isinstance(item, int):
+            self._copy(item, due)
+        elif isinstance(item, str):
+            self._write_text(item, due)
+        else:
+            self._replay(item, due)
+
+    def _show(self, pieces: list[Any], due: bytearray) -> None:
         """Pieces come from the task's descriptor 1 and from its `sys.stdout` by turns."""
         for position, piece in enumerate(pieces):
-            if position % 2 and self._stream is not None:
+            if type(piece) is tuple and piece[0] in self.notices:
+                self.notices[piece[0]](*piece[1:])
+            elif self.is_muted:
+                continue
+            elif type(piece) is tuple:
+                self._replay(partial(self.listeners[piece[0]], *piece[1:]), due)
+            elif position % 2 and self._stream is not None:
                 self._write_text(piece.decode(errors="surrogateescape"), due)
             else:
                 due += piece
+
+    def _replay(self, action: Callable[[], object], due: bytearray) -> None:
+        """Run an action. What it prints is due now, and must not join the end of the spool."""
+        base: Any = self._base
+
+        def write(text: str) -> Any:
+            if not self.is_replaying():
+                return type(base).write(base, text)
+            due.extend(text.encode(base.encoding, base.errors))
+            return len(text)
+
+        self._replayer = threading.get_ident()
+        if catches := base is not None and self._diverted:
+            base.write = write
+        try:
+            with hooks.unwatched:
+                action()
+        except Exception as error:
+            self.object_to(error)
+        finally:
+            self._replayer = None
+            if catches:
+                del base.write
 
     def _write_text(self, text: str, due: bytearray) -> None:
         self._write(due)

@@ -4,9 +4,11 @@ Each change is a call to `tessel.script.gate`, which the code knows as `__tessel
 
     f(a, b)            finish(callee(f)(a, b))()
     a is b, x[b]       known(a) is known(b), x[known(b)]
-    a + b, a.x + b     a + beside(a, b), a.x + beside_text("a.x", b)
+    a + b, a.x + b     a + beside(a, b), leading(a.x) + beside_text("a.x", b)
+    a == b             compared(a) == compared(b)
     a in b             known(a) in haystack(value(b))
     library.x = a      patching(library, "x").x = a
+    library.x[i] = a   filling(library, "x").x[i] = a
     x[i] = a           target(x)[i] = a
     a + [b], return a  operand(a) + [b], return returned(a)
     match a:           match deep(a):
@@ -19,6 +21,8 @@ import sys
 from collections.abc import Collection
 from types import FrameType
 from typing import Any, TypeVar
+
+from tessel.values.settings import SETTERS
 
 NAME = "__tessel__"
 #: Expressions that cannot give a future.
@@ -44,12 +48,17 @@ _NEVER_FUTURES = (
 _UNTOUCHED = {"annotation", "returns", "pattern", "type_params"}
 _MAKE_LISTS = {"list", "tuple", "sorted", "len"}
 _EFFECTS = ast.Call | ast.NamedExpr | ast.Await | ast.Yield | ast.YieldFrom
+#: Functions of these names may be given code as text.
+_CALLEES = {"compile": "compiling"} | dict.fromkeys(("query", "eval", "evaluate"), "querying")
+_DISPLAYS = ast.List | ast.ListComp | ast.Tuple
+_ORDERINGS = ast.Eq | ast.NotEq | ast.Lt | ast.LtE | ast.Gt | ast.GtE
+_CHANGING_METHODS = {"update", "setdefault", "pop", "append", "extend", "insert", "add", "remove"}
 _OPTIMIZED = 1  # The flag of a function's code.
 Node = TypeVar("Node", bound=ast.AST)
 
 
-def _through(function: str, node: ast.expr, *more: ast.expr) -> ast.expr:
-    gate = ast.copy_location(ast.Name(NAME, ast.Load()), node)
+def through(function: str, node: ast.expr, *more: ast.expr, module: str = NAME) -> ast.expr:
+    gate = ast.copy_location(ast.Name(module, ast.Load()), node)
     # Without a width of its own, the compiler does not move the call's line to the attribute's.
     method = ast.copy_location(ast.Attribute(gate, function, ast.Load()), node)
     method.end_lineno, method.end_col_offset = node.lineno, node.col_offset
@@ -57,12 +66,12 @@ def _through(function: str, node: ast.expr, *more: ast.expr) -> ast.expr:
 
 
 def _gated(function: str, node: ast.expr) -> ast.expr:
-    return node if isinstance(node, _NEVER_FUTURES) else _through(function, node)
+    return node if isinstance(node, _NEVER_FUTURES) else through(function, node)
 
 
 def _gated_result(node: ast.expr) -> ast.expr:
     is_computed = isinstance(node, ast.Constant | ast.BinOp | ast.Compare | ast.JoinedStr)
-    return node if is_computed else _through("returned", node)
+    return node if is_computed else through("returned", node)
 
 
 def _is_literal(node: ast.expr) -> bool:
@@ -94,17 +103,36 @@ def _witness(left: ast.expr) -> str:
 
 
 def _gated_right(witness: str, right: ast.expr) -> ast.expr:
-    if isinstance(right, _NEVER_FUTURES):
+    if isinstance(right, _DISPLAYS) or not _may_be_list(right):
         return right
-    return ast.copy_location(_through("beside_text", _constant(witness, right), right), right)
+    return ast.copy_location(through("beside_text", _constant(witness, right), right), right)
+
+
+def _may_be_list(node: ast.expr) -> bool:
+    if isinstance(node, ast.BinOp):
+        joins = isinstance(node.op, ast.Add | ast.Mult)
+        return joins and (_may_be_list(node.left) or _may_be_list(node.right))
+    if isinstance(node, _DISPLAYS):
+        return not _is_literal(node)
+    return not isinstance(node, _NEVER_FUTURES)
+
+
+def _gated_pair(left: ast.expr, right: ast.expr) -> tuple[ast.expr, ast.expr]:
+    """Gate the operands of a comparison. A literal is no library's object."""
+    if _is_literal(left) or _is_literal(right):
+        return left, _gated("value", right)
+    return (
+        through("compared", left) if _may_be_list(left) else left,
+        through("compared", right) if _may_be_list(right) else right,
+    )
 
 
 def _plain_resize(call: ast.Call, array: ast.expr) -> ast.expr:
     """NumPy counts the array's references, so the call itself must stay as it is written."""
-    call.args = [a if isinstance(a, ast.Starred) else _through("deep", a) for a in call.args]
+    call.args = [a if isinstance(a, ast.Starred) else through("deep", a) for a in call.args]
     for keyword in call.keywords:
-        keyword.value = _through("deep", keyword.value)
-    return ast.copy_location(ast.BoolOp(ast.Or(), [_through("before_resize", array), call]), call)
+        keyword.value = through("deep", keyword.value)
+    return ast.copy_location(ast.BoolOp(ast.Or(), [through("before_resize", array), call]), call)
 
 
 def look_up(witness: str, frame: FrameType) -> Any:
@@ -133,6 +161,16 @@ def root_name(node: ast.expr) -> str | None:
     return node.id if isinstance(node, ast.Name) else None
 
 
+def changed_table(node: ast.AST) -> ast.Attribute | None:
+    """Return `a.b` if this is `a.b[c] = d`, `a.b.update(c)` or their like."""
+    match node:
+        case ast.Subscript(ast.Attribute() as table, _, ast.Store() | ast.Del()):
+            return table
+        case ast.Attribute(ast.Attribute() as table, method) if method in _CHANGING_METHODS:
+            return table
+    return None
+
+
 class Rewriter(ast.NodeTransformer):
     def __init__(self, imported: Collection[str] = ()) -> None:
         self._imported = imported
@@ -140,6 +178,8 @@ class Rewriter(ast.NodeTransformer):
     def generic_visit(self, node: Node) -> Node:
         if type(node).__name__ == "TypeAlias":
             return node
+        table = changed_table(node)
+        is_librarys = table is not None and root_name(table) in self._imported
         for field, old in ast.iter_fields(node):
             if field in _UNTOUCHED:
                 continue
@@ -147,16 +187,18 @@ class Rewriter(ast.NodeTransformer):
                 old[:] = [self.visit(item) if isinstance(item, ast.AST) else item for item in old]
             elif isinstance(old, ast.AST):
                 setattr(node, field, self.visit(old))
+        if table is not None and is_librarys:
+            table.value = through("filling", table.value, _constant(table.attr, table))
         if decorators := getattr(node, "decorator_list", None):
-            decorators[:] = [_through("decorator", decorator) for decorator in decorators]
+            decorators[:] = [through("decorator", decorator) for decorator in decorators]
         return node
 
     def visit_Constant(self, node: ast.Constant) -> ast.AST:
         return node
 
     def visit_Call(self, node: ast.Call) -> ast.AST:
-        is_resize = getattr(node.func, "attr", "") == "resize"
-        is_named = is_resize and root_name(node.func) not in (None, *self._imported)
+        name = getattr(node.func, "attr", "") or getattr(node.func, "id", "")
+        is_named = name == "resize" and root_name(node.func) not in (None, *self._imported)
         self.generic_visit(node)
         if is_named and isinstance(node.func, ast.Attribute):
             return _plain_resize(node, node.func.value)
@@ -166,30 +208,35 @@ class Rewriter(ast.NodeTransformer):
             isinstance(v, ast.Constant) and not isinstance(v.value, str | bytes) for v in values
         ):
             return node
-        node.func = _through("callee", node.func)
-        return ast.copy_location(ast.Call(_through("finish", node), [], []), node)
+        node.func = through(_CALLEES.get(name, "callee"), node.func)
+        return ast.copy_location(ast.Call(through("finish", node), [], []), node)
 
     def visit_Compare(self, node: ast.Compare) -> ast.AST:
         self.generic_visit(node)
         by_identity = all(isinstance(operator, ast.Is | ast.IsNot) for operator in node.ops)
+        if isinstance(node.ops[0], _ORDERINGS) and len(node.ops) == 1:
+            node.left, node.comparators[0] = _gated_pair(node.left, node.comparators[0])
+            return node
         function = "known" if by_identity else "value"
         if isinstance(node.ops[0], ast.Is | ast.IsNot | ast.In | ast.NotIn):
             node.left = _gated("known", node.left)
         node.comparators = [_gated(function, item) for item in node.comparators]
         if isinstance(node.ops[-1], ast.In | ast.NotIn) and not _is_literal(node.comparators[-1]):
-            node.comparators[-1] = _through("haystack", node.comparators[-1])
+            node.comparators[-1] = through("haystack", node.comparators[-1])
         return node
 
     def visit_BinOp(self, node: ast.BinOp) -> ast.AST:
-        witness = "" if isinstance(node.right, _NEVER_FUTURES) else _witness(node.left)
+        witness = _witness(node.left) if _may_be_list(node.right) else ""
         self.generic_visit(node)
-        if witness and isinstance(node.left, ast.Name):
+        if isinstance(node.right, _DISPLAYS):
+            node.left = through("operand", node.left)
+        elif isinstance(node.left, ast.Name) and not isinstance(node.right, ast.Constant):
             again = ast.copy_location(ast.Name(node.left.id, ast.Load()), node.right)
-            node.right = _through("beside", again, node.right)
-        else:
+            node.right = through("beside", again, node.right)
+        elif not isinstance(node.right, ast.Constant):
             node.right = _gated_right(witness, node.right)
-        if isinstance(node.right, ast.List | ast.ListComp | ast.Tuple):
-            node.left = _through("operand", node.left)
+            if _may_be_list(node.left):
+                node.left = through("leading", node.left)
         return node
 
     def visit_AugAssign(self, node: ast.AugAssign) -> ast.AST:
@@ -205,17 +252,25 @@ class Rewriter(ast.NodeTransformer):
         self.generic_visit(node)
         node.slice = _gated_index(node.slice)
         if isinstance(node.ctx, ast.Store):
-            node.value = _through("target", node.value)
+            node.value = through("target", node.value)
         return node
 
     def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
         is_imported = root_name(node) in self._imported
         self.generic_visit(node)
+        if node.attr in SETTERS and isinstance(node.ctx, ast.Load):
+            return through("changing", node)
+        if node.attr in SETTERS:
+            node.value = through("changing", node.value)
         if is_imported and not isinstance(node.ctx, ast.Load):
-            node.value = _through("patching", node.value, _constant(node.attr, node))
+            node.value = through("patching", node.value, _constant(node.attr, node))
         if isinstance(node.ctx, ast.Store):
-            node.value = _through("target", node.value)
+            node.value = through("target", node.value)
         return node
+
+    def visit_Name(self, node: ast.Name) -> ast.AST:
+        is_setter = node.id in SETTERS and node.id in self._imported
+        return through("changing", node) if is_setter and type(node.ctx) is ast.Load else node
 
     def visit_Return(self, node: ast.Return) -> ast.AST:
         self.generic_visit(node)
@@ -229,7 +284,7 @@ class Rewriter(ast.NodeTransformer):
 
     def visit_Match(self, node: ast.Match) -> ast.AST:
         self.generic_visit(node)
-        node.subject = _through("deep", node.subject)
+        node.subject = through("deep", node.subject)
         return node
 
     def visit_Raise(self, node: ast.Raise) -> ast.AST:

@@ -12,7 +12,7 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from tessel.launch.embedded import Embedded
-from tessel.script import engine, gate, native
+from tessel.script import engine, gate, loader, native
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
@@ -54,7 +54,7 @@ class Session(engine.Engine):
         )
         self._progress = Progress(link, options, started)
         self._sites = Sites(link)
-        self._failures = Failures(self._sites, lambda ticket: self._files.caught(ticket))
+        self._failures = Failures(self._sites, self._on_raise)
         raise_error = self._failures.raise_error
         self._files: Files = Files(link, f"{job} {cluster}", gate.value, raise_error)
         self._output, self._draws = Output(link), Draws()
@@ -77,7 +77,7 @@ class Session(engine.Engine):
             self._open().update_everything()
             report = self._failures.earliest_unseen()
             if report is None:
-                self._open().check_shared_state()
+                self._check_shared_state()
             self._files.publish_all(None if report is None else report.ticket)
             self._output.catch_up()
         if report is not None:
@@ -125,7 +125,7 @@ class Session(engine.Engine):
             if embedded := self._embedded:
                 cleanup.callback(lambda: embedded.stop(discard=finished))
             cleanup.callback(lambda: self._files.close(finished))
-            self._output.close()
+            self._output.close(self._failures.ticket_of(error))
             try:
                 summary = self._link.close(finished=finished)
             except JobStopped as stopped:
@@ -146,10 +146,22 @@ class Session(engine.Engine):
             link.wait(link.settled)
         ticket, error = failures.earliest_fatal(error) or (None, error)
         if ticket is None and self._waiter is not None and not isinstance(error, Exception):
-            self._waiter.check_shared_state()
+            self._check_shared_state()
         self._files.publish_all(ticket)
         self._files.flush()
         return error, ticket is None and (error is None or isinstance(error, SystemExit))
+
+    def _check_shared_state(self) -> None:
+        self._open().check_shared_state()
+        if self._output.objection is not None:
+            error, number = self._output.objection
+            site = self._sites.by_number[number]
+            error.add_note(f"The task {site.name} was called here:\n{site}")
+            raise error
+
+    def _on_raise(self, ticket: int) -> None:
+        self._files.caught(ticket)
+        self._output.note_raise(ticket)
 
     def _note_survival(self, but: int | None = None) -> None:
         """The script is still running, so it caught what was raised: show what it printed since."""
@@ -164,8 +176,11 @@ class Session(engine.Engine):
         """
         with self._lock:
             if self._waiter is None:
+                from tessel.script.fills import Fills
+                from tessel.script.logs import Logs
                 from tessel.script.waits import Waiter
 
+                Fills(self._output), Logs(self._output)
                 self._waiter = Waiter(
                     self._link,
                     self._sites,
@@ -198,7 +213,7 @@ class Session(engine.Engine):
                 if content.seeded or content.drew:
                     self._draws.take_report(report.ticket, site, content.seeded, content.drew)
                 if content.printed:
-                    printed.append((report.ticket, content.printed))
+                    printed.append((report.ticket, report.site, content.printed))
                 if content.files:
                     notes.append((report.ticket, content.files))
         self._files.progress(settled, notes, failed)
@@ -206,9 +221,13 @@ class Session(engine.Engine):
 
     def _before_fork(self) -> None:
         """A child cannot wait for anything, so it must find written objects up to date."""
-        if engine.current is self and self._waiter is not None and self._waiter.objects.held:
-            with self._lock:
+        if engine.current is not self or self._waiter is None:
+            return
+        with self._lock:
+            if self._waiter.objects.held:
                 self._waiter.update_everything()
+        # Not all futures: their values may be far larger than memory.
+        self._waiter.sync(loader.globals_of_functions(), paths=False)
 
     def _leave_to_parent(self) -> None:
         self._close("this is a child process; sync it before starting the child")

@@ -12,8 +12,6 @@ from tessel.values.modules import is_user_file
 #: By file name. Notebook cells, and files that the gate never loaded, come from `linecache`.
 texts: dict[str, str] = {}
 _COMPUTED = (type(None), ast.Constant, ast.JoinedStr, ast.Compare, ast.UnaryOp)
-_ASKING = {"exists", "lexists", "isfile", "is_file", "isdir", "is_dir"}
-_REMOVING = {"remove", "unlink", "rmtree"}
 _SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
 
 
@@ -46,9 +44,35 @@ def nested_code(code: CodeType) -> Iterator[CodeType]:
             yield from nested_code(constant)
 
 
+@functools.lru_cache(maxsize=64)
+def names_in_functions(file: str) -> set[str]:
+    """Return the names that a file's functions read, and do not bind themselves."""
+    names: set[str] = set()
+    for function in ast.walk(tree_of(file)):
+        if isinstance(function, ast.FunctionDef | ast.Lambda):
+            nodes = list(ast.walk(function))
+            own = {node.arg for node in nodes if isinstance(node, ast.arg)}
+            used = [node for node in nodes if isinstance(node, ast.Name)]
+            own |= {node.id for node in used if isinstance(node.ctx, ast.Store)}
+            names |= {node.id for node in used} - own
+    return names
+
+
+@functools.cache
+def imports_at_load(file: str) -> list[str]:
+    """Return the names that may be modules in the imports outside a file's functions."""
+    names: list[str] = []
+    for node in _own_nodes(tree_of(file)):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            names += [node.module, *(f"{node.module}.{alias.name}" for alias in node.names)]
+    return names
+
+
 def may_return_an_argument(code: CodeType) -> bool:
     """Say whether a function has a `return` of anything but a constant or a computed value."""
-    function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
+    function = definition_of(code)
     return function is None or any(
         isinstance(node, ast.Return) and not _is_computed(node.value)
         for node in _own_nodes(function)
@@ -67,7 +91,7 @@ def returned_parameter(code: CodeType, *, in_place: bool) -> str | None:
 
     `in_place` is whether operators such as `+=` keep the argument, as they do an array.
     """
-    function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
+    function = definition_of(code)
     if function is None or not isinstance(last := function.body[-1], ast.Return):
         return None
     name = getattr(last.value, "id", None)
@@ -90,33 +114,12 @@ def returned_parameter(code: CodeType, *, in_place: bool) -> str | None:
     return name if all(getattr(node.value, "id", None) == name for node in returns) else None
 
 
-def asks_if_there(code: CodeType, parameter: str) -> bool:
-    """Say whether a function asks if its path exists, other than to assert or to remove it."""
-    function = _definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
-    return function is not None and _asks(function, parameter)
-
-
-def _asks(node: ast.AST, parameter: str) -> bool:
-    match node:
-        case ast.Assert():
-            return False
-        case ast.If(body=[ast.Expr(ast.Call(function))], orelse=[]) if _verb(function) in _REMOVING:
-            return False
-        case ast.Call(function, arguments) if _verb(function) in _ASKING:
-            path = arguments[0] if arguments else getattr(function, "value", None)
-            if isinstance(path, ast.Call) and len(path.args) == 1:  # Such as `Path(out)`.
-                path = path.args[0]
-            if getattr(path, "id", None) == parameter:
-                return True
-    return any(_asks(child, parameter) for child in ast.iter_child_nodes(node))
-
-
-def _verb(function: ast.expr) -> str:
-    return getattr(function, "attr", "") or getattr(function, "id", "")
+def definition_of(code: CodeType) -> ast.FunctionDef | None:
+    return definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
 
 
 @functools.lru_cache(maxsize=64)
-def _definitions(file: str) -> dict[tuple[str, int], ast.FunctionDef]:
+def definitions(file: str) -> dict[tuple[str, int], ast.FunctionDef]:
     if not is_users(file):
         return {}
     functions = (node for node in ast.walk(tree_of(file)) if isinstance(node, ast.FunctionDef))

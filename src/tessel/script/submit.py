@@ -54,7 +54,10 @@ class Form:
     ) -> None:
         """`keys` has the position or keyword of each argument."""
         self.packed, self.results, self.shape = packed, results, shape
-        self.paths = [(use.key, _PATH_MODES[use.mode]) for use in shape.paths]
+        self.paths = [
+            (use.key, _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated))
+            for use in shape.paths
+        ]
         self.slots = {use.key: Slot(index) for index, use in enumerate(shape.paths)}
         self.only_reads = not (shape.objects or shape.paths)
         #: Whether it writes one object at most, and every argument with a mode is given as it is.

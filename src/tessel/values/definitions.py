@@ -10,6 +10,7 @@ import builtins
 import collections.abc
 import enum
 import functools
+import importlib.util
 import marshal
 import numbers
 import sys
@@ -18,9 +19,10 @@ from collections.abc import Callable, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from tessel.values import hooks, reducers
+from tessel.values import caches, hooks, reducers, spellings  # noqa: F401  (Code names it.)
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
+from tessel.values.finalizers import Finalizer
 from tessel.values.marks import Apply
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import MARSHAL_VERSION
@@ -37,6 +39,8 @@ Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
 #: From Python 3.14, code holds slices, which the older format cannot.
 _CODE_MARSHAL_VERSION = MARSHAL_VERSION if sys.version_info < (3, 14) else marshal.version
 _FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__", "__doc__")
+#: A function's place only for a task that may ask for it.
+ANNOTATIONS = "__annotations__"
 _MODULE_FIELDS = ("__name__", "__file__", "__package__")
 #: `Generic` and `ctypes` look at these while a class is being made.
 _IN_SKELETON = ("__slots__", "__orig_bases__", "_fields_", "_pack_", "_type_", "_length_")
@@ -65,8 +69,10 @@ def skeleton(definition: Any) -> Recipe:
             names = vars(definition)
             fields = {name: names[name] for name in _MODULE_FIELDS if name in names}
             if "__path__" in names:
-                fields["__path__"] = []  # Its modules travel too, so that none is stale.
-            return _make_module, (fields, sys.modules.get(definition.__name__) is definition)
+                fields["__path__"] = list(names["__path__"])
+            is_importable = sys.modules.get(definition.__name__) is definition
+            package = sys.modules.get(definition.__name__.rpartition(".")[0])
+            return _make_module, (fields, is_importable, package)
         case FunctionType():
             body = catalog.body(definition.__code__, definition.__globals__)
             labels = definition.__name__, definition.__qualname__, definition.__module__
@@ -108,23 +114,27 @@ def table(definition: Any) -> Mapping[str, Any]:
     cls = type(definition)
     if cls is Namespace:
         return definition.names  # type: ignore[no-any-return]
+    if cls is caches.Cache:
+        return caches.table(definition)
     is_usual = cls is type or cls is FunctionType
     return definition.__dict__ if is_usual or has_table(definition) else {}
 
 
 def is_field(owner: Any, name: str) -> bool:
     """Return whether a place is an attribute of its owner, and not an entry of its table."""
-    return type(owner) is CellType or (type(owner) is FunctionType and name in _FUNCTION_FIELDS)
+    is_functions = name in _FUNCTION_FIELDS or name == ANNOTATIONS
+    return type(owner) is CellType or (type(owner) is FunctionType and is_functions)
 
 
 def read(owner: Any, name: str) -> Any:
     if type(owner) is Namespace:
         return owner.names.get(name, ABSENT)
     if not is_field(owner, name):
-        return table(owner).get(name, ABSENT)
+        value = table(owner).get(name, ABSENT)
+        return value.function if type(value) is Finalizer else value
     try:
         return getattr(owner, name)
-    except ValueError:  # An empty cell.
+    except (ValueError, NameError):  # An empty cell, or an annotation that names nothing.
         return ABSENT
 
 
@@ -134,12 +144,17 @@ def write(owner: Any, name: str, value: Any) -> None:
         return
     if read(owner, name) is value:
         return
+    if type(owner) is caches.Cache:
+        caches.load(owner, value)
     if isinstance(owner, type):
         # A metaclass written in Python may refuse, as Enum's does; one in C must be used.
         base: Any = next(c for c in type.mro(type(owner)) if _is_compiled(c, "__setattr__"))
         assign, remove = base.__setattr__, base.__delattr__
+        if name == "__del__" and hooks.in_worker and type(value) is FunctionType:
+            value = Finalizer(value)
     elif is_field(owner, name):
         assign, remove = setattr, delattr
+        value = {} if name == ANNOTATIONS and type(value) is not dict else value
     else:
         owner, assign, remove = table(owner), dict.__setitem__, dict.__delitem__
     if value is ABSENT:
@@ -179,9 +194,12 @@ def _make_namespace() -> Namespace:
     return catalog.namespace({"__builtins__": builtins})
 
 
-def _make_module(fields: dict[str, Any], importable: bool) -> ModuleType:
+def _make_module(fields: dict[str, Any], importable: bool, package: Any = None) -> ModuleType:
+    """`package` is only there to be built first."""
     module = ModuleType(fields["__name__"])
     vars(module).update(fields, __builtins__=builtins)
+    if fields.get("__file__") and module.__name__ != "__main__":  # For `importlib.resources`.
+        module.__spec__ = importlib.util.spec_from_file_location(module.__name__, module.__file__)
     if importable and hooks.in_worker:
         _replaced_modules.append(sys.modules.get(module.__name__))
         sys.modules[module.__name__] = module

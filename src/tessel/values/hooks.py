@@ -10,6 +10,9 @@ in_worker = False
 #: Maps a code object that the gate rewrote to the one that the user wrote.
 original_code: Callable[[CodeType], CodeType] = lambda code: code  # noqa: E731
 
+#: Returns the libraries that the user's modules imported as they were loaded.
+libraries: Callable[[], list[str]] = list
+
 #: Told of each large read array that a call had to hash, with an `Unchanged` mark for it.
 large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731
 
@@ -18,6 +21,9 @@ let_go: Callable[[], None] = lambda: None  # noqa: E731
 
 #: Says, by id, whether the script side follows an object through the tasks that write its holder.
 is_followed: Callable[[int], bool] = lambda key: False  # noqa: E731
+
+#: In a worker: puts an event, a name and then atoms, among what the running task prints.
+tell: Callable[..., None] = lambda *event: None  # noqa: E731
 
 #: Told that the script is changing something in the state of its process.
 state_changed: Callable[[], None] = lambda: None  # noqa: E731

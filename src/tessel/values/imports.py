@@ -6,9 +6,11 @@ those whose names a task works out as it runs.
 """
 
 import builtins
+import contextlib
 import functools
 import importlib.machinery
 import importlib.util
+import io
 import os
 import sys
 import tempfile
@@ -17,12 +19,14 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from tessel.values import setup
 from tessel.values.modules import is_user_file, is_user_module
 
 #: For each module's name, its file's path and contents. A package without code has no contents.
 ModuleFiles = dict[str, tuple[str, bytes]]
 
 _MAX_FILES, _MAX_DEPTH = 1000, 4
+_missing: set[str] = set()
 
 
 def loaded_modules() -> list[ModuleType]:
@@ -42,6 +46,15 @@ def import_own(name: str, level: int, wanted: Any, package: str | None) -> list[
         return []  # The task will meet an error too, if it gets as far as the import.
     parts = name.split(".")
     return [sys.modules[".".join(parts[:count])] for count in range(1, len(parts) + 1)]
+
+
+def load_libraries(names: list[str]) -> None:
+    """Import what the script has, if possible. It has shown what they print already."""
+    for name in names:
+        if name not in sys.modules and name not in _missing:
+            _missing.add(name)
+            with contextlib.suppress(Exception), contextlib.redirect_stdout(io.StringIO()):
+                setup.import_quietly(name)
 
 
 def compiled_files() -> ModuleFiles:
@@ -87,6 +100,9 @@ class Finder:
 
     def find_spec(self, name: str, path: Any, target: Any = None) -> Any:
         if name not in self.files:
+            package = sys.modules.get(name.rpartition(".")[0])
+            if type(package) is ModuleType and is_user_module(package):  # Its folder may be stale.
+                raise ModuleNotFoundError(f"No module named {name!r}", name=name)
             return None
         file, data = self.files[name]
         if file.endswith(".so"):

@@ -1,4 +1,4 @@
-"""What the user's code has put into libraries: assigned attributes, and accessors.
+"""What the user's code has put into libraries: assigned attributes, accessors and settings.
 
 The user's modules are never imported on workers, so these travel as part of the process's state.
 """
@@ -7,12 +7,12 @@ import sys
 import types
 from typing import Any
 
-from tessel.values import hooks
+from tessel.values import hooks, settings
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class, is_user_module
 
-#: A library's module or class, a name, and its value.
-Patch = tuple[Any, str, Any]
+#: A library's module or class, or the name of a table of `settings`; a key; and its value.
+Patch = tuple[Any, Any, Any]
 
 _ABSENT = object()
 _ACCESSOR_HOSTS = {
@@ -42,6 +42,12 @@ def note(owner: Any, name: str, *, is_done: bool = False) -> None:
         hooks.state_changed()
 
 
+def note_contents(owner: Any, name: str) -> None:
+    """Note a change inside an attribute, which may be a library's table."""
+    if type(owner) is types.ModuleType and type(vars(owner).get(name)) in (dict, list, set):
+        note(owner, name, is_done=True)
+
+
 def find() -> list[Patch]:
     from tessel.values.marks import Apply  # Not earlier: it imports NumPy.
 
@@ -57,7 +63,7 @@ def find() -> list[Patch]:
                 is_accessor = type(value).__name__.endswith("Accessor")
                 if is_accessor and is_user_class(getattr(value, "_accessor", object)):
                     found.append((host, name, Apply(type(value), name, value._accessor)))
-    return [patch for patch in found if _can_travel(patch)]
+    return [patch for patch in found + settings.find() if can_travel(patch)]
 
 
 def original(owner: Any, name: str) -> Any:
@@ -67,7 +73,9 @@ def original(owner: Any, name: str) -> Any:
 def undo() -> None:
     while _applied:
         (owner, name), old = _applied.popitem()
-        if old is _ABSENT:
+        if type(owner) is str:
+            settings.swap(owner, name, old)
+        elif old is _ABSENT:
             delattr(owner, name)
         else:
             setattr(owner, name, old)
@@ -75,16 +83,19 @@ def undo() -> None:
 
 def apply(patches: list[Patch]) -> None:
     for owner, name, value in patches:
-        _applied[owner, name] = vars(owner).get(name, _ABSENT)
-        setattr(owner, name, value)
+        if type(owner) is str:
+            _applied[owner, name] = settings.swap(owner, name, value)
+        else:
+            _applied[owner, name] = vars(owner).get(name, _ABSENT)
+            setattr(owner, name, value)
 
 
-def _can_travel(patch: Patch) -> bool:
+def can_travel(value: Any) -> bool:
     """Such things as a lock or an open file belong to the script's process alone."""
     from tessel.values import codec  # Not earlier: it imports NumPy.
 
     try:
-        codec.Encoding([patch])
+        codec.Encoding([value])
     except CannotTravel:
         return False
     return True

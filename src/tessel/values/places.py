@@ -22,7 +22,8 @@ def make_guard(places: Iterable[Place], tables: Iterable[Sized]) -> Callable[[],
         elif definitions.is_field(owner, name):
             fields.append((owner, name, value))
         else:
-            entries.append((definitions.table(owner).get, name, value))
+            get = definitions.table(owner).get
+            entries.append((get, name, get(name, ABSENT)))
     sizes = [(table, len(table)) for table in tables]
 
     # It runs at every call, and plain loops are quicker than `all`.

@@ -18,7 +18,7 @@ import numpy as np
 from numpy._core.printoptions import format_options
 from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,unused-ignore]
 
-from tessel.values import codec, generators, hooks, origin, patches
+from tessel.values import codec, generators, hooks, imports, logs, origin, patches, settings
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 
@@ -42,9 +42,10 @@ class Manner(NamedTuple):
     start: str
     arguments: list[str]
     filters: list[Any]
-    loggers: dict[str, Any]
+    loggers: tuple[int, dict[str, Any]]
     recursion_limit: int
     umask: int
+    libraries: list[str]  #: Importing one may register something that a task needs.
 
 
 class State(NamedTuple):
@@ -65,7 +66,7 @@ def make_guard() -> Callable[[], bool]:
     directory, changes, seeded = _directory(), _changes, generators.seeded
     errors, options, filters = float_error_state(), format_options.get(), list(warnings.filters)
     context, depth = decimal.getcontext(), sys.getrecursionlimit()
-    precision, rounding = context.prec, context.rounding
+    precision, rounding, settings_hold = context.prec, context.rounding, settings.make_guard()
 
     def holds() -> bool:
         return (
@@ -79,6 +80,7 @@ def make_guard() -> Callable[[], bool]:
             and context.rounding == rounding
             and sys.getrecursionlimit() == depth
             and _directory() == directory
+            and settings_hold()
         )
 
     return holds
@@ -102,6 +104,7 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     """Give this process a script's state. `fallback` stands in for a directory that is missing."""
     patches.undo()
     meaning, manner = codec.decode(data)
+    imports.load_libraries(manner.libraries)
     patches.apply(meaning.library_patches)
     origin.directory = manner.start
     try:
@@ -125,7 +128,7 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     libraries_own = [entry for entry in warnings.filters if not _is_everywhere(entry[2])]
     warnings.resetwarnings()
     warnings.filters.extend(libraries_own + manner.filters)  # type: ignore[attr-defined]
-    _restore_loggers(manner.loggers)
+    logs.restore(*manner.loggers)
     sys.setrecursionlimit(manner.recursion_limit)
     os.umask(manner.umask)
     return meaning  # type: ignore[no-any-return]
@@ -162,7 +165,8 @@ def _capture() -> State:
     )
     umask = os.umask(0o077)
     os.umask(umask)
-    manner = Manner(origin.directory, sys.argv, filters, _loggers(), sys.getrecursionlimit(), umask)
+    loggers, depth = logs.describe(patches.can_travel), sys.getrecursionlimit()
+    manner = Manner(origin.directory, sys.argv, filters, loggers, depth, umask, hooks.libraries())
     try:
         encoding = codec.Encoding([meaning, manner])
     except CannotTravel as error:
@@ -178,35 +182,6 @@ def _is_everywhere(category: Any) -> bool:
 
 def _differences(old: dict[str, str], new: dict[str, Any]) -> dict[str, str | None]:
     return {name: new.get(name) for name in sorted(old | new) if old.get(name) != new.get(name)}
-
-
-def _loggers() -> dict[str, Any]:
-    """Describe the loggers that are set up, with their handlers for the two standard streams."""
-    described = {}
-    for name, logger in [("root", logging.root), *logging.root.manager.loggerDict.items()]:
-        if isinstance(logger, logging.Logger):
-            handlers = [
-                (stream, handler.level, handler.formatter)
-                for handler in logger.handlers
-                for stream in ("stdout", "stderr")
-                if type(handler) is logging.StreamHandler and handler.stream is getattr(sys, stream)
-            ]
-            if handlers or logger.level:
-                described[name] = logger.level, logger.propagate, handlers
-    return described
-
-
-def _restore_loggers(described: dict[str, Any]) -> None:
-    for name, (level, propagate, handlers) in described.items():
-        logger = logging.getLogger(name)
-        logger.setLevel(level)
-        logger.propagate = propagate
-        logger.handlers = [h for h in logger.handlers if type(h) is not logging.StreamHandler]
-        for stream, handler_level, formatter in handlers:
-            handler = logging.StreamHandler(getattr(sys, stream))
-            handler.setLevel(handler_level)
-            handler.setFormatter(formatter)
-            logger.addHandler(handler)
 
 
 def _note_change() -> None:
@@ -230,5 +205,8 @@ def _watch(owner: Any, name: str) -> None:
 hooks.state_changed = _note_change
 for _name in "putenv", "unsetenv", "umask":
     _watch(os, _name)
-for _name in "addHandler", "removeHandler", "setLevel":
+for _name in "addHandler", "removeHandler", "setLevel", "addFilter", "removeFilter":
     _watch(logging.Logger, _name)
+for _name in "setLevel", "setFormatter", "addFilter":
+    _watch(logging.Handler, _name)
+_watch(logging, "disable")

@@ -26,10 +26,10 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import codec, definitions, guard, imports, places, singletons
+from tessel.values import caches, codec, definitions, guard, imports, places, singletons
 from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
-from tessel.values.definitions import ABSENT
+from tessel.values.definitions import ABSENT, ANNOTATIONS
 from tessel.values.encoder import CONSTANT_TYPES, Refer
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.marks import Apply
@@ -62,6 +62,7 @@ _BOOKKEEPING += ("_member_", "_value2member", "_unhashable_", "_hashable_", "_fi
 _PRIVATE_CELLS = {"repr_running", "cache_token"}
 _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
+_ANY_ANNOTATION = {"signature", "get_type_hints", "get_annotations", ANNOTATIONS}
 _ANY_MODULE = {"import_module", "__import__"}
 #: Code that may build objects of any class from a file.
 _ANY_CLASS = {"pickle", "cloudpickle", "dill", "joblib", "shelve", "read_pickle", "allow_pickle"}
@@ -218,6 +219,10 @@ class Reach:
             ]
             children = [catalog.add_class(sub) for c in classes for sub in _subclasses(c)]
             self._queue += [key for key in children if key not in self.recipes]
+        if _ANY_ANNOTATION & self.words:
+            for owner in list(map(catalog.objects.get, self.recipes)):
+                if type(owner) is FunctionType and _is_annotated(owner):
+                    self._visit_place(owner, ANNOTATIONS)
         for key, whole in list(self._modules.items()):
             namespace = self._namespace_of(catalog.objects[key])
             for name in _public_names(namespace.names):
@@ -314,6 +319,7 @@ class Reach:
         owners = [catalog.objects[key] for key in self.recipes]
         tables = [definitions.table(o) for o in owners if isinstance(o, type | FunctionType)]
         tables += [vars(catalog.objects[key]) for key in self._modules]
+        tables += caches.empty_storage(owners)
         if _ANY_GLOBAL & self.words:
             tables += [owner.names for owner in owners if type(owner) is Namespace]
         return guard.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
@@ -363,6 +369,10 @@ def _encode_place(place: PlaceKey, value: Any) -> tuple[bytes | None, list[str]]
 def _encode(value: Any) -> tuple[bytes, list[str]]:
     encoding = codec.Encoding([value])
     return b"".join(encoding.pieces()), encoding.encoder.found
+
+
+def _is_annotated(function: FunctionType) -> bool:
+    return definitions.read(function, ANNOTATIONS) not in (ABSENT, {})
 
 
 def _subclasses(cls: type) -> list[type]:

@@ -23,6 +23,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
+from tessel.values import caches
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -324,7 +325,7 @@ def _reduce_cached_function(value: Any) -> Reduction:
 
 
 def _cache_function(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
-    return functools.lru_cache(size, typed)(function)
+    return caches.build(function, size, typed)
 
 
 def _reduce_compiled(value: Any) -> Reduction:

@@ -18,6 +18,8 @@ from typing import Any
 READ, WRITE, DIRECTORY = 1, 2, 4
 #: Added to a mode by the script: an earlier task wrote the path; the path's folder is missing.
 REPLACES, NO_FOLDER = 8, 16
+#: Added for a task that asks when its files were changed.
+DATED = 64
 #: Above this many bits, a mode has the permissions of the file that it overwrites, if unusual.
 PERMISSIONS_SHIFT = 8
 #: The type of a path argument.

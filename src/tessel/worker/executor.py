@@ -15,6 +15,7 @@ from typing import Any
 
 from tessel.values import (
     blanks,
+    caches,
     codec,
     errors,
     generators,
@@ -206,6 +207,8 @@ class Executor:
             raise errors.raised[0]
         if not program.intact():
             program.verify()
+        if program.caches:
+            caches.end_task()
         return result
 
     def _bind(self, number: int) -> Program:

@@ -3,7 +3,7 @@
 Text written through `sys.stdout` is collected in a list. Descriptor 1, which compiled code and
 child processes write to, is a file in memory whose length is noted at each such write, so the two
 can be merged in order. They are kept apart because `contextlib.redirect_stdout` in the script must
-catch the first kind only.
+catch the first kind only. Events, such as log records, take their turn among the first kind.
 """
 
 import ctypes
@@ -14,6 +14,8 @@ import os
 import sys
 from collections.abc import Callable
 from typing import Any
+
+from tessel.values import hooks
 
 # Python's own `os.memfd_create` and its constants are missing from conda's builds.
 _libc = ctypes.PyDLL(None)
@@ -35,16 +37,27 @@ class _Sink(io.RawIOBase):
         return 1
 
 
+def _restored(item: Any, restore: Callable[[bytes], bytes]) -> Any:
+    if type(item) in (list, tuple):
+        return type(item)(_restored(part, restore) for part in item)
+    if type(item) is dict:
+        return {key: _restored(part, restore) for key, part in item.items()}
+    if type(item) is str:
+        return restore(item.encode(errors="surrogatepass")).decode(errors="surrogatepass")
+    return restore(item) if type(item) is bytes else item
+
+
 class Capture:
     """Takes over standard output, for the life of a worker."""
 
     def __init__(self) -> None:
-        self._writes: list[tuple[int, bytearray]] = []  # With the file's length at the time.
+        self._writes: list[tuple[int, Any]] = []  # With the file's length at the time.
         self._file = self._new_file()
         self._flush_c = _libc.fflush
         self._stream = self._new_stream()
         self._forked = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_forked", True))
+        hooks.tell = self._tell
 
     def take(self, restore: Callable[[bytes], bytes] | None = None) -> bytes:
         """Return what was printed since the last time, for `tessel.script.output`."""
@@ -55,9 +68,9 @@ class Capture:
         if not length and not self._writes:
             return b""
         pieces = self._merge(length)
-        return marshal.dumps([restore(p) for p in pieces] if restore else pieces, 2)
+        return marshal.dumps(_restored(pieces, restore) if restore else pieces, 2)
 
-    def _merge(self, length: int) -> list[bytes]:
+    def _merge(self, length: int) -> list[Any]:
         """Return pieces that come from the descriptor and from `sys.stdout` by turns."""
         direct = b""
         if length:
@@ -67,16 +80,19 @@ class Capture:
             self._file = self._new_file()
         pieces, start = [], 0
         for position, text in self._writes:
-            pieces += [direct[start:position], bytes(text)]
+            pieces += [direct[start:position], text if type(text) is tuple else bytes(text)]
             start = position
         self._writes.clear()
         return [*pieces, direct[start:]]
+
+    def _tell(self, *event: Any) -> None:
+        self._writes.append((os.lseek(self._file, 0, os.SEEK_END), event))
 
     def _write(self, data: Any) -> int:
         if self._forked:  # A child of the task has no other way back.
             return os.write(1, data)
         writes, position = self._writes, os.lseek(self._file, 0, os.SEEK_END)
-        if not writes or writes[-1][0] != position:
+        if not writes or writes[-1][0] != position or type(writes[-1][1]) is tuple:
             writes.append((position, bytearray()))
         text = writes[-1][1]
         before = len(text)

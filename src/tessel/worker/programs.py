@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
 
-from tessel.values import codec, definitions, places, process, setup
+from tessel.values import caches, codec, definitions, places, process, setup
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.imports import Finder
@@ -103,7 +103,7 @@ class Program:
         for cache in self.caches:
             if _filled_under.get(cache) != (self._digest, dynamic_values):
                 _filled_under[cache] = self._digest, dynamic_values
-                cache.cache_clear()
+                caches.load(cache, None)
 
     def verify(self) -> None:
         """After `intact` has failed, raise TaskMisuse unless only Python's own caches changed."""

@@ -18,8 +18,9 @@ from stat import S_IFREG, S_ISDIR, S_ISLNK
 from typing import Any
 
 from tessel.store.parts import checksum, checksum_all
-from tessel.values import origin, tree
+from tessel.values import origin, spellings, tree
 from tessel.values.tree import (
+    DATED,
     DIRECTORY,
     NO_FOLDER,
     PERMISSIONS_SHIFT,
@@ -57,12 +58,13 @@ class FileFault(Exception):
 class _Use:
     """One path of a call."""
 
-    __slots__ = ("blank", "cached", "mode", "real", "signature", "sources", "spelling")
+    __slots__ = ("blank", "cached", "mode", "real", "signature", "sources", "spelling", "times")
 
     def __init__(self, mode: int, spelling: str, real: str) -> None:
         self.mode, self.spelling, self.real = mode, spelling, real
         #: Version, the part of it to take, and the place under the path to put it.
         self.sources: list[tuple[int, str, str]] = []
+        self.times: tuple[tuple[str, int], ...] = ()  #: By place under the path.
         self.signature: tree.Signature | None = None  #: Only if the task must not change it.
         self.blank: int | None = None  #: A descriptor of the empty folder that it was given.
         self.cached: tuple[object, int] | None = None  #: Key and size, if worth keeping.
@@ -80,6 +82,7 @@ class Sandbox:
         self._open_files, self._appends = OpenFiles(), Appends()
         self._notes: list[tuple[str, Any]] = []
         self._tidy = True
+        spellings.restore = self.restore
 
     def begin(
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
@@ -189,7 +192,7 @@ class Sandbox:
             for item in argument[1:]:
                 self._read(item[1] if argument[0] == "dict" else item, versions)
         elif type(argument) is tuple:
-            mode, _, spelling, route, sources = argument
+            mode, _, spelling, route, sources, *times = argument
             if route:
                 start = origin.directory
                 real = _absolute(start, route[0])
@@ -199,6 +202,8 @@ class Sandbox:
                 real = spelling if spelling[0] == "/" else f"{self._directory}/{spelling}"
             use = _Use(mode, spelling, real)
             use.sources = [(next(versions), part, place) for part, place in sources]
+            if times:
+                use.times = times[0]
             self._uses.append(use)
 
     def _build(self, argument: Any) -> object:
@@ -236,8 +241,19 @@ class Sandbox:
         self._written = written = {root + use.real for use in uses if use.mode & WRITE}
         for use in uses:
             path = root + use.real
+            if use.mode & DATED and use.sources:
+                self._date(use, path)
             if not use.mode & WRITE and not (self._nested and self._is_output(path)):
                 use.signature = tree.signature(path, written)
+
+    def _date(self, use: _Use, path: str) -> None:
+        """Give files the script's times. Those that tasks wrote are new, and keep their order."""
+        versions = sorted(each.sources[0][0] for each in self._uses if each.sources)
+        new = time.time_ns() - 10**6 * (len(versions) - versions.index(use.sources[0][0]))
+        times, use.cached = dict(use.times), None
+        for place, _ in tree.walk(path):
+            when = times.get(place, new)
+            os.utime(path + place, ns=(when, when), follow_symlinks=False)
 
     @staticmethod
     def _inside(path: str, folders: Container[str]) -> bool:

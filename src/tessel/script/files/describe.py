@@ -2,8 +2,9 @@
 
 A description is (umask, directory, arguments). An argument is None, a path, or a list that starts
 with the name of a container type. A path is (mode, type, spelling, route, sources), and each source
-takes the call's next input: (the part of that version, its place under the path). Nothing in it may
-depend on what an earlier run of the job left on disk, or a resumed call would look new.
+takes the call's next input: (the part of that version, its place under the path). If the task asks
+for them, the modification times of the script's own files come last. Nothing else in it may depend
+on what an earlier run of the job left on disk, or a resumed call would look new.
 """
 
 import marshal
@@ -27,6 +28,7 @@ from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.table import Entry, Table
 from tessel.values.tree import (
     BYTES,
+    DATED,
     DIRECTORY,
     NO_FOLDER,
     PATH,
@@ -36,6 +38,7 @@ from tessel.values.tree import (
     REPLACES,
     STR,
     WRITE,
+    walk,
 )
 
 _WHOLE = (("", ""),)
@@ -179,7 +182,7 @@ class Describer:
         path = name.real
         entry = self._entries.get(path)
         if entry is None or path in self._below or entry.ticket in self._publisher.caught:
-            if mode & WRITE or (version := self._unchanged_file(name)) is None:
+            if mode & (WRITE | DATED) or (version := self._unchanged_file(name)) is None:
                 return self._general_path(mode, form, spelling, name)
         else:
             version = entry.version
@@ -233,6 +236,10 @@ class Describer:
         sources = self._sources(path, top) if mode & READ else ()
         if mode & WRITE:
             self.writes.append((name, mode))
+        if mode & DATED and top is None and sources:
+            with unwatched:
+                times = tuple((part, status.st_mtime_ns) for part, status in walk(path, entries))
+            return mode, form, spelling, name.route, sources, times
         return mode, form, spelling, name.route, sources
 
     def _mode_on_disk(self, mode: int, name: Name) -> int | None:

@@ -10,7 +10,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-Handler = Callable[[tuple[Any, ...]], None]
+Handler = Callable[[tuple[Any, ...]], object]
 
 #: Events that start another program, which may use any file and write to standard output.
 SPAWNS = (
@@ -22,6 +22,9 @@ SPAWNS = (
     "os.posix_spawn",
     "_posixsubprocess.fork_exec",
 )
+
+#: Brings a path up to date for a task to read, and says whether it may change again unseen.
+before_snapshot: Callable[[str], bool] = lambda path: False  # noqa: E731
 
 _handlers: dict[str, list[Handler]] = {}
 
@@ -50,6 +53,19 @@ def _audit(
         with unwatched:
             for handler in handlers[event]:
                 handler(arguments)
+
+
+def is_asked_by_tooling(depth: int) -> bool:
+    """Whether an event comes from the import system or from code shipping, not from the script."""
+    frame: Any = sys._getframe(depth)
+    while frame:
+        module = frame.f_globals.get("__name__", "")
+        if module.startswith(("importlib", "_frozen_importlib", "tessel.values", "tessel.launch")):
+            return True
+        if module.partition(".")[0] not in sys.stdlib_module_names:
+            break
+        frame = frame.f_back
+    return False
 
 
 class _Wrapped:

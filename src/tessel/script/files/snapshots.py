@@ -6,6 +6,7 @@ from collections.abc import Callable, Container
 from os import lstat
 from stat import S_ISLNK
 
+from tessel.script.files import hooks
 from tessel.script.files.journal import refuse_placeholder
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
@@ -58,6 +59,7 @@ class Snapshots:
 
     def take(self, path: str, skip: Container[str]) -> int | None:
         """Return the version of what is at `path`, less `skip`, or None if nothing is there."""
+        is_volatile = hooks.before_snapshot(path)
         started = time.time_ns()
         signature = tree.signature(path, skip)
         if not signature:
@@ -74,7 +76,7 @@ class Snapshots:
         snapshot.links = _outward_links(path, packed)
         changed = max(item[4] for item in signature)
         tick = _FINE_TICK_NS if changed % 10**9 else _COARSE_TICK_NS
-        snapshot.signature = signature if changed + tick < started else []
+        snapshot.signature = signature if changed + tick < started and not is_volatile else []
         return snapshot.version
 
     def remember(self, path: str, version: int, checksum: int) -> _Snapshot:

@@ -13,7 +13,7 @@ from typing import Any
 
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
-from tessel.script.files.hooks import SPAWNS, Handler
+from tessel.script.files.hooks import SPAWNS, Handler, is_asked_by_tooling
 from tessel.script.files.journal import exists
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
@@ -39,19 +39,6 @@ def _plain_part(path: Any) -> object:
     return path
 
 
-def _asked_by_tooling() -> bool:
-    """Whether an event comes from the import system or from code shipping, not from the script."""
-    frame: Any = sys._getframe(4)
-    while frame:
-        module = frame.f_globals.get("__name__", "")
-        if module.startswith(("importlib", "_frozen_importlib", "tessel.values", "tessel.launch")):
-            return True
-        if module.partition(".")[0] not in sys.stdlib_module_names:
-            break
-        frame = frame.f_back
-    return False
-
-
 class Watcher:
     """Turns the script's use of a path into a sync."""
 
@@ -72,7 +59,7 @@ class Watcher:
 
     def handlers(self) -> dict[str, Handler]:
         def on(action: Callable[..., object], *positions: int) -> Handler:
-            return lambda arguments: action(*(arguments[i] for i in positions))  # type: ignore[return-value]
+            return lambda arguments: action(*(arguments[i] for i in positions))
 
         look = partial(self._look, ITSELF)
         return {
@@ -186,7 +173,7 @@ class Watcher:
 
     def _list(self, path: object) -> None:
         # An import lists the script's folder, and must not wait for the results that go there.
-        if _asked_by_tooling():
+        if is_asked_by_tooling(4):
             return
         where = (".", path) if isinstance(path, int) else ("." if path is None else path, None)
         if (name := self._look(CHILDREN, *where)) and not name.real.startswith(self._scratch.root):

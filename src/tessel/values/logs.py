@@ -1,0 +1,106 @@
+"""The script's logging, as a task finds it.
+
+A plain handler for a standard stream is built again in the worker. Any other stays in the script,
+and a stand-in sends it the task's records among what the task prints (see `tessel.script.logs`).
+"""
+
+import collections
+import logging
+import numbers
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from tessel.values import hooks
+from tessel.values.nodes import ATOMS
+
+#: A handler's class, and how many of that class came before it. A resumed run gives the same.
+Key = tuple[str, int]
+
+#: In the script: the handlers that tasks' records may come to.
+handlers: dict[Key, logging.Handler] = {}
+#: Told of each new one.
+on_handler: Callable[[logging.Handler], None] = lambda handler: None  # noqa: E731
+_keys: dict[int, Key] = {}
+_counts: collections.Counter[str] = collections.Counter()
+_configured: list[logging.Logger] = []
+_UNSET: tuple[Any, ...] = logging.NOTSET, True, False, [], []
+
+
+def describe(can_travel: Callable[[Any], bool]) -> tuple[int, dict[str, Any]]:
+    described = {}
+    for name, logger in [("root", logging.root), *logging.root.manager.loggerDict.items()]:
+        if isinstance(logger, logging.Logger):
+            filters = list(filter(can_travel, logger.filters))
+            outlets = [_describe_handler(handler, can_travel) for handler in logger.handlers]
+            if (
+                state := (logger.level, logger.propagate, logger.disabled, filters, outlets)
+            ) != _UNSET:
+                described[name] = state
+    return logging.root.manager.disable, described
+
+
+def restore(threshold: int, described: dict[str, Any]) -> None:
+    while _configured:
+        _configure(_configured.pop(), *_UNSET)
+    for name, state in described.items():
+        _configured.append(logging.getLogger(name))
+        _configure(_configured[-1], *state)
+    logging.disable(threshold)
+
+
+def _configure(
+    logger: logging.Logger, level: int, propagate: bool, disabled: bool, filters: Any, outlets: Any
+) -> None:
+    logger.level, logger.propagate, logger.disabled = level, propagate, disabled
+    logger.filters, logger.handlers = list(filters), [_build(*outlet) for outlet in outlets]
+
+
+def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[Any, int, Any]:
+    if isinstance(handler, logging.NullHandler):
+        return None, handler.level, None
+    if type(handler) is logging.StreamHandler and not handler.filters and id(handler) not in _keys:
+        for stream in "stdout", "stderr":
+            if handler.stream is getattr(sys, stream) and can_travel(handler.formatter):
+                return stream, handler.level, handler.formatter
+    if id(handler) not in _keys:
+        name = type(handler).__qualname__
+        key = _keys[id(handler)] = name, _counts[name]
+        _counts[name] += 1
+        handlers[key] = handler
+        on_handler(handler)
+    return _keys[id(handler)], handler.level, None
+
+
+def _build(place: Any, level: int, formatter: logging.Formatter | None) -> logging.Handler:
+    handler: logging.Handler = logging.NullHandler()
+    if type(place) is str:
+        handler = logging.StreamHandler(getattr(sys, place))
+    elif place is not None:
+        handler = _StandIn(place)
+    handler.level, handler.formatter = level, formatter
+    return handler
+
+
+class _StandIn(logging.Handler):
+    def __init__(self, key: Key) -> None:
+        super().__init__()
+        self._key = key
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            fields = vars(record) | {"msg": record.getMessage(), "args": None, "exc_info": None}
+            if record.exc_info:
+                fields["exc_text"] = logging.Formatter().formatException(record.exc_info)
+            hooks.tell("log", *self._key, {name: _atom(value) for name, value in fields.items()})
+        except Exception:
+            self.handleError(record)
+
+
+def _atom(value: Any) -> Any:
+    """Return something that a format shows as it would `value`."""
+    if type(value) in ATOMS:
+        return value
+    if isinstance(value, numbers.Real):
+        return int(value) if isinstance(value, numbers.Integral) else float(value)
+    return str(value)
