@@ -40,6 +40,12 @@ def test_shared_objects_give_the_right_answer_or_an_error(seed, cluster, tmp_pat
         assert_same(expected, actual)
 
 
+@pytest.mark.parametrize("seed", SEEDS[::2])
+def test_shared_objects_that_never_change_are_not_refused(seed, cluster, tmp_path):
+    source = sharing_program(*range(10 * seed, 10 * seed + 20), harmless=True)
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: source}))
+
+
 class DyingProgram(RichProgram):
     """Kills itself at a few places, once at each. It leaves files to its tasks, since nothing
     promises to undo what a script does to a file itself."""

@@ -11,8 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from tessel.script import loader, native, sources
-from tessel.script.aliases import Loan
-from tessel.script.containers import ATOMS, Search
+from tessel.script.containers import Search
 from tessel.script.future import Future, make_future, set_value
 from tessel.script.layout import assign
 from tessel.script.link import Link
@@ -30,13 +29,11 @@ from tessel.values.generators import GENERATORS
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
 
-_all_atoms = ATOMS.issuperset
-
 
 class Prepared:
     """What all calls of one task share."""
 
-    __slots__ = ("forms", "lends", "packed", "results", "returned", "returned_array", "sites")
+    __slots__ = ("forms", "packed", "results", "returned", "returned_array", "sites")
 
     def __init__(self, task: Task, packer: Packer) -> None:
         cores, memory, timeout, retries, returns = task.options
@@ -56,8 +53,6 @@ class Prepared:
         if code is not None and self.results == 1:
             self.returned = sources.returned_parameter(code, in_place=False)
             self.returned_array = sources.returned_parameter(code, in_place=True)
-        #: Whether any other argument might be, or be part of, the result.
-        self.lends = not self.returned and (not code or sources.may_return_an_argument(code))
         self.forms: dict[object, Form] = {}
         self.sites: dict[int, Site] = {}  # By offset in the calling code.
 
@@ -67,7 +62,6 @@ class Caller:
         self.first_call = self.last_call = 0.0
         self._link, self._waiter, self._sites, self._lock = link, waiter, sites, lock
         self._submit, self._packer = waiter.submitter.submit, waiter.submitter.packer
-        self._lend = waiter.aliases.lend
         self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}), [0])
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE), [0, 1])
         self._helpers = 0
@@ -96,16 +90,11 @@ class Caller:
                 if generator.moved() or generator.reseeded:
                     self._waiter.draws.look(self._link.next_ticket)
             ticket, written, must_wait = self._submit(form, site, args, kwargs)
-            loan = None
-            if written or (prepared.lends and (kwargs or not _all_atoms(map(type, args)))):
-                values = (*args, *kwargs.values()) if kwargs else args
-                loan = self._lend(site, values, kwargs, written, ticket)
             result: Any
             if prepared.results > 1:
                 result = tuple(map(make_future, range(ticket + 1, ticket + 1 + prepared.results)))
-                self._waiter.aliases.lend_results(loan or Loan(site, [], ()), result)
             else:
-                result = make_future(ticket + 1, loan if prepared.lends else None)
+                result = make_future(ticket + 1)
                 if prepared.returned_array:
                     _give_back_argument(result, prepared, form.shape, args, kwargs)
             self.last_call = time.perf_counter()

@@ -27,8 +27,7 @@ class Future:
     0         set       has been synced
     """
 
-    __slots__ = ("__weakref__", "_tessel_loan", "_tessel_value", "_tessel_version")
-    _tessel_loan: Any  #: See `tessel.script.aliases`.
+    __slots__ = ("__weakref__", "_tessel_value", "_tessel_version")
     _tessel_value: Any
     _tessel_version: int
 
@@ -47,16 +46,14 @@ class Future:
 
 set_version: Callable[[Future, int], None] = vars(Future)["_tessel_version"].__set__
 set_value: Callable[[Future, Any], None] = vars(Future)["_tessel_value"].__set__
-set_loan: Callable[[Future, Any], None] = vars(Future)["_tessel_loan"].__set__
 get_version = operator.attrgetter("_tessel_version")
 get_value = operator.attrgetter("_tessel_value")
 
 
-def make_future(version: int, loan: object = None) -> Future:
+def make_future(version: int) -> Future:
     future = Future()
     set_version(future, version)
     set_value(future, PENDING)
-    set_loan(future, loan)
     return future
 
 

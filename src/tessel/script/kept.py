@@ -1,70 +1,193 @@
-"""References that let go, for objects such as lists and dicts that allow no weak ones."""
+"""The script's own objects that a version may hold a copy of: when each changes, and when it goes.
+
+Nothing tells of either, and lists and dicts allow no weak references. So each is kept by a strong
+one, and is *sampled*: its outline is compared with the last. Its reference count shows when only
+Tessel has it. An array's memory lives on in its base and its views, so those go together.
+"""
 
 import collections
+import contextlib
+import itertools
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
 
-_YOUNG, _FIRST_SWEEP = 4, 8
+import numpy as np
+
+from tessel.script import native
+from tessel.script.copies import CHANGE, GONE, MERGE
+from tessel.script.memory import Region, is_array, is_covered, layout_of
+from tessel.script.objects import Objects
+from tessel.values.outlines import array_outline, outline
+
+_YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 
 
 class Kept:
-    """Call it to get the object, or None once nothing else refers to that."""
+    __slots__ = ("base", "instance", "key", "lent", "outline", "sampled", "token", "views")
 
-    __slots__ = ("instance", "is_watched", "last")
-
-    def __init__(self, instance: object) -> None:
-        self.instance = instance
-        self.is_watched = False
-        self.last: int | None = None  #: If it is watched, its fingerprint when it went.
-
-    def __call__(self) -> object:
-        return self.instance
+    def __init__(self, instance: object, token: int) -> None:
+        self.instance, self.token = instance, token
+        self.outline: int | None = None  #: None if it is kept only as the base of a view.
+        self.sampled = 0  #: It had that outline at the call with this ticket.
+        self.lent = 0  #: When a copy of it may last have been made.
+        self.base: Kept | None = None
+        self.views: dict[object, Kept] | None = None
+        self.key: object = None  #: Its own among the views of its base.
 
 
 class Keeper:
-    """It sweeps by counts alone: what it holds shows in reference counts, and so in calls."""
+    def __init__(self, objects: Objects, log: Callable[[Any], None]) -> None:
+        self.by_id: dict[int, Kept] = {}
+        self.by_token: dict[int, Kept] = {}
+        #: Those that were new at the last few calls. Most are temporaries, and some are large.
+        self.young: collections.deque[list[Kept]] = collections.deque([[]])
+        self.sweep_at = _FIRST_SWEEP
+        self._objects, self._log = objects, log
+        self._pending: set[Kept] = set()  # Arrays that were last sampled with writes pending.
+        self._tokens = itertools.count(1)
 
-    def __init__(
-        self, own_references: Callable[[int], int], fingerprint: Callable[[object], int | None]
-    ) -> None:
-        """`own_references` tells, by id, how often the rest of Tessel refers to an object."""
-        self._own_references, self._fingerprint = own_references, fingerprint
-        self._kept: dict[int, Kept] = {}
-        self._young: collections.deque[Kept] = collections.deque()
-        self._sweep_at = _FIRST_SWEEP
-
-    def keep(self, instance: object, *, watched: bool = False) -> Kept:
-        key = id(instance)
-        if (kept := self._kept.get(key)) is None:
-            kept = self._kept[key] = Kept(instance)
-            self._young.append(kept)
-            if len(self._young) > _YOUNG:  # Most are temporaries, and some of those are large.
-                self._empty_if_unnamed(self._young.popleft())
-            if len(self._kept) > self._sweep_at:
-                self.sweep()
-        kept.is_watched |= watched
+    def lend(self, instance: object, time: int, checksum: int | None = None) -> Kept:
+        """Keep an object, and sample it. `checksum` is that of an array's contents, if known."""
+        kept = self.by_id.get(id(instance)) or self._add(instance)
+        kept.lent = time
+        self.sample(kept, time, checksum)
         return kept
 
-    def forget(self, instance: object) -> None:
-        if (kept := self._kept.pop(id(instance), None)) is not None:
-            kept.last = self._fingerprint(instance) if kept.is_watched else None
-            kept.instance = None
+    def sample(self, kept: Kept, time: int, checksum: int | None = None) -> None:
+        instance: Any = kept.instance
+        if type(instance) in native.real_types:
+            found = self._outline_of_trapped(kept)
+        elif checksum is None:
+            found = outline(instance)
+        else:
+            found = array_outline(instance.shape, instance.dtype, checksum)
+        if found != kept.outline:
+            if kept.outline is not None:
+                self._log((CHANGE, kept.sampled + 1, kept.token))
+            kept.outline = found
+        kept.sampled = time
 
-    def is_watched(self, key: int) -> bool:
-        return key in self._kept and self._kept[key].is_watched
+    def absorb_views(self, kept: Kept) -> None:
+        """Let an array that a task is about to write answer for its views."""
+        for view in reversed(list(_family(kept))[1:]):
+            if view.outline is not None:
+                self.sample(view, kept.sampled)
+                self._log((MERGE, kept.sampled, view.token, kept.token))
+            self._remove(view)
 
-    def sweep(self) -> None:
-        for kept in list(self._kept.values()):
-            self._empty_if_unnamed(kept)
-        self._sweep_at = _FIRST_SWEEP + 2 * len(self._kept)
+    def hand_over(self, kept: Kept, ticket: int, *, is_changed: bool) -> None:
+        """A task writes this object, so its version has the script's copy now."""
+        if is_changed:
+            self._log((CHANGE, ticket, kept.token))
+        self._log((GONE, ticket, kept.token))
+        self._remove(kept)
 
-    def find(self, instance: object) -> Kept | None:
-        return self._kept.get(id(instance))
+    @contextlib.contextmanager
+    def releasing(self, time: int) -> Iterator[None]:
+        """Bringing an array up to date is no change."""
+        pending, self._pending = self._pending, set()
+        for kept in pending:
+            self.sample(kept, time)
+        pending, self._pending = self._pending, set()
+        try:
+            yield
+        finally:
+            for kept in pending:
+                if kept.instance is not None:
+                    kept.outline = None
+                    self.sample(kept, time)
 
-    def is_named(self, kept: Kept, besides: int = 0) -> bool:
-        expected = 2 + self._own_references(id(kept.instance))  # With `kept`'s, and the argument.
-        return kept.instance is not None and sys.getrefcount(kept.instance) > expected + besides
+    def references_to(self, key: int) -> int:
+        """Count this one's, and those of views that nothing else has."""
+        if (kept := self.by_id.get(key)) is None:
+            return 0
+        views = (kept.views or {}).values()
+        return 1 + sum(not any(map(self._is_named, _family(view))) for view in views)
 
-    def _empty_if_unnamed(self, kept: Kept) -> None:
-        if kept.instance is not None and not self.is_named(kept):
-            self.forget(kept.instance)
+    def sweep_young(self, time: int) -> None:
+        young = self.young
+        for batch in young:
+            self._bury_unnamed(batch, time)
+        if young[-1] or len(young) > 1:
+            young.append([])
+        while len(young) > _YOUNG_CALLS or (len(young) > 1 and not young[0]):
+            young.popleft()
+
+    def sweep(self, time: int, matters: Callable[[Kept], bool]) -> None:
+        """Let go of what no copy is known or suspected of, and of what the script has dropped."""
+        for kept in reversed(list(self.by_id.values())):  # Views come before their bases.
+            if not kept.views and not matters(kept):
+                self._remove(kept)
+        count = -1
+        while count != len(self.by_id):  # One that goes may have held an older one.
+            count = len(self.by_id)
+            self._bury_unnamed([kept for kept in self.by_id.values() if kept.base is None], time)
+        self.sweep_at = _FIRST_SWEEP + 2 * count
+
+    def _add(self, instance: object) -> Kept:
+        kept = Kept(instance, next(self._tokens))
+        if is_array(instance) and (owner := _base_of(instance)) is not None:
+            kept.base = base = self.by_id.get(id(owner)) or self._add(owner)
+            # Each `grid[i]` is a new object, and is the same as the last for all that matters.
+            is_plain = native.real_type(instance) is np.ndarray
+            kept.key = (layout_of(instance), native.is_writeable(instance)) if is_plain else kept
+            base.views = base.views or {}
+            if (twin := base.views.setdefault(kept.key, kept)) is not kept:
+                return twin
+        self.by_id[id(instance)] = self.by_token[kept.token] = kept
+        self.young[-1].append(kept)
+        return kept
+
+    def _remove(self, kept: Kept) -> None:
+        del self.by_id[id(kept.instance)], self.by_token[kept.token]
+        self._pending.discard(kept)
+        if kept.base is not None and kept.base.views is not None:
+            del kept.base.views[kept.key]
+        kept.instance = kept.base = kept.key = None
+
+    def _bury_unnamed(self, candidates: Iterable[Kept], time: int) -> None:
+        for kept in candidates:
+            root = kept
+            while root.base is not None:
+                root = root.base
+            if root.instance is None or any(map(self._is_named, _family(root))):
+                continue
+            for member in reversed(list(_family(root))):
+                if member.outline is not None:
+                    self.sample(member, time)
+                    self._log((GONE, time, member.token))
+                self._remove(member)
+
+    def _is_named(self, kept: Kept) -> bool:
+        own = 2 + len(kept.views or ())  # With that of the call which counts them.
+        return sys.getrefcount(kept.instance) > own + self._objects.references_to(id(kept.instance))
+
+    def _outline_of_trapped(self, kept: Kept) -> int:
+        """An array that tasks are writing, by this name or another, changes with each of them."""
+        array = kept.instance
+        block = self._objects.held[id(array)].block
+        if block is None:
+            return 0
+        region = Region(array)
+        if pending := block.overlapping(region):
+            self._pending.add(kept)
+            rest = 0 if is_covered(region, pending) else outline(region.window)
+            return hash((rest, *((part.cell.version, len(part.cell.logs)) for part in pending)))
+        if (mark := block.unchanged.get(region.layout)) is not None:
+            return array_outline(region.layout.shape, region.layout.dtype, mark.checksum)
+        return int(self._objects.peek(array, None, outline))
+
+
+def _family(kept: Kept) -> Iterator[Kept]:
+    yield kept
+    for view in (kept.views or {}).values():
+        yield from _family(view)
+
+
+def _base_of(array: object) -> object:
+    """Return the array that this one is a view of, if any, looking past a helper between them."""
+    base = native.array_base(array)
+    if base is not None and not is_array(base):
+        base = getattr(base, "base", None)
+    return base if is_array(base) else None

@@ -79,6 +79,8 @@ class Link:
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
+        #: Called on any thread, with the versions that a batch drops.
+        self.on_dropped: Callable[[list[int]], None] = lambda versions: None
         self._calls: list[tuple[int, int, bytes, list[int], int]] = []
         self._dropped: deque[int] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
@@ -262,6 +264,8 @@ class Link:
     def _take_batch(self) -> list[Message]:
         # Drops are taken first, so that none can overtake a call that reads its version.
         dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
+        if dropped:
+            self.on_dropped(dropped)
         calls = self._calls[:]
         del self._calls[: len(calls)]
         return [wire.Submit(calls, dropped)] if calls or dropped else []

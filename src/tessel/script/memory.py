@@ -50,8 +50,8 @@ def layout_of(array: Any) -> Layout:
 
 
 class _Pointer:
-    def __init__(self, interface: dict[str, object]) -> None:
-        self.__array_interface__ = interface
+    def __init__(self, interface: dict[str, object], base: object) -> None:
+        self.__array_interface__, self.base = interface, base
 
 
 class Region:
@@ -100,14 +100,18 @@ class Region:
     def window(self) -> Array:
         """Return an array over the same memory that is never trapped."""
         if self._window is None:
-            address, shape, strides, dtype = self.layout
-            interface = {"version": 3, "data": (address, not self.writeable), "shape": shape}
-            interface.update(
-                strides=strides, typestr="|O" if dtype.kind == "O" else f"|V{dtype.itemsize}"
-            )
-            window = np.asarray(_Pointer(interface))
-            self._window = window if dtype.hasobject else window.view(dtype)
+            self._window = self.view_of(None)
         return self._window
+
+    def view_of(self, owner: object) -> Array:
+        """Return a new array over the same memory, which keeps the owner of that alive."""
+        address, shape, strides, dtype = self.layout
+        interface = {"version": 3, "data": (address, not self.writeable), "shape": shape}
+        interface.update(
+            strides=strides, typestr="|O" if dtype.kind == "O" else f"|V{dtype.itemsize}"
+        )
+        window = np.asarray(_Pointer(interface, owner))
+        return window if dtype.hasobject else window.view(dtype)
 
     @property
     def nbytes(self) -> int:
@@ -212,17 +216,17 @@ def assembled(wanted: Region, regions: list[Region]) -> Apply:
     """Return the mark with which a worker builds `wanted` from the regions that overlap it."""
     origin = wanted.layout.address - wanted.layout.address % wanted.layout.dtype.alignment
     pieces: list[object] = []
-    if not _is_covered(wanted, regions):
+    if not is_covered(wanted, regions):
         for region in regions:
             if region.writeable:  # What is out of date may be rubbish that differs on each run.
                 region.window[...] = np.zeros((), region.layout.dtype)
-        pieces += [wanted.layout.relative_to(origin), wanted.window]
+        pieces += [wanted.layout.relative_to(origin), wanted.view_of(regions[0].block.owner)]
     for region in regions:
         pieces += [region.layout.relative_to(origin), Ref(region.cell.version, region.index)]
     return Apply(assemble, wanted.layout.relative_to(origin), *pieces)
 
 
-def _is_covered(wanted: Region, regions: list[Region]) -> bool:
+def is_covered(wanted: Region, regions: list[Region]) -> bool:
     if any(region.contains(wanted) for region in regions):
         return True
     tiles = [region for region in regions if region.cell.is_plain and not region.cell.covered]

@@ -12,7 +12,7 @@ lets go of those that nothing else refers to. No task and no argument depends on
 import collections
 import sys
 from collections.abc import Callable, Iterable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -22,10 +22,12 @@ from tessel.script.census import Census, owner_of
 from tessel.script.escapes import can_guard
 from tessel.script.future import PENDING, Future, set_value, set_version
 from tessel.script.layout import overwrite
-from tessel.script.link import Value
 from tessel.script.memory import Block, Region, is_array
 from tessel.script.trap import Traps, disarm
-from tessel.values.codec import decode
+from tessel.values.codec import Buffer
+
+if TYPE_CHECKING:
+    from tessel.script.aliases import Aliases
 
 _FIRST_SWEEP = 8
 _SWEEP_UNIT_BYTES = 2**20
@@ -42,7 +44,7 @@ class Objects:
         self.held: dict[int, Held] = {}
         self.blocks: dict[int, Block] = {}  #: By the id of their owner.
         self.release = release
-        self.note_write: Callable[[Future], None]  #: Set by `tessel.script.aliases`.
+        self.aliases: Aliases  #: It sets this itself.
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
         self._census: Census | None = None
@@ -63,6 +65,7 @@ class Objects:
             for older in block.overlapping(region):
                 if older.cell is not cell:
                     older.cell.covered = True
+                    self.aliases.note_overwrite(older.cell.version)
                     if region.contains(older):
                         self._retire(older.cell)
             block.add(region)
@@ -105,7 +108,7 @@ class Objects:
                 held.block = block
         return block
 
-    def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
+    def peek(self, instance: object, name: str | None, look: Callable[[Any], Any]) -> Any:
         with self._lock:
             held, trap = self.held.get(id(instance)), type(instance)
             disarm(instance)
@@ -114,7 +117,7 @@ class Objects:
             finally:
                 native.set_type(instance, trap)
             if held is not None:
-                if name not in held.peeked:
+                if name and name not in held.peeked:
                     held.peeked |= {name}
                 if held.block is not None and type(answer) is np.ndarray:
                     view = held.block.trapped[id(answer)] = self._hold(answer)
@@ -150,17 +153,20 @@ class Objects:
         self.sweep()
         return self.cells_behind([held.instance for held in self.held.values()])
 
-    def update(self, cell: Cell, data: Value) -> None:
+    def update(self, cell: Cell, data: Buffer) -> None:
         """Write a cell's version into its objects, and take the cell out of the table."""
         from_cell = [held for held in cell.members if held is not None]
         into = [_receiver(held) for held in cell.members]
         blocks = {region.block for region in cell.regions}
+        if cell.is_plain and into[0] is None and self.aliases.is_involved(cell.version, data):
+            # The script has the memory though not the array, and may change it under a copy.
+            into[0] = cell.regions[0].view_of(cell.regions[0].block.owner)
         # Decoding may look at the base of a view, which must not set off its trap.
         owners = [(block.owner, type(block.owner)) for block in blocks]
         for instance in *into, *(block.owner for block in blocks):
             disarm(instance)
         try:
-            group = decode(data, into=into)  # type: ignore[arg-type]
+            group = self.aliases.decode(cell.version, data, into)
             _overwrite_unnamed(cell, group)
         except BaseException:
             for held in from_cell:
@@ -188,8 +194,6 @@ class Objects:
 
     def adopt(self, future: Future) -> Cell:
         """Move a future's version into a cell."""
-        if future._tessel_loan is not None:
-            self.note_write(future)
         cell = Cell()
         cell.version = future._tessel_version
         set_version(future, 0)

@@ -82,8 +82,7 @@ def _fixed(cls: type) -> bool:
 class Reader:
     """Says what stands in a call for each object that the encoder meets."""
 
-    def __init__(self, objects: Objects, note_read: Callable[[Future], None]) -> None:
-        self._note_read = note_read
+    def __init__(self, objects: Objects) -> None:
         self.plan: Plan | None = None  #: The call's writes, if a read could alias them unseen.
         self.continued: Cell | None = None  #: Or its only write, if it needed no plan.
         self.lent: list[tuple[object, type]] = []  #: Arrays to trap again after the call.
@@ -99,8 +98,6 @@ class Reader:
             if item._tessel_value is not PENDING:
                 return Apply(identity, item._tessel_value)
             if version := item._tessel_version:
-                if item._tessel_loan is not None:
-                    self._note_read(item)
                 return _new(Ref, (version, 0))
         elif cls not in _trap_classes:
             return None

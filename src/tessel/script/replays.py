@@ -6,7 +6,6 @@ size of the logs, so that every run of a script submits the same tasks.
 """
 
 import array
-from collections.abc import Callable
 
 from tessel.script.cell import Cell
 from tessel.script.link import Link
@@ -22,16 +21,7 @@ _BATCH_BYTES = 4 * 2**20
 
 
 class Replays:
-    def __init__(
-        self,
-        link: Link,
-        task: PackedTask,
-        sites: Sites,
-        output: Output,
-        note: Callable[[object, Site, int], None],
-    ) -> None:
-        """`note` is told of each replay's accumulator, site and ticket."""
-        self._note = note
+    def __init__(self, link: Link, task: PackedTask, sites: Sites, output: Output) -> None:
         self.submitted = 0
         self._link, self._task, self._sites, self._output = link, task, sites, output
         self._waiting: dict[Cell, None] = {}
@@ -61,8 +51,6 @@ class Replays:
             ticket = self._task.submit(cell.sites[0], tuple(map(Ref, versions)), None, versions[:1])
             for version in versions:
                 self._link.drop(version)
-            if (held := cell.members[0]) is not None:
-                self._note(held.instance, self._sites.by_number[cell.sites[0]], ticket)
             if len(set(cell.sites)) > 1:
                 self._sites.of_replays[ticket] = array.array("i", cell.sites)
             cell.version, cell.logs, cell.sites = ticket + 1, [], []

@@ -197,25 +197,28 @@ class Session(engine.Engine):
 
     def _sweep(self) -> None:
         if self._waiter is not None:
+            self._waiter.aliases.sweep()
             self._waiter.objects.sweep()
 
     def _on_progress(self, settled: int, reports: list[Report]) -> None:
         self._built.wait()
-        printed, notes, failed = [], [], []
+        printed, notes, failed, reviews = [], [], [], {}
         for report in reports:
             if report.failed:
                 self._failures.add(report)
                 failed.append(report.ticket)
             if report.data:
                 content, site = read_report(report.data), self._sites.by_number[report.site]
-                if (content.shared or content.released) and self._waiter is not None:
-                    self._waiter.aliases.take_report(report.ticket, site, content)
+                if content.reviews:
+                    reviews[report.ticket] = content.reviews
                 if content.seeded or content.drew:
                     self._draws.take_report(report.ticket, site, content.seeded, content.drew)
                 if content.printed:
                     printed.append((report.ticket, report.site, content.printed))
                 if content.files:
                     notes.append((report.ticket, content.files))
+        if self._waiter is not None:
+            self._waiter.aliases.take_reports(settled, reviews)
         self._files.progress(settled, notes, failed)
         self._output.progress(settled, printed, failed)
 

@@ -11,7 +11,6 @@ from tessel.values.modules import is_user_file
 
 #: By file name. Notebook cells, and files that the gate never loaded, come from `linecache`.
 texts: dict[str, str] = {}
-_COMPUTED = (type(None), ast.Constant, ast.JoinedStr, ast.Compare, ast.UnaryOp)
 _SCOPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda, ast.ClassDef)
 
 
@@ -68,22 +67,6 @@ def imports_at_load(file: str) -> list[str]:
         elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
             names += [node.module, *(f"{node.module}.{alias.name}" for alias in node.names)]
     return names
-
-
-def may_return_an_argument(code: CodeType) -> bool:
-    """Say whether a function has a `return` of anything but a constant or a computed value."""
-    function = definition_of(code)
-    return function is None or any(
-        isinstance(node, ast.Return) and not _is_computed(node.value)
-        for node in _own_nodes(function)
-    )
-
-
-def _is_computed(node: ast.expr | None) -> bool:
-    if isinstance(node, ast.BinOp):  # These three also join containers, and keep their items.
-        joins = isinstance(node.op, ast.Add | ast.Mult | ast.BitOr)
-        return not joins or (isinstance(node.op, ast.Add) and _is_computed(node.right))
-    return isinstance(node, _COMPUTED)
 
 
 def returned_parameter(code: CodeType, *, in_place: bool) -> str | None:

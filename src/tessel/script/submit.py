@@ -83,10 +83,10 @@ class Submitter:
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
         self._files, self._before_call = files, output.before_call
-        self._reader = Reader(waiter.objects, waiter.aliases.note_read)
-        self.packer = Packer(link, self._reader.refer)
+        self._reader = Reader(waiter.objects)
+        self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call)
         replay = self.packer.task(builtin.replay, results=0)
-        self.replays = Replays(link, replay, sites, output, waiter.aliases.note_replay)
+        self.replays = Replays(link, replay, sites, output)
         self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE), [0])
 
     def submit(
@@ -121,7 +121,7 @@ class Submitter:
         if depth:
             return None
         if type(item) is Future and (version := item._tessel_version):
-            if mode is _ACCUMULATE or item._tessel_value is not PENDING or item._tessel_loan:
+            if mode is _ACCUMULATE or item._tessel_value is not PENDING:
                 return None
             ticket = self._send_short(form, site, args, kwargs, version, files)
             set_version(item, ticket + 1 + form.results)
@@ -220,11 +220,10 @@ class Submitter:
         due: list[Cell] = []
         for version, output in enumerate(plan.outputs, first):
             if type(output) is Future:
-                if output._tessel_loan is not None:
-                    self._waiter.aliases.note_write(output)
                 drop(output._tessel_version)
                 set_version(output, version)
             elif isinstance(output, Cell):
+                self._waiter.aliases.note_overwrite(output.version)
                 drop(output.version)
                 output.version = version
             elif isinstance(output, tuple):

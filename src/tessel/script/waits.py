@@ -18,7 +18,6 @@ from tessel.script.future import (
     Future,
     get_value,
     get_version,
-    set_loan,
     set_value,
     set_version,
     value_of,
@@ -28,7 +27,7 @@ from tessel.script.objects import Objects
 from tessel.script.output import Output
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
-from tessel.values.codec import decode, decode_atoms, is_shared
+from tessel.values.codec import decode_atoms
 from tessel.wire.script import Report
 
 _FETCH_AT_ONCE = 65536
@@ -50,7 +49,7 @@ class Waiter:
         self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
-        self.aliases, self.draws = Aliases(link, self), draws
+        self.aliases, self.draws = Aliases(link, sites, self.objects), draws
         self.submitter = Submitter(link, self, sites, files, output)
         self.caller = Caller(link, self, sites, lock)
 
@@ -106,6 +105,7 @@ class Waiter:
                         self.objects.touch(instance)
         self._output.catch_up()
         self.draws.check()
+        self.aliases.after_sync()
         if failed:
             self._failures.raise_error(
                 min(failed, key=lambda report: report.ticket), implicit=not partial
@@ -114,6 +114,7 @@ class Waiter:
     def update_everything(self) -> None:
         self.submitter.replays.submit()
         self._link.wait()
+        self.aliases.sweep()
         self._update_cells(self.objects.all_cells(), partial=True)
 
     def check_shared_state(self) -> None:
@@ -135,8 +136,10 @@ class Waiter:
         pairs = list(zip(cells, values, strict=True))
         # Writes to one array lie on top of each other, so if one is missing, none can be applied.
         spoilt = {r.block for cell, value in pairs if type(value) is Report for r in cell.regions}
-        for cell, value in pairs:
-            if type(value) is not Report and not any(r.block in spoilt for r in cell.regions):
+        with self.aliases.releasing():
+            for cell, value in pairs:
+                if isinstance(value, Report) or any(r.block in spoilt for r in cell.regions):
+                    continue
                 self.objects.update(cell, value)
         return failed
 
@@ -166,11 +169,8 @@ class Waiter:
             if versions := list(map(get_version, batch)):
                 values = self._link.fetch(versions)
                 with self._lock:
-                    try:
-                        if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
-                            self._settle(batch, versions, values, failed)
-                    finally:
-                        self.aliases.after_sync()
+                    if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
+                        self._settle(batch, versions, values, failed)
         return failed
 
     def _settle_atoms(
@@ -188,7 +188,6 @@ class Waiter:
             map(set_value, futures, atoms),
             map(set_version, futures, repeat(0)),
             map(self._link.drop, versions),
-            map(set_loan, futures, repeat(None)),
             strict=True,
         )
         deque(steps, maxlen=0)
@@ -202,12 +201,7 @@ class Waiter:
             if isinstance(value, Report):
                 failed.append(value)
             elif future._tessel_version == version:  # It may be listed twice.
-                is_new = future._tessel_value is PENDING
-                if is_new:
-                    set_value(future, decode(value)[0])
+                if future._tessel_value is PENDING:
+                    set_value(future, self.aliases.decode(version, value)[0])
                 set_version(future, 0)
                 drop(version)
-                if loan := future._tessel_loan:
-                    set_loan(future, None)
-                if is_new and is_shared(value):
-                    self.aliases.on_sync(future, version, loan)

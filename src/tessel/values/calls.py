@@ -25,6 +25,7 @@ from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
 from tessel.values.kinds import Code, parameter_name
 from tessel.values.marks import Blob, Unchanged
+from tessel.values.members import numbered
 from tessel.values.modules import library_folders
 from tessel.values.nodes import ATOMS, Node
 from tessel.values.reach import Reach
@@ -51,6 +52,18 @@ class Link(Protocol):
     ) -> int: ...
 
 
+class Note(Protocol):
+    def __call__(
+        self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
+        objects: dict[int, Any], written: int = 0, checksums: dict[int, int] = ...,
+    ) -> None:  # fmt: skip
+        """Told of each call just after it is submitted, unless it is all atoms with one result.
+
+        `first` is the output of the first of `writes`. `objects` has the mutable objects that the
+        call carries, by number; those below `written` it writes. `checksums` are of large arrays.
+        """
+
+
 @dataclasses.dataclass(frozen=True)
 class Options:
     results: int = 1
@@ -64,8 +77,8 @@ class Options:
 class Packer:
     """One job's calls."""
 
-    def __init__(self, link: Link, refer: Refer) -> None:
-        self.link, self.refer = link, refer
+    def __init__(self, link: Link, refer: Refer, note: Note) -> None:
+        self.link, self.refer, self.note = link, refer, note
         self._programs: dict[tuple[Any, ...], Program | None] = {}
         self._kinds: dict[tuple[int, Options], int] = {}
         self._blobs: dict[tuple[int, int], Blob] = {}  # By checksum and size, oldest use first.
@@ -231,8 +244,11 @@ class PackedTask:
         inputs = [*inputs, *encoder.positions]
         blobs: list[Blob] = []  # Held until the call is in.
         table, blocks = encoder.tabulate(written_objects) if encoder.arrays else (None, None)
+        checksums = {}
         if table and blocks:
-            self._move_blocks(encoder, table, blocks, written_objects, blobs, len(inputs))
+            checksums = self._move_blocks(
+                encoder, table, blocks, written_objects, blobs, len(inputs)
+            )
         call += (
             table,
             blocks,
@@ -248,7 +264,10 @@ class PackedTask:
         if blobs:
             inputs += [blob.version for blob in blobs]
         outputs = program.options.results + len(writes) + file_outputs
-        return self.packer.link.submit(program.kind, site, data, inputs, outputs)
+        ticket = self.packer.link.submit(program.kind, site, data, inputs, outputs)
+        first, objects = ticket + 1 + program.options.results, _carried(encoder)
+        self.packer.note(ticket, site, inputs, writes, first, objects, written_objects, checksums)
+        return ticket
 
     def _encode(
         self, args: Sequence[Any], kwargs: dict[str, Any] | None, writes: Sequence[Any]
@@ -318,8 +337,9 @@ class PackedTask:
         written: int,
         blobs: list[Blob],
         first: int,
-    ) -> None:
-        """Replace each large block by the position of a blob."""
+    ) -> dict[int, int]:
+        """Replace each large block by the position of a blob. Return plain ones' checksums."""
+        checksums = {}
         for (number, index, geometry), (_, array) in zip(table, encoder.arrays, strict=True):
             block = blocks[index]
             if type(block) is bytes or type(block) is int:
@@ -329,9 +349,11 @@ class PackedTask:
                 blobs.append(block.blob)
                 continue
             blobs.append(self.packer.blob(block.data, recurring=number >= written))
-            large = number >= written and len(block) >= _LARGE_ARRAY_BYTES
-            if large and encoder.objects[number] is array and not _is_sealed(encoder, number):
-                hooks.large_array(array, Unchanged(blobs[-1], array.dtype, geometry))
+            if number >= written and encoder.objects[number] is array:
+                checksums[number] = blobs[-1].checksum
+                if len(block) >= _LARGE_ARRAY_BYTES and not _is_sealed(encoder, number):
+                    hooks.large_array(array, Unchanged(blobs[-1], array.dtype, geometry))
+        return checksums
 
     def _spill(self, call: list[Any], blobs: list[Blob], first: int) -> None:
         """Move each large argument into a blob of its own, where it can recur."""
@@ -351,6 +373,16 @@ class PackedTask:
             list(map(spill, positional)),
             keywords and {name: spill(node) for name, node in keywords.items()},
         )
+
+
+def _carried(encoder: Encoder) -> dict[int, Any]:
+    """Return a call's objects by number, with those that something was put in place of."""
+    objects = numbered(encoder) if encoder.objects else {}
+    for _, value in encoder.sealed:
+        number = encoder.numbers.get(id(value))
+        if number is not None and hooks.is_pending(value):
+            objects[number] = value
+    return objects
 
 
 def _is_sealed(encoder: Encoder, number: int) -> bool:

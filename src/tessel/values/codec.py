@@ -24,6 +24,10 @@ from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 Buffer = bytes | bytearray | memoryview
 
 ATOM_FORM, _TREE_FORM, _SHARED_TREE_FORM, ARRAY_FORM = b"\x01", b"\x02", b"\x03", b"\x04"
+#: The tag of the array in a bare group; see `tessel.worker.sharing`.
+WHOLE = -1
+#: By tag, a function from a decoded object to the one that is to take its place.
+StandIns = dict[int, Callable[[Any], Any]]
 _ALIGNMENT = 64
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
 _MAPPED_BYTES = 64 * 1024
@@ -120,6 +124,22 @@ class GroupDecoder(Decoder):
                 self.blocks[index] = memory
 
 
+class _HealingDecoder(GroupDecoder):
+    __slots__ = ("_stand_ins",)
+
+    def __init__(self, data: Buffer, into: Sequence[Any], stand_ins: StandIns) -> None:
+        self._stand_ins = stand_ins
+        super().__init__(data, into)
+
+    def value(self, node: nodes.Node) -> Any:
+        number = len(self.objects)
+        value = super().value(node)
+        is_numbered = number < len(self.objects) and self.objects[number] is value
+        if is_numbered and number in self._stand_ins and number not in self.targets:
+            value = self.objects[number] = self._stand_ins[number](value)
+        return value
+
+
 def dumps(tree: Any) -> bytes:
     try:
         return marshal.dumps(tree, MARSHAL_VERSION)
@@ -174,6 +194,26 @@ def decode(data: Buffer, into: Sequence[Any] = ()) -> list[Any]:
     return [array if not into or into[0] is None else overwrite(into[0], array)]
 
 
+def load(
+    data: Buffer, into: Sequence[Any] = (), stand_ins: StandIns | None = None
+) -> tuple[list[Any], list[Any]]:
+    """Do as `decode`, and return the group's objects too, by number."""
+    if data[0] in (ATOM_FORM[0], ARRAY_FORM[0]):
+        group = decode(data, into)
+        objects = [] if data[0] == ATOM_FORM[0] else group[:]
+    else:
+        decoder = _HealingDecoder(data, into, stand_ins) if stand_ins else GroupDecoder(data, into)
+        group, objects = decoder.group, decoder.objects
+    if stand_ins and WHOLE in stand_ins and not (into and into[0] is not None):
+        group[0] = objects[0] = stand_ins[WHOLE](group[0])
+    return group, objects
+
+
+def is_bare(group: Sequence[Any]) -> bool:
+    """Return whether a group is one array, with no objects in it."""
+    return len(group) == 1 and type(group[0]) is np.ndarray and not group[0].dtype.hasobject
+
+
 def decode_atoms(groups: list[Any]) -> list[Any] | None:
     """Return the atom of each group, all at once, or None unless each is one atom in `bytes`."""
     if set(map(type, groups)) != {bytes} or set(map(_form, groups)) != set(ATOM_FORM):
@@ -183,7 +223,7 @@ def decode_atoms(groups: list[Any]) -> list[Any] | None:
 
 
 def is_shared(data: Buffer) -> bool:
-    """Return whether the task that made this version reported it in `TaskReport.shared`."""
+    """Return whether this version was made with an object that something else holds too."""
     return data[0] == _SHARED_TREE_FORM[0]
 
 

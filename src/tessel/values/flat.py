@@ -28,7 +28,7 @@ class FlatCalls:
     ) -> None:
         self._program, self._refer = task.program, task.packer.refer
         self._send, self._applies = task.packer.link.submit, task.function is None
-        options = task.program.options
+        self._note, options = task.packer.note, task.program.options
         self._results = options.results
         self._count = sum(type(key) is int for key in keys)
         known: dict[Key, Any] = {key: (SLOT, index) for index, key in enumerate(paths)}
@@ -55,6 +55,7 @@ class FlatCalls:
         found = program.reach
         call: Any
         inputs: Any
+        containers: tuple[Any, ...] = ()
         if self._may_be_plain and not found.dynamic and _all_atoms(map(type, args)):
             call, inputs, outputs = args, [], 1
         else:
@@ -65,7 +66,6 @@ class FlatCalls:
                 read = [*range(len(values), len(values) + len(found.dynamic)), *read]
                 values += [definitions.read(*place) for place in found.dynamic.values()]
             positions = {version: 0} if version else {}
-            containers: tuple[Any, ...] = ()
             for at in read:
                 value = values[at]
                 cls = type(value)
@@ -103,7 +103,11 @@ class FlatCalls:
             return 0
         if len(data) > MAX_INLINE_BYTES:
             return 0
-        return self._send(program.kind, site, data, inputs, outputs)
+        ticket = self._send(program.kind, site, data, inputs, outputs)
+        if call is not args:
+            writes, first = (version,) if version else (), ticket + 1 + self._results
+            self._note(ticket, site, inputs, writes, first, dict(enumerate(containers)))
+        return ticket
 
 
 def _has(containers: tuple[Any, ...], value: object) -> bool:

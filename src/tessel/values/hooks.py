@@ -19,8 +19,11 @@ large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731
 #: Drops the script side's references to objects that the script no longer has.
 let_go: Callable[[], None] = lambda: None  # noqa: E731
 
-#: Says, by id, whether the script side follows an object through the tasks that write its holder.
-is_followed: Callable[[int], bool] = lambda key: False  # noqa: E731
+#: Says, by id, how many references the script side holds to an object in order to sample it.
+kept_references: Callable[[int], int] = lambda key: 0  # noqa: E731
+
+#: Says whether an object is a future or is trapped, so that looking at it would wait.
+is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
 #: In a worker: puts an event, a name and then atoms, among what the running task prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731

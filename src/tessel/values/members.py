@@ -3,19 +3,21 @@
 import gc
 import sys
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from types import CellType, FunctionType
 from typing import Any
 
 import numpy as np
 
 from tessel.values import hooks
-from tessel.values.codec import TOO_DEEP
+from tessel.values.codec import TOO_DEEP, WHOLE, is_bare
 from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
-from tessel.values.marks import Ref
+from tessel.values.marks import Apply, Blank, Recorder, Ref
 from tessel.values.reducers import own_dict
 
+SEALING_LIBRARIES = ("pandas", "xarray")
+_WITHOUT_IDENTITY = (tuple, FunctionType, CellType, Apply, Blank, Recorder)
 _STOPPED = Ref(0)
 _TRIALS, _SMALL = 8, 1024
 _times_shared: Counter[type] = Counter()
@@ -43,10 +45,7 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
     if _times_shared[kind] >= _TRIALS and len(inside) <= _SMALL:
         held = set(map(id, inside))
     elif held := _held_outside(inside) - given:
-        followed = set(filter(hooks.is_followed, held))
-        held = followed | (
-            _without_garbage(held - followed, inside, kind) if held > followed else held
-        )
+        held = _without_garbage(held, inside, kind)
     listed = [
         value
         for value in inside
@@ -63,7 +62,9 @@ def _held_outside(inside: list[Any]) -> set[int]:
     *counts, own = map(sys.getrefcount, inside)
     inside.pop()
     pairs = zip(map(id, inside), counts, strict=True)
-    return {key for key, count in pairs if count - own > references[key]}
+    return {
+        key for key, count in pairs if count - own > references[key] + hooks.kept_references(key)
+    }
 
 
 def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
@@ -72,8 +73,9 @@ def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
     Only a full collection makes a count exact, and it is slow. So once objects of one kind have
     really been shared a few times, `members` lists all that is in the small ones without counting.
     """
-    for generation in (1, 2) if gc.isenabled() else ():
-        gc.collect(generation)
+    for generation in (None, 1, 2) if gc.isenabled() else (None,):
+        if generation:
+            gc.collect(generation)
         hooks.let_go()
         if not (held := held & _held_outside(inside)):
             return held
@@ -83,14 +85,44 @@ def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
 
 def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> list[Any]:
     """Return every object in `roots` whose identity a script could depend on."""
+    return list(numbered(_walk(roots, refer)).values())
+
+
+def identities(group: list[Any]) -> dict[int, Any]:
+    """Return a group's mutable objects by tag, which is their number in its stored form."""
+    return {WHOLE: group[0]} if is_bare(group) else numbered(_walk(group, None))
+
+
+def decoded_identities(group: list[Any], objects: Sequence[Any]) -> dict[int, Any]:
+    """Do as `identities` for a group that was just decoded, from the decoder's objects."""
+    if is_bare(group):
+        return {WHOLE: group[0]}
+    found = {n: v for n, v in enumerate(objects) if not issubclass(type(v), _WITHOUT_IDENTITY)}
+    if any(library_of(cls) in SEALING_LIBRARIES for cls in set(map(type, objects))):
+        shown = mutable_objects(group, lambda item: _STOPPED if hooks.is_pending(item) else None)
+        ids = {*map(id, shown), *map(id, filter(hooks.is_pending, objects))}
+        return {number: value for number, value in found.items() if id(value) in ids}
+    return found
+
+
+def library_of(cls: type) -> str:
+    return str(cls.__module__).partition(".")[0]
+
+
+def _walk(roots: Any, refer: Callable[[Any], Any] | None) -> Encoder:
     encoder = Encoder(refer)
     try:
         encoder.each(roots, lambda _: "")
     except RecursionError:
         raise CannotTravel(TOO_DEEP) from None
+    return encoder
+
+
+def numbered(encoder: Encoder) -> dict[int, Any]:
+    """Return the objects that an encoder met and whose identity a script could depend on."""
     hidden: set[int] = set()
     for numbers, owner in encoder.sealed:
-        library = type(owner).__module__.partition(".")[0]
+        library = library_of(type(owner))
         if library == "pandas":
             # Frames share blocks and indexes, and copy them on a write.
             hidden.update(numbers)
@@ -99,11 +131,11 @@ def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> li
         elif library == "xarray":
             # So do datasets, except for their data.
             hidden.update(n for n in numbers if not isinstance(encoder.objects[n], np.ndarray))
-    return [
-        value
+    return {
+        number: value
         for number, value in enumerate(encoder.objects)
-        if number not in hidden and not issubclass(type(value), tuple | FunctionType | CellType)
-    ]
+        if number not in hidden and not issubclass(type(value), _WITHOUT_IDENTITY)
+    }
 
 
 def _count_references(objects: list[Any]) -> Counter[int]:

@@ -16,16 +16,16 @@ import io
 import marshal
 import operator
 import sys
-from collections import Counter
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import codec, releases
+from tessel.values import codec
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
+from tessel.values.outlines import outline
 from tessel.values.process import float_error_state
 
 _METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
@@ -40,10 +40,24 @@ _POP_TOP = dis.opmap["POP_TOP"]
 Step = tuple[str, list[Any], dict[str, Any]]
 
 
+class Borrowed(NamedTuple):
+    """An operand that is a copy of something else's object, and that a replay kept or changed."""
+
+    instance: Any
+    log: int
+    slot: int
+    outline: int  #: As it was logged.
+    outlasted: bool  #: Its own log left it unchanged.
+
+
+#: Those of the running replay, for `tessel.worker.sharing` to take.
+borrowed: list[Borrowed] = []
+
+
 class Recording:
     def __init__(self) -> None:
         self.handle = Handle(self, 0)
-        self.offered: list[Any] = []  #: Objects that the accumulator may keep.
+        self.offered: dict[int, Any] = {}  #: Objects that the accumulator may keep, by slot.
         self._error_state: Any = None
         self._errors = _USUAL_ERRORS
         self._steps: list[Step] = []
@@ -59,13 +73,9 @@ class Recording:
         encoded = {key: self._operand(value) for key, value in keywords.items()}
         self._steps.append((name, list(map(self._operand, operands)), encoded))
         # `+=` can keep only what is inside its operand.
-        self.offered += (
-            []
-            if "out" in keywords
-            else [
-                v for v in self._kept[first:] if name[1:] not in _IN_PLACE or v is not operands[1]
-            ]
-        )
+        for item in () if "out" in keywords else self._kept[first:]:
+            if name[1:] not in _IN_PLACE or item is not operands[1]:
+                self.offered[self._slots[id(item)]] = item
         return Handle(self, len(self._steps))
 
     def select(self, name: str, handle: "Handle", key: Any) -> "Handle":
@@ -73,15 +83,15 @@ class Recording:
         self._unused[len(self._steps)] = f".{key}" if name == "getattr" else f"[{key!r}]"
         return part
 
-    def finish(self, borrowed: Any) -> bytes:
-        """Return the log. `borrowed` has the offered objects that an argument holds too."""
+    def finish(self, shared: Iterable[int]) -> bytes:
+        """Return the log. `shared` has the slots of the offered objects that are others' too."""
         for group, slots, data in list(self._logged.values()):
             if (now := b"".join(codec.encode(group))) != data:
                 self._steps.append(("refresh", [(_VALUE, slots, now)], {}))
         if self._unused:
             raise _look(f"reads {next(iter(self._unused.values()))}")
-        if borrowed:
-            self._steps.append(("borrowed", [self._slots[id(item)] for item in borrowed], {}))
+        if shared:
+            self._steps.append(("borrowed", sorted(shared), {}))
         return codec.dumps(self._steps)
 
     def _note_error_state(self) -> None:
@@ -161,11 +171,11 @@ def start() -> Handle:
     return Recording().handle
 
 
-def finish(handle: Handle, borrowed: Any = ()) -> bytes:
-    return _fields(handle)[0].finish(borrowed)
+def finish(handle: Handle, shared: Iterable[int] = ()) -> bytes:
+    return _fields(handle)[0].finish(shared)
 
 
-def offered(handle: Handle) -> list[Any]:
+def offered(handle: Handle) -> dict[int, Any]:
     return _fields(handle)[0].offered
 
 
@@ -189,38 +199,45 @@ def map_operands(log: bytes, encode: Callable[[list[Any]], bytes]) -> bytes:
 
 def replay(target: Any, *logs: bytes) -> None:
     """Apply logs to the accumulator, in order."""
-    borrowed: list[Any] = []
-    offered: Counter[int] = Counter()
     for number, log in enumerate(logs):
         try:
             with np.errstate(**_USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
-                known = len(borrowed)
-                borrowed += _Replay(target).run(log)
-                offered.update(map(codec.fingerprint, borrowed[known:]))
+                copies = _Replay(target).run(log)
+            _note_borrowed(copies, number)
             if printed.tell():  # It could not be put back among the task's own lines.
                 raise _look("calls a method that prints")
         except Exception as error:
             vars(error)["tessel_log"] = number  # So that the script can name the call.
             raise
-    if borrowed:
-        declined = Counter(releases.released(borrowed, []))
-        releases.offered.update((found, declined[found] < offered[found]) for found in offered)
+
+
+def _note_borrowed(copies: dict[int, tuple[Any, int]], log: int) -> None:
+    for slot in sorted(copies):  # Holders come before what they hold.
+        # Not by a variable, whose reference to it the interpreter may borrow and not count.
+        is_kept = sys.getrefcount(copies[slot][0]) > 2
+        is_same = outline(copies[slot][0]) == copies[slot][1]
+        if is_kept or not is_same:
+            borrowed.append(Borrowed(copies[slot][0], log, slot, copies[slot][1], is_same))
+        del copies[slot]
 
 
 class _Replay:
     def __init__(self, target: Any) -> None:
         self._handles = [target]
         self._slots: dict[int | None, Any] = {}
+        self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
+        self._copies: dict[int, tuple[Any, int]] = {}
 
-    def run(self, log: bytes) -> list[Any]:
-        """Return the operands that were borrowed from an argument."""
+    def run(self, log: bytes) -> dict[int, tuple[Any, int]]:
+        """Return the operands that were borrowed, and the outlines that they had, by slot."""
+        steps = marshal.loads(log)
+        if steps and steps[-1][0] == "borrowed":
+            self._unseen = set(steps.pop()[1])
         operand = self._operand
-        for name, operands, keywords in marshal.loads(log):
-            if name == "borrowed":
-                return [self._slots[slot] for slot in sorted(set(operands))]
+        for name, operands, keywords in steps:
             named = {key: operand(value) for key, value in keywords.items()}
             self._handles.append(_OPERATIONS[name](*map(operand, operands), **named))
-        return []
+        return self._copies
 
     def _operand(self, operand: Any) -> Any:
         if type(operand) is not tuple:
@@ -231,6 +248,9 @@ class _Replay:
         known = [None if slot is None else self._slots.get(slot) for slot in slots]
         group = codec.decode(data, known if any(item is not None for item in known) else ())
         self._slots.update(zip(slots, group, strict=True))
+        for slot in self._unseen.intersection(slots) if self._unseen else ():
+            self._copies[slot] = self._slots[slot], outline(self._slots[slot])
+            self._unseen.remove(slot)
         return group[0]
 
 

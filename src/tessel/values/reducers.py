@@ -58,6 +58,17 @@ def is_plain(cls: type) -> bool:
     return simple and cls.__dictoffset__ != 0 and not _slots(cls)
 
 
+def is_transparent(cls: type) -> bool:
+    """Return whether an instance of `cls` travels as its attributes and its items."""
+    return _reducer(cls) is _reduce_instance
+
+
+def items(value: Any) -> list[Any]:
+    """Return what an instance of a class that does not hide its state has besides attributes."""
+    base = _compiled_base(type(value))
+    return [] if base is object else list(_contents(value, base))
+
+
 def hides_its_state(cls: type) -> bool:
     """Return whether `reset` may be unable to reach what an instance was made from."""
     return _compiled_base(cls) is not object and not issubclass(

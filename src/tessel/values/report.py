@@ -7,23 +7,28 @@ from typing import Any, NamedTuple
 
 from tessel.values.nodes import MARSHAL_VERSION
 
-_FORMAT = 2
+_FORMAT, _FORMAT_WITH_FINGERPRINTS = 3, 2
 #: An array's shape and strides, and the offset, shape, strides and dtype of a view of it.
 Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int, ...], str]
-#: Two objects that meet: the fingerprints of the output's and of the argument's, the position of
-#: that among the argument's objects, and the part of it that is meant, if not all.
-Part = tuple[int, int, int, Window | None]
+#: How one object comes from another: None if it is that one, or else its window in that, or ().
+View = Window | tuple[()] | None
+#: Objects with consecutive tags: where they are, the first tag and how many; then where they go and
+#: the first tag there; then a `View`, or for a change how many tickets ago it may have been made.
+Run = tuple[int, int, int, int, int, Any]
 
 
-class Shared(NamedTuple):
-    """An output holds an object, or memory, that an argument or a global also holds."""
+class Review(NamedTuple):
+    """What a call did to objects that may be copies; see `tessel.worker.sharing`.
 
-    output: int
-    parameter: str
-    whole: bool  #: The output is that very object.
-    size: int  #: How many mutable objects a read argument has, or 0.
-    partner: int | None  #: The argument's own output, if the task writes it; or another result.
-    parts: list[Part]
+    *Where* an object is, is 0 for the call's own arguments, n for its nth output, and ~n for its
+    input at position n. An output that carries on from a written input starts with that one's tags.
+    """
+
+    changes: list[Run]
+    moves: list[Run]  #: Unchanged objects that came from a version which is now at an end.
+    shares: list[Run]  #: Objects that their source still holds.
+    replaced: list[int]  #: Outputs that hold nothing from before, apart from the above.
+    parameter: str  #: The name of a source.
 
 
 class Failure(NamedTuple):
@@ -41,29 +46,18 @@ class TaskReport:
         files: bytes = b"",
         seeded: tuple[str, ...] = (),
         drew: tuple[str, ...] = (),
-        shared: Any = (),
+        reviews: Any = (),
         failure: Any = None,
-        released: Any = (),
     ) -> None:
         self.printed, self.files = printed, files
         self.seeded = seeded  #: Modules whose global generator the task seeded.
         self.drew = drew  #: Modules whose global generator it drew from without seeding it.
-        self.shared = [Shared(*fields) for fields in shared]
-        #: Objects that a written argument no longer holds: its index, and their fingerprints.
-        self.released: list[tuple[int, int]] = list(released)
+        self.reviews = [Review(*fields) for fields in reviews]
         self.failure = failure and Failure(*failure)
 
     def dump(self) -> bytes:
-        shared, failure = list(map(tuple, self.shared)), self.failure and tuple(self.failure)
-        fields = (
-            self.printed,
-            self.files,
-            self.seeded,
-            self.drew,
-            shared,
-            failure,
-            self.released,
-        )
+        reviews, failure = list(map(tuple, self.reviews)), self.failure and tuple(self.failure)
+        fields = self.printed, self.files, self.seeded, self.drew, reviews, failure
         return marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
 
     @functools.cached_property
@@ -85,6 +79,9 @@ class TaskReport:
 
 def read_report(data: bytes | memoryview) -> TaskReport:
     stamp, *fields = marshal.loads(data) if data else (_FORMAT,)
+    if stamp == _FORMAT_WITH_FINGERPRINTS:  # What it says of sharing cannot be turned into tags.
+        printed, files, seeded, drew, _, failure, *_ = fields
+        return TaskReport(printed, files, seeded, drew, (), failure)
     if stamp != _FORMAT:
         raise ValueError(f"unknown report format {stamp}; is this another version of Tessel?")
     return TaskReport(*fields)

@@ -4,8 +4,8 @@ import itertools
 import marshal
 import operator
 import sys
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -15,13 +15,24 @@ from tessel.values.decoder import Decoder
 from tessel.values.errors import TaskMisuse
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
-from tessel.values.members import mutable_objects
+from tessel.values.members import decoded_identities, mutable_objects
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.recorder import Handle
 from tessel.values.snapshot import Mapped, Snapshot, changed_read
 from tessel.wire.work import Call
 from tessel.worker.programs import Program
 from tessel.worker.versions import Loaded, Versions
+
+
+class Taken(NamedTuple):
+    """An input that the call writes, or that it is the last to read."""
+
+    position: int
+    write: int | None  #: Which written group it is, unless it is only part of one or is read.
+    is_written: bool
+    group: list[Any]
+    objects: list[Any] | None  #: By number, or None if it was handed on without being stored.
 
 
 class Arguments(Decoder):
@@ -29,12 +40,14 @@ class Arguments(Decoder):
         *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
+        *("_carried", "_taken"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
         self._call, self._program, self._versions, self._paths = call, program, versions, paths
         self._inputs = call[4]
         self._groups: dict[int, list[Any]] = {}
+        self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
         self.mapped: list[Mapped] = []
         self.has_live = False  #: Whether it reads an input that is not watched.
@@ -44,7 +57,7 @@ class Arguments(Decoder):
             parts
         )
         Decoder.__init__(self, table, blocks)
-        self._writing = True
+        self._writing, self._carried = True, writes
         self.writes: list[Any] = [
             group if type(group) is int else self.each(group) for group in writes
         ]
@@ -115,10 +128,6 @@ class Arguments(Decoder):
                 del self._kept[key]
                 self._compare_input(kept)
 
-    def forget_written(self) -> None:
-        """Let go of the objects inside the written arguments, so that counts show who has them."""
-        self.objects[: self._own] = [None] * self._own
-
     def may_have_kept(self) -> bool:
         """Return whether anything new refers to an object that the task may only read."""
         return bool(self._held) and any(
@@ -147,39 +156,62 @@ class Arguments(Decoder):
     def name_of(self, value: Any) -> str:
         return next((f"`{name}`" for name, given, _ in self.named() if given is value), "an array")
 
-    def kept_ids(self) -> set[int]:
-        """Return the ids of the read objects that something new refers to."""
+    def inputs_taken(self) -> Iterator[Taken]:
+        for position, objects in self._taken.items():
+            write = self._carried.index(position) if position in self._carried else None
+            is_written = position < self._written
+            yield Taken(self._first + position, write, is_written, self._groups[position], objects)
+
+    def written_by_value(self) -> dict[int, Any]:
+        """Return, by tag, the written objects that came with the call and are not a bare array."""
+        groups = [group for group in self.writes if not _is_opaque(group)]
+        if not (self._own and groups):
+            return {}
+        found = decoded_identities([*groups, None], self.objects[: self._own])
+        opaque = {id(group[0]) for group in self.writes if _is_opaque(group)}
+        return {tag: item for tag, item in found.items() if id(item) not in opaque}
+
+    def read_objects(self) -> Iterator[tuple[int, Iterable[tuple[int, Any]]]]:
+        """Yield where, as a review puts it, and the tags and objects that were decoded to read."""
+        yield 0, enumerate(self.objects[self._own :], self._own)
+        for kept in self._kept.values():
+            if type(kept) is Loaded:
+                position = next(at for at, group in self._groups.items() if group is kept.group)
+                is_bare = codec.is_bare(kept.group)
+                objects = [(codec.WHOLE, kept.group[0])] if is_bare else enumerate(kept.numbered)
+                yield ~(self._first + position), objects
+
+    def live_values(self) -> list[Any]:
+        return [self._groups[position] for position in self._taken if position >= self._written]
+
+    def kept_objects(self) -> list[Any]:
+        """Return the read objects, and the blocks of arrays, that something new refers to."""
         risen = list(map(operator.lt, self._counts, map(sys.getrefcount, self._held)))
-        return set(map(id, itertools.compress(self._held, risen)))
+        return list(itertools.compress(self._held, risen))
 
-    def reads(self) -> dict[str, list[Any]]:
-        """Return the mutable objects in each value that the task may only read, by its name."""
-        written = {id(member) for group in self.writes for member in group}
+    def holder_of(self, instance: Any) -> str:
+        """Name a value that the task was given and that holds this object."""
+        given = sorted(self.named(), key=lambda entry: self.is_written(entry[1]))
+        for name, value, is_argument in given:
+            if id(instance) in map(id, _inside(value)):
+                return f"`{name}`" if is_argument else name
+        return "something else"
 
-        def refer(value: Any) -> Ref | None:
-            return Ref(0) if id(value) in written else None
-
-        given = [(name, value) for name, value, _ in self.named() if type(value) not in ATOMS]
-        return {name: mutable_objects([value], refer) for name, value in given}
-
-    def block_hash(self, block: np.ndarray) -> int:
-        loaded = [kept for kept in self._kept.values() if type(kept) is Loaded]
-        for part in [*self.mapped, *(part for kept in loaded for part in kept.mapped)]:
-            if (known := part.hash(block)) is not None:
-                return known
-        return codec.checksum(block)
+    def is_written(self, value: Any) -> bool:
+        return any(group[0] is value for group in self.writes)
 
     def _group(self, position: int) -> list[Any]:
         group = self._groups.get(position)
         if group is None:
             version = self._inputs[self._first + position]
             if position < self._written:
-                group = self._versions.take(version)
+                group, self._taken[position] = self._versions.take(version)
             elif isinstance(found := self._versions.borrow(version), Loaded):
                 self._kept[found.key], group = found, found.group
             else:
                 group = found
-                self.has_live |= type(group[0]) not in ATOMS
+                if type(group[0]) not in ATOMS:
+                    self.has_live, self._taken[position] = True, None
             self._groups[position] = group
         return group
 
@@ -235,13 +267,21 @@ class Arguments(Decoder):
             if value is changed:
                 return changed_read(name, path, is_argument=is_argument)
         known = set(map(id, loaded.objects))
-        reads = self.reads()
-        for name, _, is_argument in self.named():
-            objects = reads.get(name, [])
+        for name, value, is_argument in self.named():
+            objects = [] if self.is_written(value) else _inside(value)
             bases = [value.base for value in objects if isinstance(value, np.ndarray)]
             if not known.isdisjoint(map(id, objects + bases)):
                 return changed_read(name, "", is_argument=is_argument)
         return changed_read("?", path, is_argument=True)
+
+
+def _inside(value: Any) -> list[Any]:
+    return mutable_objects([value], lambda item: Ref(0) if type(item) is Handle else None)
+
+
+def _is_opaque(group: list[Any]) -> bool:
+    """Say whether a group is a bare array or an accumulator's handle."""
+    return codec.is_bare(group) or type(group[0]) is Handle
 
 
 def _equals_only_itself(cls: Any) -> bool:

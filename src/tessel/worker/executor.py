@@ -5,6 +5,7 @@ the arguments, runs the function, checks what it did and stores its outputs. Wha
 the way is that task's failure, except for the node's own faults, which pass through.
 """
 
+import contextlib
 import marshal
 import os
 import sys
@@ -22,21 +23,20 @@ from tessel.values import (
     hooks,
     process,
     recorder,
-    releases,
     setup,
 )
 from tessel.values.errors import CannotTravel
 from tessel.values.generators import GENERATORS
 from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS
-from tessel.values.report import Shared, TaskReport
+from tessel.values.report import TaskReport
 from tessel.wire.work import Call, Kind, Setup
 from tessel.worker import failures
 from tessel.worker.arguments import Arguments
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.sandbox import Sandbox
-from tessel.worker.sharing import assume_sharing, describe, find_offers, find_sharing, may_share
+from tessel.worker.sharing import Matching, Sharing
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tessel.worker.versions import Versions
 
@@ -54,10 +54,6 @@ def prepare(job: Setup) -> None:
     setup.adopt(job)
 
 
-def _inner_objects(group: list[Any]) -> list[Any]:
-    return [] if type(group[0]) is recorder.Handle else releases.inner_objects(group[0])
-
-
 class Executor:
     def __init__(self, folder: Path) -> None:
         hooks.in_worker = True
@@ -72,6 +68,8 @@ class Executor:
         self._cores = 1
         self._script_seeded: tuple[str, ...] = ()
         self._versions, self._capture, self._sandbox = Versions(), Capture(), Sandbox(folder)
+        self._sharing = Sharing(self._versions)
+        self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
         self._blanks: list[Any] = []  # Of the running call.
         for generator in GENERATORS:
@@ -89,7 +87,7 @@ class Executor:
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
         """Run calls in order. Return each started one's seconds, and whether the last failed."""
-        self._outputs = outputs
+        self._outputs, self._reports = outputs, {}
         self._versions.begin(calls, unstored, inputs, outputs)
         self._sandbox.begin(calls, unstored, inputs, outputs)
         seconds: list[float] = []
@@ -104,6 +102,9 @@ class Executor:
                     self._versions.has_read(call[4])
         except NodeFault as fault:
             raise fault.args[0] from None
+        for version in self._sharing.unused():
+            if (ticket := self._catch_up(version)) is not None:
+                outputs.add(ticket, [self._reports[ticket].dump()])
         self._versions.end()
         self._sandbox.end(len(seconds))
         return seconds, failed
@@ -114,7 +115,7 @@ class Executor:
         self._has_files = self._in_sandbox = False
         self._arguments: Arguments | None = None
         self._stored = 0  # How many of its outputs.
-        self._report: TaskReport | None = None
+        self._ticket, self._is_followed = call[1], False
         failed = False
         try:
             self._attempt(call)
@@ -130,7 +131,7 @@ class Executor:
             printed, note = self._capture.take(self._sandbox.restore_bytes), self._sandbox.note()
         else:
             printed, note = self._capture.take(), b""
-        if printed or note or self._report is not None:
+        if printed or note or call[1] in self._reports:
             report = self._reporting()
             report.printed, report.files = printed, note
             self._outputs.add(call[1], [report.dump()])
@@ -146,7 +147,8 @@ class Executor:
             return
         arguments = self._prepare(call, program, parts)
         function = program.function if arguments.function is None else arguments.function
-        inner = list(map(_inner_objects, arguments.writes))
+        self._sharing.begin(call, program, arguments)
+        self._is_followed = True
         result = self._call(program, function, arguments.args, arguments.kwargs)
         if self._in_sandbox:
             self._leave_sandbox(failed=False)
@@ -155,9 +157,8 @@ class Executor:
             blanks.require_written(blank, arguments.name_of(blank))
         groups = self._results(program, result)
         del result
-        if inner:
-            self._finish_writes(arguments, groups, inner)
-        self._store(call, program, groups, self._sharing(call, program, arguments, groups))
+        matching = self._review(call, program, arguments, groups)
+        self._store(call, program, groups, matching)
 
     def _attempt_plain(self, call: Call, program: Program, args: tuple[Any, ...]) -> None:
         """Run a call that has only atoms for arguments, and one result."""
@@ -169,7 +170,7 @@ class Executor:
         if type(result) in ATOMS:
             self._add(call[1] + 1, codec.encode([result]))
         else:
-            self._store(call, program, [[result]], [])
+            self._store(call, program, [[result]], None)
 
     def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
         state = parts[_STATE] or program.state
@@ -264,63 +265,48 @@ class Executor:
             raise ValueError(f"the task declares returns={program.results}, but returned {got}")
         return [[value] for value in values]
 
-    def _finish_writes(
-        self, arguments: Arguments, groups: list[list[Any]], inner: list[list[Any]]
-    ) -> None:
-        """Add the written groups to the results, and report what they took in and let go of."""
-        results = len(groups)
-        offers = find_offers(arguments, results)
-        for index, group in enumerate(arguments.writes):
-            meetings = [pairs for key, pairs in offers.items() if key[0] == results + index]
-            groups.append(self._written(group, [ours for pairs in meetings for ours, _ in pairs]))
-            if inner[index] or releases.offered:
-                arguments.forget_written()
-                gone = [*releases.released(inner[index], group), *releases.offered]
-                if gone := [found for found in gone if not releases.offered.get(found)]:
-                    self._reporting().released += [(index, found) for found in gone]
-                releases.offered.clear()
-        if offers:
-            self._reporting().shared += describe(arguments, groups, offers)
+    def _review(
+        self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
+    ) -> Matching | None:
+        """Add the written groups to the results, and report what they hold that may be a copy."""
+        self._is_followed = False
+        groups += arguments.writes
+        matching = self._sharing.finish(call, program, arguments, groups)
+        if matching and (review := self._sharing.report(matching, arguments)):
+            self._reporting().reviews.append(review)
+        return matching
 
-    def _written(self, group: list[Any], borrowed: Any = ()) -> list[Any]:
+    def _catch_up(self, version: int) -> int | None:
+        """Make the review that a version was let off, and return the ticket that it adds to."""
+        if (late := self._sharing.catch_up(version)) is None:
+            return None
+        self._reports.setdefault(late[0], TaskReport()).reviews.append(late[1])
+        return late[0]
+
+    def _written(self, group: list[Any], where: int, matching: Matching | None) -> list[Any]:
         """Return what to store for a written group: for an accumulator, the log."""
         if type(group[0]) is not recorder.Handle:
             return group
-        log = recorder.finish(group[0], borrowed)
+        slots = {*matching.shared[where], *matching.taken[where]} if matching else ()
+        log = recorder.finish(group[0], slots)
         if self._has_files and self._sandbox.marker in log:
             log = recorder.map_operands(log, self._encode_now)
         return [log]
 
-    def _sharing(
-        self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
-    ) -> list[Shared]:
-        mutable = [index for index, group in enumerate(groups) if may_share(group)]
-        if not mutable:
-            return []
-        stored = any(call[1] + 1 + index not in self._versions.unstored for index in mutable)
-        # Stored bytes say whether they share, so that must not depend on how inputs arrived.
-        kept = arguments.may_have_kept() or (stored and arguments.has_live)
-        if len(mutable) == 1 and not kept:
-            return []
-        if len(mutable) == 1 and mutable[0] >= program.results and not stored:
-            shared = assume_sharing(arguments, groups, mutable[0])
-        else:
-            shared = find_sharing(arguments, groups, reads=kept)
-        if shared:
-            self._reporting().shared += shared
-        return shared
-
     def _store(
-        self, call: Call, program: Program, groups: list[list[Any]], shared: list[Shared]
+        self, call: Call, program: Program, groups: list[list[Any]], matching: Matching | None
     ) -> None:
-        marked = {i for item in shared for i in (item.output, item.partner)} if shared else ()
         # Outputs that share with each other must come apart, as they would if they were stored.
-        apart = bool(shared) and any(item.partner is not None for item in shared)
-        for index, group in enumerate(groups):
+        apart = matching is not None and matching.is_apart
+        finished = [self._written(group, at, matching) for at, group in enumerate(groups, 1)]
+        for index, group in enumerate(finished):
             version = call[1] + 1 + index
             try:
                 if apart or self._has_files or not self._versions.hand_on(version, group):
-                    self._store_one(version, group, shared=index in marked)
+                    shared = bool(
+                        matching and group is groups[index] and matching.shared[1 + index]
+                    )
+                    self._store_one(version, group, shared=shared)
             except CannotTravel as error:
                 what = "the result" if index < program.results else "a written argument"
                 raise error.within(f"in task {program.name}, {what}") from None
@@ -350,6 +336,7 @@ class Executor:
         return b"".join(encoding.pieces())
 
     def _add(self, version: int, pieces: list[codec.Buffer], *, store: bool = False) -> None:
+        self._catch_up(version)
         try:
             self._versions.add(version, pieces, store=store)
         except OSError as error:
@@ -376,25 +363,29 @@ class Executor:
             )
         self._reporting().failure = failure
         if self._arguments is not None and self._bound is not None:
-            self._store_partial(call[1] + 1, self._bound.results, self._arguments)
+            self._store_partial(call, self._bound, self._arguments)
         errors.raised.clear()
         if self._bound is not None:
             self._bound.ready = False
 
-    def _store_partial(self, first: int, results: int, arguments: Arguments) -> None:
-        for index, group in enumerate(arguments.writes, results):
+    def _store_partial(self, call: Call, program: Program, arguments: Arguments) -> None:
+        matching, first = None, call[1] + 1
+        if self._is_followed:
+            with contextlib.suppress(CannotTravel):  # Then the output is not stored either.
+                matching = self._review(call, program, arguments, [[None]] * program.results)
+        for index, group in enumerate(arguments.writes, program.results):
             if index < self._stored:
                 continue
             try:
                 for blank in self._blanks:
                     if blank is group[0]:
                         blanks.require_written(blank, "")
-                data = self._encode_now(self._written(group))
+                data = self._encode_now(self._written(group, 1 + index, matching))
             except Exception:
                 continue  # Whoever asks for this output gets the task's exception instead.
             self._add(first + index, [data], store=True)
 
     def _reporting(self) -> TaskReport:
-        if self._report is None:
-            self._report = TaskReport()
-        return self._report
+        if (report := self._reports.get(self._ticket)) is None:
+            report = self._reports[self._ticket] = TaskReport()
+        return report

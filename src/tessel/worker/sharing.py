@@ -1,30 +1,56 @@
-"""Finding outputs that hold an object, or memory, that something else holds too.
+"""Following objects through calls: which ones a task changed, and which its outputs took over.
 
-Line by line, a change to such an object would show in both. Once stored they are apart, so the
-script must be told.
+The script needs this to tell when two copies of one object part ways; see `tessel.script.copies`.
+An object is named by its version and its *tag*, which is its number in that version's stored form.
+No version knows whether it has been copied from, so every written object is followed until it first
+changes. A *review* compares the followed objects with their outlines, and looks for them, and for
+what the task read, in the outputs.
+
+A version that is handed on without being stored keeps a *trail* of its followed objects. Reviewing
+a growing list at each link of a chain would take quadratic time, so such links are reviewed only
+within an allowance. A change that is found late counts from the first link that was passed over.
 """
 
-import functools
 import sys
+import time
 from collections import defaultdict
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from tessel.values import arrays, codec, recorder
-from tessel.values.members import mutable_objects
+from tessel.values.members import decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.report import Part, Shared
-from tessel.values.windows import through, window_of
+from tessel.values.outlines import Allowance, outline
+from tessel.values.report import Review, Run, View
+from tessel.values.windows import window_of
+from tessel.wire.work import Call
 from tessel.worker.arguments import Arguments
+from tessel.worker.programs import Program
+from tessel.worker.versions import Versions
 
-_MAX_PARTS = 256
-_WINDOW_BYTES = 64 * 1024
 _OWN_REFERENCES = 2  # The group's, and that of the call which counts them.
+_REVIEWING_SHARE = 0.02
+_SHORT_TRAIL = 16
+_OVERLAP_EFFORT: Any = 10**5
 
-#: For an output, and another output or the name of a read value: the objects of each that meet.
-Meetings = dict[tuple[int, int | str], list[tuple[Any, Any]]]
+
+class Source(NamedTuple):
+    """An object that an output may hold."""
+
+    instance: Any
+    where: int | None  #: As in a `Review`. None if nothing else can have a copy of it.
+    tag: int
+    outline: int | None = None  #: None if no task has had it to write.
+    since: int = 0  #: It was unchanged before this ticket.
+
+
+class Trail(NamedTuple):
+    ticket: int  #: Of the call that made the version.
+    group: list[Any]
+    sources: list[Source]
+    since: int  #: The first ticket that was not reviewed, or 0.
 
 
 def may_share(group: list[Any]) -> bool:
@@ -34,6 +60,8 @@ def may_share(group: list[Any]) -> bool:
         return True
     if cls in ATOMS or issubclass(cls, np.number) or (cls is tuple and _is_flat(group[0])):
         return False
+    if cls is recorder.Handle:
+        return bool(recorder.offered(group[0]))
     if sys.getrefcount(group[0]) > _OWN_REFERENCES:
         return True
     if cls is np.ndarray:
@@ -47,87 +75,253 @@ def _is_flat(*parts: Iterable[Any]) -> bool:
     return all(ATOMS.issuperset(map(type, part)) for part in parts)
 
 
-def find_sharing(arguments: Arguments, groups: list[list[Any]], *, reads: bool) -> list[Shared]:
-    """Return what the outputs share with each other and, if `reads`, with what the task read."""
-    contents: dict[Any, list[Any]] = {
-        index: mutable_objects(group) for index, group in enumerate(groups) if may_share(group)
-    }
-    return describe(arguments, groups, _meetings(contents | (arguments.reads() if reads else {})))
+class Matching:
+    """One review. `where` counts from the call's ticket, so its first output is 1."""
+
+    def __init__(self, ticket: int, since: int, followed: list[Source]) -> None:
+        self.review = Review([], [], [], [], "")
+        self.same: list[Source] = []
+        #: By `where` and then by tag: what the outputs took over, and what of that is shared.
+        self.taken: dict[int, dict[int, Any]] = defaultdict(dict)
+        self.shared: dict[int, set[int]] = defaultdict(set)
+        self.is_apart = False  #: Two outputs share something.
+        self.example: Any = None  #: A shared object.
+        for source in followed:
+            if source.outline is None or source.outline == outline(source.instance):
+                self.same.append(source)
+            else:
+                age = ticket - max(since, source.since)
+                _extend(self.review.changes, source, 0, source.tag, age)
+
+    def search(self, outputs: dict[int, dict[int, Any]], reads: list[Source]) -> None:
+        """Look in the outputs for the unchanged objects, the read ones and each other's."""
+        owners: dict[int, int] = {}  # The output that each followed object went to.
+        earlier: list[Source] = []
+        for where, objects in outputs.items():
+            for source, tag, view in _meetings(self.same, objects, all_overlaps=False):
+                if owners.setdefault(id(source), where) == where:
+                    self.taken[where][tag] = objects[tag]
+                    _extend(self.review.moves, source, where, tag, view)
+            seen = {id(source.instance) for source in earlier}
+            sources = [*earlier, *(read for read in reads if id(read.instance) not in seen)]
+            for source, tag, view in _meetings(sources, objects, all_overlaps=True):
+                self.shared[where].add(tag)
+                if source.where is not None:
+                    self.taken[where][tag], self.example = objects[tag], source.instance
+                    _extend(self.review.shares, source, where, tag, view)
+                    if source.where > 0:
+                        self.is_apart = True
+                        self.shared[source.where].add(source.tag)
+            if len(outputs) > 1:
+                earlier += [Source(instance, where, tag) for tag, instance in objects.items()]
+
+    def conclude(self, continued: list[int]) -> Review | None:
+        """Return None if each written version has the tags of the one before, and nothing more."""
+        review = self.review
+        stayed = sum(
+            count
+            for origin, first, count, where, tag, view in review.moves
+            if (origin, first, view) == (where, tag, None)
+        )
+        is_usual = stayed == len(self.same) == sum(run[2] for run in review.moves)
+        if (is_usual or not (continued or review.moves)) and not (review.changes or review.shares):
+            return None
+        return review._replace(replaced=continued)
 
 
-def assume_sharing(arguments: Arguments, groups: list[list[Any]], output: int) -> list[Shared]:
-    """Take the one mutable output to hold whatever the task kept of what it read.
-
-    Looking through a growing list at each link of a chain would take quadratic time.
-    """
-    kept = arguments.kept_ids()
-    meetings: Meetings = {}
-    for name, objects in arguments.reads().items():
-        held = [value for value in objects if id(value) in kept]
-        held = held or [v for v in objects if isinstance(v, np.ndarray) and id(v.base) in kept]
-        if held:
-            meetings[output, name] = [(value, value) for value in held]
-    return describe(arguments, groups, meetings)
+def _extend(runs: list[Run], source: Source, where: int, tag: int, detail: Any) -> None:
+    """Add one object to a list of runs, as part of the last if it follows on."""
+    assert source.where is not None
+    if runs:
+        origin, first, count, to, start, known = runs[-1]
+        following = origin, first + count, to, start + count, known
+        if following == (source.where, source.tag, where, tag, detail):
+            runs[-1] = origin, first, count + 1, to, start, known
+            return
+    runs.append((source.where, source.tag, 1, where, tag, detail))
 
 
-def find_offers(arguments: Arguments, results: int) -> Meetings:
-    """Return the read objects that the task handed to an accumulator."""
-    offers = {
-        index: list({id(value): value for value in recorder.offered(group[0])}.values())
-        for index, group in enumerate(arguments.writes, results)
-        if type(group[0]) is recorder.Handle and recorder.offered(group[0])
-    }
-    if not offers or not arguments.may_have_kept():
-        return {}
-    return {k: v for k, v in _meetings(offers | arguments.reads()).items() if type(k[1]) is str}
+def _meetings(
+    sources: list[Source], objects: dict[int, Any], *, all_overlaps: bool
+) -> Iterator[tuple[Source, int, View]]:
+    """Yield each source that is one of the objects, or shares memory with one."""
+    if not sources:
+        return
+    tags = {id(instance): tag for tag, instance in objects.items()}
+    found = set()
+    for source in sources:
+        if (tag := tags.get(id(source.instance))) is not None:
+            found.add(tag)
+            yield source, tag, None
+    ours = [
+        tag
+        for tag, instance in objects.items()
+        if isinstance(instance, np.ndarray) and (all_overlaps or tag not in found)
+    ]
+    theirs = [source for source in sources if isinstance(source.instance, np.ndarray)]
+    both = [*(objects[tag] for tag in ours), *(source.instance for source in theirs)]
+    plain = [a if type(a) is np.ndarray else np.ndarray.view(a, np.ndarray) for a in both]
+    for part in arrays.overlapping(plain) if ours and theirs else ():
+        for near in (at for at in part if at < len(ours)):
+            for far in (at for at in part if at >= len(ours) and both[at] is not both[near]):
+                if np.may_share_memory(plain[near], plain[far], max_work=_OVERLAP_EFFORT):
+                    yield theirs[far - len(ours)], ours[near], window_of(both[near], both[far])
 
 
-def _meetings(contents: dict[Any, list[Any]]) -> Meetings:
-    """Pair each holder of an object with its first holder, if that is an output."""
-    found: Meetings = defaultdict(list)
-    first: dict[int, Any] = {}
-    views: list[tuple[Any, np.ndarray]] = []
-    for holder, objects in contents.items():
-        for value in objects:
-            if id(value) in first:
-                found[first[id(value)], holder].append((value, value))
-                continue
-            first[id(value)] = holder
-            if isinstance(value, np.ndarray):
-                views.append((holder, value))
-    plain = [v if type(v) is np.ndarray else np.ndarray.view(v, np.ndarray) for _, v in views]
-    for earliest, *others in arrays.overlapping(plain):
-        for other in others:
-            found[views[earliest][0], views[other][0]].append((views[earliest][1], views[other][1]))
-    return {(a, b): parts for (a, b), parts in found.items() if type(a) is int and a != b}
+class Sharing:
+    def __init__(self, versions: Versions) -> None:
+        self._versions = versions
+        self._trails: dict[int, Trail] = {}  # By version.
+        self._allowance = Allowance(_REVIEWING_SHARE)
+        self._last_tag = codec.WHOLE  # Objects that join a trail unreviewed count down from here.
+        # These describe the running call.
+        self._followed: list[Source] = []
+        self._continued: list[int] = []  # The outputs that carry on from a written input.
+        self._since = 0
+        self._may_wait = True  # Whether the script can do without a review.
+
+    def begin(self, call: Call, program: Program, arguments: Arguments) -> None:
+        """Take the outlines of what a task is about to write."""
+        self._followed, self._continued, self._may_wait = [], [], True
+        # A replay does what the task behind its first log did.
+        is_replay = program.name == "tessel.replay" and len(call[4]) > 1
+        self._since = call[4][1] if is_replay else call[1]
+        by_value = arguments.written_by_value()
+        self._follow(0, by_value)
+        for position, write, is_written, group, objects in arguments.inputs_taken():
+            where = ~position if write is None else 1 + program.results + write
+            trail = self._trails.pop(call[4][position], None)
+            if write is not None:
+                self._continued.append(where)
+            # The script takes any write to a bare array, or to one made from it, for a change.
+            if is_written and codec.is_bare(group):
+                is_piece = not (by_value or arguments.is_written(group[0]))
+                if write is not None or is_piece:
+                    continue
+            if objects is not None:
+                self._follow(where, decoded_identities(group, objects))
+            elif trail is not None:
+                self._since = min(self._since, trail.since or self._since)
+                self._follow_trail(where, trail, is_written=is_written)
+
+    def finish(
+        self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
+    ) -> Matching | None:
+        """Look at a call's outputs, unless they can have nothing to do with any copy."""
+        followed, self._followed = self._followed, []
+        if recorder.borrowed:
+            followed += self._replayed(call)
+        mutable = [at for at, group in enumerate(groups, 1) if may_share(group)]
+        if program.name == "tessel.identity":  # It makes a snapshot.
+            mutable = []
+        kept = bool(mutable) and arguments.may_have_kept()
+        if not (followed or kept or len(mutable) > 1 or (mutable and arguments.has_live)):
+            return None
+        ticket, versions = call[1], self._versions
+        live = [at for at in mutable if versions.stays_live(ticket + at)]
+        may_wait = self._may_wait and len(mutable) == 1 and mutable == live == self._continued
+        may_wait = may_wait and (not kept or len(followed) > _SHORT_TRAIL)
+        if may_wait and not self._allowance.is_left():
+            return self._pass_over(ticket, live[0], groups[live[0] - 1], followed, arguments, kept)
+        began = time.perf_counter()
+        matching = Matching(ticket, self._since, followed)
+        reads = _reads(arguments) if kept else []
+        # Stored bytes say whether they share, so that must not depend on how inputs arrived.
+        if arguments.has_live and any(ticket + at not in versions.unstored for at in mutable):
+            inside = mutable_objects([item for group in arguments.live_values() for item in group])
+            reads += [Source(item, None, 0) for item in inside]
+        if matching.same or reads or len(mutable) > 1:
+            matching.search({at: _contents(groups[at - 1]) for at in mutable}, reads)
+        for at in live:
+            self._leave_trail(ticket, at, groups[at - 1], matching)
+        if may_wait:
+            self._allowance.spend(began)
+        return matching
+
+    def report(self, matching: Matching, arguments: Arguments) -> Review | None:
+        review = matching.conclude(self._continued)
+        if review is not None and review.shares:
+            return review._replace(parameter=arguments.holder_of(matching.example))
+        return review
+
+    def unused(self) -> list[int]:
+        """Return the versions that have trails, and whose readers have not run."""
+        return list(self._trails)
+
+    def catch_up(self, version: int) -> tuple[int, Review] | None:
+        """A version is being stored after all. Return a ticket and what its report must add."""
+        trail = self._trails.pop(version, None)
+        if trail is None or not trail.since:
+            return None
+        where = version - trail.ticket
+        matching = Matching(trail.ticket, trail.since, trail.sources)
+        matching.search({where: identities(trail.group)}, [])
+        review = matching.conclude([where])
+        return review and (trail.ticket, review)
+
+    def _follow(self, where: int, objects: dict[int, Any]) -> None:
+        self._followed += [Source(item, where, tag, outline(item)) for tag, item in objects.items()]
+        self._may_wait &= where > 0 or not objects
+
+    def _follow_trail(self, where: int, trail: Trail, *, is_written: bool) -> None:
+        self._may_wait &= where > 0
+        if trail.since and trail.sources[0].where == where:
+            self._followed += trail.sources  # Each has an outline, since the last link wrote too.
+            return
+        for item, _, tag, known, since in trail.sources:
+            current = outline(item) if known is None and is_written else known
+            self._followed.append(Source(item, where, tag, current, since))
+
+    def _replayed(self, call: Call) -> list[Source]:
+        """Return the objects that a replay took from its logs."""
+        logs = call[4][1:]
+        sources = [
+            Source(item, ~(1 + log), slot, known, logs[min(log + outlasted, len(logs) - 1)])
+            for item, log, slot, known, outlasted in recorder.borrowed
+        ]
+        recorder.borrowed.clear()
+        return sources
+
+    def _pass_over(
+        self, ticket: int, where: int, group: list[Any], followed: list[Source],
+        arguments: Arguments, kept: bool,
+    ) -> Matching:  # fmt: skip
+        """Take the one output to hold all that the task kept, and leave the review for later."""
+        matching, joining = Matching(ticket, 0, []), []
+        while followed and followed[-1].where != where:  # Those from a replay's logs.
+            joining.append((followed.pop(), matching.review.moves))
+        risen = arguments.kept_objects() if kept else []
+        held = {*map(id, risen), *map(id, mutable_objects(risen))} if kept else set()
+        for source in _reads(arguments) if kept else ():
+            item = source.instance
+            if id(item) in held or (isinstance(item, np.ndarray) and id(item.base) in held):
+                joined = source._replace(outline=outline(item), since=ticket + 1)
+                joining.append((joined, matching.review.shares))
+                matching.example = item
+        for source, runs in joining:
+            self._last_tag -= 1
+            _extend(runs, source, where, self._last_tag, None)
+            followed.append(source._replace(where=where, tag=self._last_tag))
+        if followed:
+            self._trails[ticket + where] = Trail(ticket, group, followed, self._since)
+        self._continued = []
+        return matching
+
+    def _leave_trail(self, ticket: int, where: int, group: list[Any], matching: Matching) -> None:
+        known = {id(source.instance): source.outline for source in matching.same}
+        taken = matching.taken[where].items()
+        sources = [Source(item, where, tag, known.get(id(item))) for tag, item in taken]
+        if sources and type(group[0]) is not recorder.Handle:
+            self._trails[ticket + where] = Trail(ticket, group, sources, 0)
 
 
-def describe(arguments: Arguments, groups: list[list[Any]], meetings: Meetings) -> list[Shared]:
-    if not meetings:
-        return []
-    values = {name: value for name, value, _ in arguments.named()}
-    names = {id(value): name for name, value in reversed(values.items())}
-    compute = functools.partial(codec.fingerprint, block_hash=arguments.block_hash)
-    digests: dict[int, int] = {}
+def _reads(arguments: Arguments) -> list[Source]:
+    return [
+        Source(instance, where, tag)
+        for where, objects in arguments.read_objects()
+        for tag, instance in objects
+    ]
 
-    def digest(value: Any) -> int:
-        return digests.get(id(value)) or digests.setdefault(id(value), compute(value))
 
-    def part(ours: Any, theirs: Any, positions: dict[int, int]) -> Part:
-        # Of a large array, only what the view shows matters.
-        is_large = positions and ours is not theirs and theirs.nbytes >= _WINDOW_BYTES
-        window = window_of(ours, theirs) if is_large and theirs is value else None
-        shown = digest(theirs) if window is None else compute(through(theirs, window))
-        return digest(ours), shown, positions.get(id(theirs), 0), window
-
-    shared, reads = [], arguments.reads()
-    for (output, other), objects in meetings.items():
-        if isinstance(other, int):
-            value, partner, inside = groups[other][0], other, []
-            name = next((names[id(m)] for m in groups[other] if id(m) in names), f"output {other}")
-        else:
-            value, partner, name, inside = values[other], None, other, reads[other]
-        positions = {id(item): position for position, item in enumerate(inside)}
-        parts = [part(ours, theirs, positions) for ours, theirs in objects[:_MAX_PARTS]]
-        shared.append(Shared(output, name, groups[output][0] is value, len(inside), partner, parts))
-    return shared
+def _contents(group: list[Any]) -> dict[int, Any]:
+    return recorder.offered(group[0]) if type(group[0]) is recorder.Handle else identities(group)

@@ -83,7 +83,7 @@ class Outputs:
         added = self._added[:]
         stored: list[Stored] = []
         small, parts = bytearray(), []
-        for version, content in added:
+        for version, content in dict(added).items():  # A report may have been amended.
             if version >= below:
                 continue
             if isinstance(content, bytes):

@@ -26,7 +26,7 @@ _ATOM, _ARRAY = codec.ATOM_FORM[0], codec.ARRAY_FORM[0]
 class Loaded:
     """A decoded version that tasks may only read."""
 
-    __slots__ = ("group", "key", "mapped", "objects", "snapshot", "version")
+    __slots__ = ("group", "key", "mapped", "numbered", "objects", "snapshot", "version")
 
     def __init__(self, version: int, key: Any, data: bytes | memoryview) -> None:
         self.version, self.key = version, key
@@ -34,10 +34,10 @@ class Loaded:
         #: All that a task could keep a reference to. A view refers to its block.
         self.objects: list[Any]
         if data[0] == _ARRAY:
-            self.group = self.objects = codec.decode(data)
+            self.group = self.objects = self.numbered = codec.decode(data)
         else:
             decoder = codec.GroupDecoder(data)
-            self.group = decoder.group
+            self.group, self.numbered = decoder.group, decoder.objects
             self.objects = decoder.objects + [b for b in decoder.blocks if type(b) is np.ndarray]
         self.snapshot = Snapshot(self.group, {}, self.mapped)
 
@@ -61,12 +61,13 @@ class Versions:
         later = itertools.islice(calls, 1, None)
         self._readers = Counter(itertools.chain.from_iterable(call[4] for call in later))
 
-    def take(self, version: int) -> list[Any]:
-        """Return a version's group for the task to change."""
+    def take(self, version: int) -> tuple[list[Any], list[Any] | None]:
+        """Return a version's group for the task to change, and its objects if it was decoded."""
         if version in self._live:
-            return self._live.pop(version)
-        loaded = self.claim(self._key(version))
-        return loaded.group if type(loaded) is Loaded else codec.decode(self.read(version))
+            return self._live.pop(version), None
+        if type(loaded := self.claim(self._key(version))) is Loaded:
+            return loaded.group, loaded.numbered
+        return codec.load(self.read(version))
 
     def borrow(self, version: int) -> list[Any] | Loaded:
         """Return a version for the task to read: as a bare group if no change could be noticed."""
@@ -105,6 +106,10 @@ class Versions:
                 if not self._readers[version]:
                     self._kept.pop(self._key(version), None)
                     del self._local[version]
+
+    def stays_live(self, version: int) -> bool:
+        """Say whether `hand_on` would pass an output to a later call."""
+        return version in self.unstored and self._readers.get(version) == 1
 
     def hand_on(self, version: int, group: list[Any]) -> bool:
         """Keep an output as it is, if nothing needs it encoded."""
