@@ -39,7 +39,7 @@ _HARMLESS = _CONVERTING | _DERIVING - {"replace"} | _ASKING | words("mkdir maked
 _HARMLESS |= words("print debug info warning error isinstance endswith startswith")
 _READING = words("read_text read_bytes load loadtxt genfromtxt fromfile getsize read_csv")
 _READING |= words("open_dataset open_dataarray load_dataset")
-_OPENING = words("open File Dataset")  # These read, unless they are given a mode.
+_OPENING = words("open File Dataset ZipFile netcdf_file")  # They read, unless given a mode.
 _KEEPING_MODES = words("a ab at a+ ab+ a+b r rb rt r+ rb+ r+b")
 _TIMES = words("getmtime st_mtime st_mtime_ns")
 _ARCHIVING = words("make_archive tarfile zipfile TarFile ZipFile")
@@ -167,19 +167,21 @@ def wants_old_content(code: CodeType, parameter: str) -> bool:
         if not isinstance(node, ast.Call):
             continue
         found = max((holds(part, names) for part in operands(node)), default=Holds.NOTHING)
-        if found is Holds.PATH and (verb(node.func) in _ASKING or (is_untouched and _reads(node))):
+        if found is Holds.PATH and (
+            verb(node.func) in _ASKING or (is_untouched and _reads(node, names))
+        ):
             return True
         is_untouched &= not found or verb(node.func) in _HARMLESS
     return False
 
 
-def _reads(call: ast.Call) -> bool:
-    given = [*call.args, *(keyword.value for keyword in call.keywords if keyword.arg == "mode")]
-    if any(getattr(part, "value", None) in _KEEPING_MODES for part in given):
-        return True
-    return verb(call.func) in _READING or (
-        verb(call.func) in _OPENING and len(given) == 1 and not isinstance(given[0], ast.Constant)
-    )
+def _reads(call: ast.Call, names: Names) -> bool:
+    modes = [keyword.value for keyword in call.keywords if keyword.arg == "mode"]
+    if verb(call.func) in _OPENING:
+        modes += [argument for argument in call.args if not holds(argument, names)][:1]
+    if modes:
+        return getattr(modes[0], "value", None) in _KEEPING_MODES
+    return verb(call.func) in _READING | _OPENING
 
 
 def wants_times(code: CodeType, parameter: str) -> bool:
