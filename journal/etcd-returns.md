@@ -16,6 +16,21 @@ The price is availability: once the majority is lost, two good heads wait for th
 `tessel recover`. etcd answers no call without a majority, so a head learns where its log ends by
 starting etcd with no ports and reading what it logs. That also has etcd check its own log.
 
+## Why two intact disks are not enough
+
+Two returning heads cannot know that their disks are intact. Take two histories:
+
+1. All three lose power at once. A is destroyed; B and C return.
+2. C stops, and a snapshot of B is taken at that moment. A and B commit more, and stop. B is put back
+   from the snapshot, and returns with C.
+
+B and C hold the same bytes in both. Starting is right in the first, and loses acknowledged records in
+the second, which `test_an_old_disk_and_a_lagging_member_cannot_roll_commits_back` plays. A head that
+never stopped is no help, since it may be the one that lagged. Inode numbers would give a restored backup
+away, but not a snapshot of the volume. Nodes could serve as witnesses only if every commit waited for all
+three heads or for the nodes, which would put them on the path of every sync. So the choice stays with
+whoever knows that no disk was put back: `tessel recover`.
+
 ## What random faults found
 
 One writer appended all the time, while heads were killed, paused, wiped, put back from old copies and

@@ -94,3 +94,22 @@ def test_an_updated_input_is_restored(moment, shared, cluster, tmp_path):
     assert resumed.status == 0, str(resumed)
     assert (shared / "notes.txt").read_text() == "first more more "
     assert stashes and not any(stash.exists() for stash in stashes)
+
+
+def test_a_placeholder_in_a_folder_that_a_task_reads_is_put_back(shared, cluster, tmp_path):
+    env = {"TESSEL_HOME": str(tmp_path / "home")}
+    script = UPDATING.replace("notes.txt", "data/notes.txt").replace(
+        "    moment = sys.stdin.read()\n",
+        """    @tessel.task
+    def look(folder: tessel.ReadDir):
+        return open(f"{folder}/notes.txt").read()
+
+    print(tessel.sync(look("data")))
+    moment = sys.stdin.read()
+""",
+    )
+    write_files(shared, {"script.py": script, "data/notes.txt": "first "})
+    cluster.runner.run(shared, env=env, stdin="first pending")
+    shutil.rmtree(tmp_path / "home")
+    resumed = cluster.runner.run(shared, env=env)
+    assert (resumed.status, resumed.stdout) == (0, "first \n"), str(resumed)

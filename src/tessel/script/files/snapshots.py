@@ -7,7 +7,7 @@ from os import lstat
 from stat import S_ISLNK
 
 from tessel.script.files import hooks
-from tessel.script.files.journal import refuse_placeholder
+from tessel.script.files.journal import is_placeholder, put_back_if_abandoned, refuse_placeholder
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
@@ -62,6 +62,11 @@ class Snapshots:
         is_volatile = hooks.before_snapshot(path)
         started = time.time_ns()
         signature = tree.signature(path, skip)
+        links = (path + item[0] for item in signature if S_ISLNK(item[1]))
+        if placeholders := list(filter(is_placeholder, links)):
+            for placeholder in placeholders:
+                put_back_if_abandoned(placeholder)
+            signature = tree.signature(path, skip)
         if not signature:
             return None
         snapshot = self.known.get(path)
