@@ -23,6 +23,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
+from tessel.values import caches
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -55,6 +56,17 @@ def is_plain(cls: type) -> bool:
     """Return whether an instance of `cls` is nothing but its `__dict__`."""
     simple = _reducer(cls) is _reduce_instance and _compiled_base(cls) is object
     return simple and cls.__dictoffset__ != 0 and not _slots(cls)
+
+
+def is_transparent(cls: type) -> bool:
+    """Return whether an instance of `cls` travels as its attributes and its items."""
+    return _reducer(cls) is _reduce_instance
+
+
+def items(value: Any) -> list[Any]:
+    """Return what an instance of a class that does not hide its state has besides attributes."""
+    base = _compiled_base(type(value))
+    return [] if base is object else list(_contents(value, base))
 
 
 def hides_its_state(cls: type) -> bool:
@@ -324,7 +336,7 @@ def _reduce_cached_function(value: Any) -> Reduction:
 
 
 def _cache_function(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
-    return functools.lru_cache(size, typed)(function)
+    return caches.build(function, size, typed)
 
 
 def _reduce_compiled(value: Any) -> Reduction:

@@ -6,8 +6,9 @@ import msgspec
 
 from tessel.wire.framing import Message, Record
 
-#: What the script is doing: running, or waiting for the window, for results, or at its end.
-Activity = Literal["running", "window", "results", "end"]
+#: What the script is doing: running, or waiting for the window, for results, at its end, or for
+#: a notebook's next cell.
+Activity = Literal["running", "window", "results", "end", "idle"]
 
 
 class Doing(Message):
@@ -25,7 +26,15 @@ class Recording(Message):
     graph: str
 
 
-Observe = Doing | Recording
+class Cell(Message):
+    """A notebook's cell, whose file does not exist."""
+
+    file: str
+    name: str  #: Such as `In[4]`.
+    lines: list[str]
+
+
+Observe = Doing | Recording | Cell
 
 
 class Limit(msgspec.Struct):
@@ -38,6 +47,7 @@ class Limit(msgspec.Struct):
     overall: float  #: and since the run began.
     problem: str
     remedy: str
+    ahead: float = 0.0  #: The share of the time left that it will add, if that can be foreseen.
 
 
 class Insight(msgspec.Struct):
@@ -55,6 +65,7 @@ class Insight(msgspec.Struct):
     packs: int
     short_packs: int  #: Those with live data and fewer than two whole copies in reach.
     limits: list[Limit]  #: The worst of late comes first.
+    may_take_longer: bool = True  #: More calls may follow, or some tasks' time is unknown.
 
 
 class Failed(Record):

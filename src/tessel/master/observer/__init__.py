@@ -19,7 +19,7 @@ from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
 from tessel.wire.framing import Message
 from tessel.wire.heads import JobStatus
-from tessel.wire.insight import Doing, Failed, Insight, Observe, Snapshot
+from tessel.wire.insight import Cell, Doing, Failed, Insight, Observe, Snapshot
 from tessel.wire.script import Notice
 
 _SNAPSHOT_SECONDS = 0.5
@@ -45,6 +45,9 @@ class Observer:
         """Take in a message from the script."""
         if isinstance(message, Doing):
             self._losses.doing = message
+            return
+        if isinstance(message, Cell):
+            self._losses.cells[message.file] = message
             return
         self._graph_file = message.graph
         if message.trace:
@@ -101,18 +104,19 @@ class Observer:
         lost, master.roster.lost = sorted(set(master.roster.lost)), []
         failures, self._failures = self._failures, []
         insight = Insight(
-            seconds=master.now - self._began,
+            seconds=losses.seconds,
             slots=losses.slots,
             busy_slots=min(placement.load, placement.cores),
             rate=pace.rate,
             seconds_left=pace.seconds_left,
-            ideal_seconds=losses.ideal_seconds,
+            ideal_seconds=losses.ideal_seconds + pace.underway_seconds / max(1, losses.slots),
             activity=losses.doing.activity,
             window_used=min(max(master.window_used, 0.0), 1.0),
             stored_bytes=sum(host.stored_bytes for host in hosts.values()),
             packs=len(master.copies.packs),
             short_packs=self._count_short_packs(),
-            limits=losses.limits(),
+            limits=losses.limits(pace.chain, pace.chain_share),
+            may_take_longer=pace.is_lower_bound or losses.doing.activity != "end",
         )
         counts = pace.submitted, pace.done, pace.skipped, pace.running, pace.waiting
         return Snapshot(*counts, master.graph.failed, insight, failures, lost)

@@ -6,7 +6,8 @@ from collections.abc import Callable, Container
 from os import lstat
 from stat import S_ISLNK
 
-from tessel.script.files.journal import refuse_placeholder
+from tessel.script.files import hooks
+from tessel.script.files.journal import is_placeholder, put_back_if_abandoned, refuse_placeholder
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
@@ -58,8 +59,14 @@ class Snapshots:
 
     def take(self, path: str, skip: Container[str]) -> int | None:
         """Return the version of what is at `path`, less `skip`, or None if nothing is there."""
+        is_volatile = hooks.before_snapshot(path)
         started = time.time_ns()
         signature = tree.signature(path, skip)
+        links = (path + item[0] for item in signature if S_ISLNK(item[1]))
+        if placeholders := list(filter(is_placeholder, links)):
+            for placeholder in placeholders:
+                put_back_if_abandoned(placeholder)
+            signature = tree.signature(path, skip)
         if not signature:
             return None
         snapshot = self.known.get(path)
@@ -74,7 +81,7 @@ class Snapshots:
         snapshot.links = _outward_links(path, packed)
         changed = max(item[4] for item in signature)
         tick = _FINE_TICK_NS if changed % 10**9 else _COARSE_TICK_NS
-        snapshot.signature = signature if changed + tick < started else []
+        snapshot.signature = signature if changed + tick < started and not is_volatile else []
         return snapshot.version
 
     def remember(self, path: str, version: int, checksum: int) -> _Snapshot:
