@@ -8,6 +8,7 @@ call's inputs go where. They are written into the worker's `Mirror`, or moved th
 import errno
 import marshal
 import os
+import posix
 import re
 import time
 from collections.abc import Container, Iterator
@@ -108,7 +109,8 @@ class Sandbox:
             self._shelf.count_readers(self._calls)
             self._counted = True
         umask, directory, arguments = marshal.loads(description)
-        os.umask(umask)
+        if posix.umask(umask) != umask:
+            os.umask(umask)  # This one is watched, and has the process's whole state set again.
         self._usual_mode = S_IFREG | 0o666 & ~umask
         self._call, self._directory = call, _absolute(origin.directory, directory)
         self._uses: list[_Use] = []
