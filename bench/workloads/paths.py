@@ -172,6 +172,21 @@ def large_directory(numbers):
     return [listing, sorted(path.name for path in Path("archive").iterdir())]
 
 
+def directory_parts(numbers):
+    write_folder("archive", numbers)
+    return [read_text(f"archive/{number}.txt") for number in numbers]
+
+
+def opened_files(numbers):
+    for number in numbers:
+        write_text(f"{number}.txt", number)
+    return [Path(f"{number}.txt").read_text() for number in numbers]
+
+
+def used_futures(numbers):
+    return [int(future) for future in [square(number) for number in numbers]]
+
+
 def put(numbers):
     return [weigh(tessel.put(np.full(100 * WORDS, float(number)))) for number in numbers]
 

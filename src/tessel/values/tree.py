@@ -5,11 +5,13 @@ parents before children, then a footer. Times and owners are left out, so equal 
 bytes on every machine. The index comes last so that a lone file's bytes start with the file itself.
 """
 
+import itertools
 import marshal
 import mmap
 import os
 import struct
 from collections.abc import Callable, Container, Iterator, Sequence
+from functools import cached_property
 from os import lstat, stat_result  # By name: the script's process wraps `os.lstat`.
 from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
@@ -158,25 +160,58 @@ def _content(path: str, status: stat_result) -> bytes | str:
     raise ValueError(f"{path} is a pipe, socket or device, which cannot travel to or from a task")
 
 
+class _Index:
+    """A tree's items. Many tasks may each want one file of it, and none should go through all."""
+
+    def __init__(self, items: list[tuple[str, int, int]], encoded: bytes = b"") -> None:
+        self.items, self.encoded = items, encoded
+
+    @cached_property
+    def starts(self) -> list[int]:
+        return [0, *itertools.accumulate(size for _, _, size in self.items)]
+
+    @cached_property
+    def positions(self) -> dict[str, int]:
+        return {name: position for position, (name, _, _) in enumerate(self.items)}
+
+    @cached_property
+    def _children(self) -> dict[str, list[int]]:
+        children: dict[str, list[int]] = {}
+        for position, (name, _, _) in enumerate(self.items):
+            if name:
+                children.setdefault(name.rpartition("/")[0], []).append(position)
+        return children
+
+    def within(self, part: str) -> Sequence[int]:
+        """Return the positions of `part` and all under it, with parents before children."""
+        if not part:
+            return range(len(self.items))
+        found = [self.positions[part]] if part in self.positions else []
+        for position in found:  # The list grows as it is read.
+            found += self._children.get(self.items[position][0], ())
+        return found
+
+
 class Tree:
     """Packed bytes, ready to be put at a path."""
 
+    _latest = _Index([])  # Of a folder.
+
     def __init__(self, data: Buffer | Packed) -> None:
-        self.items: list[tuple[str, int, int]]
-        self._contents: Sequence[Buffer]
+        self._data = data if isinstance(data, Packed) else memoryview(data)
         if isinstance(data, Packed):
-            self.items, self._contents, self.appended = data.items, data, data.appended
-            return
-        view = memoryview(data)
-        length, self.appended, version = _FOOTER.unpack(view[-_FOOTER.size :])
-        if version != _FORMAT:
-            raise ValueError(f"a stored file has format {version}; this Tessel reads {_FORMAT}")
-        self.items = marshal.loads(view[-_FOOTER.size - length : -_FOOTER.size])
-        contents, start = [], 0
-        for _, _, size in self.items:
-            contents.append(view[start : start + size])
-            start += size
-        self._contents = contents
+            self._index, self.appended = _Index(data.items), data.appended
+        else:
+            length, self.appended, version = _FOOTER.unpack(data[-_FOOTER.size :])
+            if version != _FORMAT:
+                raise ValueError(f"a stored file has format {version}; this Tessel reads {_FORMAT}")
+            encoded, index = bytes(data[-_FOOTER.size - length : -_FOOTER.size]), Tree._latest
+            self._index = (
+                index if encoded == index.encoded else _Index(marshal.loads(encoded), encoded)
+            )
+            if len(self._index.items) > 1:
+                Tree._latest = self._index
+        self.items = self._index.items
 
     def extract(
         self,
@@ -190,11 +225,10 @@ class Tree:
 
         Files get the modification time `time_ns`. `relink(link, target)` gives a link's target.
         """
-        folders, inside = [], part + "/"
-        for position, (name, mode, _) in enumerate(self.items):
-            if name != part and not name.startswith(inside):
-                continue
-            place, content = path + name[len(part) :], self._contents[position]
+        folders = []
+        for position in self._index.within(part):
+            name, mode, _ = self.items[position]
+            place, content = path + name[len(part) :], self._content(position)
             if S_ISREG(mode):
                 _write(place, content, S_IMODE(mode), time_ns)
             elif S_ISDIR(mode):
@@ -208,8 +242,18 @@ class Tree:
 
     def hides_behind_link(self, part: str) -> bool:
         """Whether the way to `part` leads through a link."""
-        links = (name for name, mode, _ in self.items if S_ISLNK(mode))
-        return bool(part) and any(part.startswith(name + "/") for name in links)
+        while part:
+            part = part.rpartition("/")[0]
+            position = self._index.positions.get(part)
+            if position is not None and S_ISLNK(self.items[position][1]):
+                return True
+        return False
+
+    def _content(self, position: int) -> Buffer:
+        if isinstance(self._data, Packed):
+            return self._data[position]  # type: ignore[no-any-return]
+        starts = self._index.starts
+        return self._data[starts[position] : starts[position + 1]]
 
 
 def _write(path: str, content: Buffer, permissions: int, time_ns: int | None) -> None:
