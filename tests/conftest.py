@@ -1,4 +1,8 @@
+import contextlib
+
 import pytest
+
+from tessel.values import tree
 
 pytest.register_assert_rewrite("tests.support")
 
@@ -6,7 +10,7 @@ from tests.support.clusters import running_cluster  # noqa: E402 (after the line
 
 
 @pytest.fixture(scope="session", autouse=True)
-def private_environment(tmp_path_factory):
+def private_environment(tmp_path_factory, request):
     """Keep the tests away from the user's own clusters, jobs and settings."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("TESSEL_HOME", str(tmp_path_factory.mktemp("home")))
@@ -14,7 +18,26 @@ def private_environment(tmp_path_factory):
             patch.delenv(name, raising=False)
         # Without cached bytecode, each of thousands of processes would compile its imports anew.
         patch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)
+        # Idle OpenBLAS threads spin, which on a large machine costs more than most tests' own work.
+        patch.setenv("OPENBLAS_THREAD_TIMEOUT", "4")
         yield
+    if not request.session.testsfailed:
+        _empty(tmp_path_factory.getbasetemp())
+
+
+@pytest.fixture(autouse=True)
+def files_kept_only_after_a_failure(tmp_path, request):
+    """The folder itself stays. A later test with the same path would resume this one's job."""
+    failures = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failures:
+        _empty(tmp_path)
+
+
+def _empty(folder):
+    for path in folder.iterdir():
+        with contextlib.suppress(OSError):  # A process that is ending may still write there.
+            tree.remove(str(path))
 
 
 @pytest.fixture(scope="session")

@@ -15,6 +15,7 @@ import itertools
 import marshal
 import operator
 import random
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import PurePath
 from typing import Any
@@ -33,7 +34,6 @@ PLACE = "entries"
 _MAX_ENTRIES = 256
 _MAX_FILLS_TOLD = 16  #: By one task.
 _CONSTANTS = (PurePath, enum.Enum, np.generic, datetime.date, datetime.timedelta, range, type)
-_STREAMS = (np.random.Generator, np.random.RandomState, random.Random)
 
 #: In the script: told that a cache has been emptied, by its key.
 on_clear: Callable[[str], None] = lambda key: None  # noqa: E731
@@ -240,7 +240,9 @@ def _is_constant(value: Any) -> bool:
 def _streams_in(value: Any) -> list[Any]:
     inside = value.values() if type(value) is dict else getattr(value, "__dict__", {}).values()
     items = value if type(value) in (list, tuple) else inside
-    return [item for item in (value, *items) if issubclass(type(item), _STREAMS)]
+    numpy = sys.modules.get("numpy.random")  # It is slow to import.
+    kinds = (random.Random, numpy.Generator, numpy.RandomState) if numpy else random.Random
+    return [item for item in (value, *items) if issubclass(type(item), kinds)]
 
 
 def _digest(value: Any) -> int | None:
