@@ -48,10 +48,11 @@ The sum was not enough on three nodes: two could fill while the third had room, 
 be mirrored. That failed once on real processes and would not repeat, but a simulated copy of the case
 got stuck in 92 seeds of 200. Keeping room on two nodes brought that to 4, all with a slow node and a
 task whose inputs and outputs take a whole reserve; the job then stops, resumably. Third copies looked
-guilty, but withholding them changed none of the four. Readers' copies, which stay until their version
-dies, are the next suspect.
+guilty, but withholding them changed none of the four.
 
-**A paused master.** In one of six runs of the promise check, a master woke after 11 s and recorded
-tasks whose holders had lost their disks meanwhile. The likely cause is "stored" messages that waited
-in its sockets, so a master that finds it has been paused now hangs up on all nodes before it reads on.
-That case was not reproduced, and the change doesn't cover a batch that was already formed.
+A wider version of that case, with three shapes of job and every write held to the disk's size, got
+stuck in 16 seeds of 400. Readers' copies were the suspect, but in all 16 the disks were full of
+*holders'* copies: a third copy started whenever a node was not yet low, whatever the pack's size.
+Giving up readers' and third copies after a failed write left 1 in 1,000, where two nodes had filled
+before any output's size was known. Now a third copy must fit outside the reserve, and a full node's
+packs get one so that it can drop its own, which moves them: 0 of 1,500.

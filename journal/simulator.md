@@ -31,6 +31,10 @@ So a few hundred seeds are a regression test and no more. The two data losses ha
 **Where it misled.** A checker that is taught to excuse something can hide a fault: see `lineage.md`.
 The last two rows were found only after a reviewer had made the checker stricter.
 
-**What it can't see.** Syncs of folders; crashes, timeouts and memory limits; a second job on a node;
-scripts that mix random and repeatable tasks; whether copies are on different machines; and all the
-code that does I/O. Review and the check on real processes found 15 and 13 faults, most of them there.
+**Blind spots, closed later.** It had no tasks that crash their worker, no second job on a node, no
+scripts that mix random and repeatable tasks, no disks of a fixed size, and no check that copies are on
+different machines. Closing them turned up two faults: third copies could fill the reserves (`copies.md`), and two
+copies on one machine were left so for two minutes although another machine was there.
+
+**What it can't see.** Syncs of folders, the heads' own logic, and all the code that does I/O, the script's
+side included. Review and the check on real processes found 15 and 13 faults, most of them there.

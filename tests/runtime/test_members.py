@@ -35,6 +35,7 @@ def test_a_cancelled_unit_may_report_after_its_draining_node_was_told_to_seal():
     hosts = [Host(Member(name, name, (name, 1), 1, 1), sent.append) for name in "abc"]
     for host in hosts:
         copies.join(host, [])
+        writers.join(host)
     writers.prepare(hosts[0], 0.0)
     hosts[0].member = msgspec.structs.replace(hosts[0].member, draining=True)
     writers.tick(1.0)

@@ -107,10 +107,15 @@ class Checker:
 
     def settled(self, run):
         """Long after the faults: everything live has two copies, and nothing else takes space."""
-        sizes = 0
+        sizes, nodes = 0, self._world.nodes.values()
+        one_machine = len({node.member.machine for node in nodes}) == 1
+        cramped = self._world.store_bytes < 10**9
         for extent in self.live.values():
             assert self.copies(extent) >= 2 or (self.data_destroyed and not self.copies(extent))
             sizes += extent.size
+            holders = [n for n in nodes if self._has(n.drive, extent)]
+            spread = len({node.member.machine for node in holders}) > 1
+            assert spread or not holders or one_machine or cramped, "all copies are on one machine"
         failing = any(call.raises for call in run.program.calls.values())
         for version, number in self._places.items():
             if number in self.live and self.live[number].size > 1024 and not failing:

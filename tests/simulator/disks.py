@@ -7,6 +7,7 @@ from pathlib import Path
 
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
+from tests.simulator.program import LARGE_BYTES
 
 
 class Drive:
@@ -16,10 +17,18 @@ class Drive:
         self.folder = Path(folder)
         self.folder.mkdir(parents=True)
         self.full = False
+        self.capacity = None  # For large extents. The size of a sparse log is the file system's.
         self.synced = {}
 
     def files(self):
         return sorted(path for path in self.folder.glob("*/*") if path.parent.name != "work")
+
+    def demand_room(self, size):
+        if self.full or (self.capacity is not None and self.used() + size > self.capacity):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def used(self):
+        return sum(path.stat().st_size for path in self.files() if path.suffix[1:].isdigit())
 
     def lose_power(self, random):
         for path in self.files():
@@ -70,10 +79,14 @@ class SimulatedDisk(Disk):
         self._unsynced = {}  # Extents, by file.
 
     def write(self, extent, position, data):
-        if self._drive.full:
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        self._drive.demand_room(len(data) * (extent.size >= LARGE_BYTES))
         super().write(extent, position, data)
         self._unsynced.setdefault(self.locate(extent)[0], []).append(extent)
+
+    def adopt(self, extent, path):
+        if self._drive.capacity is not None:
+            self._drive.demand_room(extent.size)
+        super().adopt(extent, path)
 
     def sync(self, extents, done):
         extents = list(extents)
@@ -84,7 +97,8 @@ class SimulatedDisk(Disk):
                 extents.extend(self._unsynced.pop(path, ()))
                 if os.path.exists(path):
                     self._drive.synced[path] = Path(path).read_bytes()
-            self._process.world.checker.synced(self._drive, extents)
+            for checker in self._process.world.checkers:
+                checker.synced(self._drive, extents)
 
         self._in_thread(None, work, lambda _: done())
 
@@ -96,12 +110,16 @@ class SimulatedDisk(Disk):
             hole = slice(run.start * 4096, run.stop * 4096)
             data[hole] = bytes(len(data[hole]))
         self._drive.synced[self._log(pack)] = bytes(data)
-        self._process.world.checker.erased(pack)
+        self._erased(pack)
+
+    def _erased(self, pack):
+        for checker in self._process.world.checkers:
+            checker.erased(pack)
 
     def _unlink(self, path):
         Path(path).unlink(missing_ok=True)
         if self._drive.synced.pop(path, None) is not None:
-            self._process.world.checker.erased(int(Path(path).name.partition(".")[0]))
+            self._erased(int(Path(path).name.partition(".")[0]))
 
     def _in_thread(self, pool, work, done):
         process = self._process

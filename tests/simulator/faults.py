@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+from tests.simulator.neighbour import Neighbour
+
 
 class Faults:
     def __init__(self, world, only=()):
@@ -47,7 +49,7 @@ class Faults:
         world = self._world
         world.nodes[name].kill(silently)
         if harm:
-            with world.checker.damaging(world.drives[name]):
+            with world.damaging(world.drives[name]):
                 harm(world.drives[name])
         yield self._spell()
         world.start_node(name)
@@ -94,7 +96,7 @@ class Faults:
         yield self._spell()
         for other in [other for other in world.nodes if other == name or other not in self._busy]:
             world.nodes[other].kill()
-            with world.checker.damaging(world.drives[other]):
+            with world.damaging(world.drives[other]):
                 world.drives[other].restore(snapshots[other])
             world.start_node(other)
 
@@ -103,7 +105,7 @@ class Faults:
 
     def fault_rot(self, name):
         self.rot_unnoticed = True
-        with self._world.checker.damaging(self._world.drives[name], running=True):
+        with self._world.damaging(self._world.drives[name], running=True):
             self._world.drives[name].corrupt(self._random)
         yield 0
 
@@ -185,6 +187,22 @@ class Faults:
         self._world.start_run()
         yield self._spell() / 4
         old.resume()
+
+    def fault_second_job(self, name):
+        world = self._world
+        world.neighbour = world.neighbour or Neighbour(world)
+        yield 0
+
+    def fault_odd_grants(self, name):
+        """The last stays in force, though it may name no node, or only one that is gone."""
+        world, random = self._world, self._random
+        for _ in range(random.randint(1, 5)):
+            names = [*world.nodes, "gone"]
+            names = random.sample(names, random.randint(0, min(len(names), 4)))
+            claims = {other: random.choice([0.1, 1, world.cores]) for other in names}
+            run = (world.neighbour if world.neighbour and random.random() < 0.5 else world).run
+            run.do(lambda run=run, claims=claims: run.take_grant(claims))
+            yield self._spell() / 4
 
     def fault_edit_script(self, name):
         world = self._world

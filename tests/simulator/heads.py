@@ -52,7 +52,8 @@ class Heads:
 
     def notice_departure(self, drive):
         _finish(self.jobs.count_departure())
-        self._world.checker.noticed(drive)
+        for checker in self._world.checkers:
+            checker.noticed(drive)
 
     def append(self, process, job, request, answered):
         """A request that is under way lands even if its sender has died since."""
@@ -70,7 +71,7 @@ class Heads:
                 process.after(world.latency(process), lambda error=error: process.stop(error))
                 return
             if before != [entry] and not outdated:
-                world.checker.appended(job, entry)
+                process.world.checker.appended(job, entry)
             if answer:
                 process.after(world.latency(process), lambda: answered(outdated))
 

@@ -82,9 +82,9 @@ class Run(_Dialing):
     expected = Read
 
     def __init__(self, world, program):
-        self.job = job = world.heads.open("job")
-        super().__init__(world, f"master-{job.epoch}")
-        self.program = world.programs[job.epoch] = program
+        self.job = job = world.heads.open(world.user)
+        super().__init__(world, f"master-{world.user}-{job.epoch}")
+        self.program = world.programs[job.id, job.epoch] = program
         self.finished, self.error = False, None
         self.dropped, self.synced = set(), set()
         self.reports, self._departures = [], job.departures
@@ -101,7 +101,7 @@ class Run(_Dialing):
         self._script = self._follow_program()
         self._awaited = lambda: True
         roster = self.master.roster
-        attach = partial(Attach, job.id, "user", job.epoch, Setup({}, b""))
+        attach = partial(Attach, job.id, world.user, job.epoch, Setup({}, b""))
         self.dial(
             self.master,
             lambda name: attach(name, self.master.writers.next_pack),
@@ -134,6 +134,10 @@ class Run(_Dialing):
                 self._values[request] += values
             case script.Answer(request):
                 self._answered.add(request)
+
+    def take_grant(self, claims):
+        self.master.roster.demand(self.master.now)
+        self.master.roster.on_grant(claims, self.master.now)
 
     def stop(self, error):
         self.error = error

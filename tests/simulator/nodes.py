@@ -63,7 +63,7 @@ class NodeProcess(Process):
 class Workers:
     def __init__(self, process, session):
         self._process, self._session = process, session
-        self._program = process.world.programs[session.attach.epoch]
+        self._program = process.world.programs[session.attach.job, session.attach.epoch]
         self.running = {}
 
     def define(self, definition):
@@ -115,8 +115,10 @@ class Workers:
                 outcome.reports = body.reports(stored)
                 self._session.on_worker(unit, Finished(outcome, parts))
             yield left
+            if call.crashes:
+                return Returned(unit, Cause.CRASHED, "crashed")
             seconds.append(call.seconds)
-            made = compute(call, read, world.random.randbytes(8) if self._program.varies else b"")
+            made = compute(call, read, self._program.salt(call, world.random))
             world.checker.attempted(ticket, versions, read, made)
             values.update(enumerate(made, ticket + 1))
             if call.prints or call.raises:

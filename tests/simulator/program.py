@@ -17,6 +17,11 @@ class Call:
     prints: bool = False
     raises: bool = False
 
+    @property
+    def crashes(self):
+        """Some failures take the worker with them, as a timeout or a limit on memory does."""
+        return self.raises and self.arguments < b"3"
+
 
 @dataclass
 class Program:
@@ -33,6 +38,11 @@ class Program:
             if step == "call":
                 self.calls[ticket] = call
                 ticket += 1 + len(call.sizes)
+
+    def salt(self, call, random):
+        """In half of the programs that vary, most calls are repeatable, given their inputs."""
+        repeatable = not self.varies or (len(self.steps) % 2 and call.kind == 0)
+        return b"" if repeatable else random.randbytes(8)
 
     def edited(self, random):
         """Return the program with one call changed."""

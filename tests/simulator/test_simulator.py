@@ -110,6 +110,10 @@ def append_whoever_has_left(patch):
     patch.setattr(Jobs, "append", lambda self, job, *request: original(self, job, *request[:2]))
 
 
+def ignore_machines(patch):
+    patch.setattr(Copies, "_short", lambda self, pack, complete: len(complete) < 2)
+
+
 def skip_whatever_the_inputs(patch):
     patch.setattr(Resume, "_read_the_same", lambda *_: True)
 
@@ -123,6 +127,7 @@ def skip_whatever_the_inputs(patch):
         (free_while_the_script_holds_it, "can still name a freed version|still needs it"),
         (no_fencing, "was replaced wrote to the ledger"),
         (append_whoever_has_left, "known to have gone before done"),
+        (ignore_machines, "all copies are on one machine"),
         (skip_whatever_the_inputs, "differs from the sequential run|different result"),
     ],
 )

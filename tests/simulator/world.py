@@ -10,7 +10,8 @@ from unittest import mock
 
 import msgspec
 
-from tessel.master import copies, ledger, units, writers
+from tessel.master import copies, ledger, ready, units, writers
+from tessel.node import node
 from tessel.store import disk, layout, parts, shelf, transfer
 from tessel.wire.heads import Fenced
 from tessel.worker import storage
@@ -28,6 +29,8 @@ _CALM_SECONDS = 600.0
 
 
 class World:
+    user = "user"
+
     def __init__(self, seed, folder, nodes=None, faults=()):
         self.random = random.Random(seed)
         self.folder, self.clock = Path(folder), Clock()
@@ -38,6 +41,7 @@ class World:
         self.listeners, self.programs, self.nodes = {}, {}, {}
         self.cuts, self.slow = Counter(), Counter()
         self.heads, self.checker = Heads(self), Checker(self)
+        self.checkers, self.neighbour = [self.checker], None
         self.drives = {str(n): Drive(self.folder / str(n)) for n in range(count)}
         self._ports = itertools.count(1)
         for name in self.drives:
@@ -69,6 +73,13 @@ class World:
     def start_run(self):
         self.run = Run(self, self.program)
 
+    @contextlib.contextmanager
+    def damaging(self, drive, running=False):
+        with contextlib.ExitStack() as stack:
+            for checker in self.checkers:
+                stack.enter_context(checker.damaging(drive, running))
+            yield
+
     def drain(self, name):
         node = self.nodes[name]
         node.member = msgspec.structs.replace(node.member, draining=True)
@@ -91,6 +102,8 @@ class World:
                 return "stopped"
         assert self.run.finished, f"the job keeps stopping: {self.run.error}"
         self.checker.finished(self.run)
+        if self.neighbour:
+            self.neighbour.finish(deadline)
         self.clock.run_until(lambda: False, self.clock.now + 20)
         if not self.faults.rot_unnoticed:
             self.checker.settled(self.run)
@@ -118,6 +131,9 @@ def scaled_down():
         settings = [
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (disk, layout, parts, shelf)),
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, storage, copies)),
+            (node, "LARGE_BYTES", programs.LARGE_BYTES),
+            (ready, "_WORTH_FREEING_BYTES", programs.LARGE_BYTES),
+            (units, "_MAX_OUTPUT_BYTES", 30_000),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (ledger, "ENTRY_BYTES", 700),
             (units, "_MAX_TASKS", 7),

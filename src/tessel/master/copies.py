@@ -32,6 +32,7 @@ class Pack:
     wanted: int = 2
     extents: "array[int]" = field(default_factory=lambda: array("i"))
     live: int = 0
+    live_bytes: int = 0
     #: The checked copies, each with the offsets of the extents that it lacks.
     copies: dict[Host, set[int]] = field(default_factory=dict)
     unchecked: dict[Host, None] = field(default_factory=dict)
@@ -54,15 +55,18 @@ class Pack:
 class Copies:
     def __init__(self, extents: Extents, origin: Address | None = None) -> None:
         self.hosts: dict[str, Host] = {}
+        self.machines: Counter[str] = Counter()  #: Of the hosts.
         self.packs: dict[int, Pack] = {}
         self.on_change: Callable[[Pack], None] = lambda pack: None
         self.unseen: set[str] = set()  #: Nodes that earlier runs met, and this one has not.
         self.live_bytes = 0  #: Of one copy.
+        self.room: dict[Host, int] = {}  #: Outside their reserves, less what they are to copy.
         self.position = 0  #: The ledger's length.
         self.caretaker = origin is None  #: It erases nothing, except from a drained node.
         self._extents, self._origin = extents, origin
         self._packs_of: defaultdict[Host, dict[Pack, None]] = defaultdict(dict)
         self._readers: dict[int, dict[Host, Host | None]] = {}  # By extent: each one's relay.
+        self._have_read: set[Host] = set()  # Since they last shed.
         self._to_review: dict[Pack, None] = {}
         self._waiting: dict[Pack, None] = {}  # Short of copies, with nothing to be done just now.
         self._young: deque[Pack] = deque()
@@ -82,6 +86,7 @@ class Copies:
         pack = self.packs[extent.pack]
         pack.extents.append(number)
         pack.live += 1
+        pack.live_bytes += extent.size
         self.live_bytes += extent.size
         return number
 
@@ -92,6 +97,9 @@ class Copies:
         """A node has connected. Packs that the ledger doesn't know were never committed."""
         self.hosts[host.member.name] = host
         self.unseen.discard(host.member.name)
+        self.machines[host.member.machine] += 1
+        if len(self.machines) == 2 and self.machines[host.member.machine] == 1:
+            self._to_review.update(dict.fromkeys(self.packs.values()))  # All were on one machine.
         for number in has:
             if number in self.packs:
                 self.distrust(self.packs[number], host)
@@ -103,7 +111,10 @@ class Copies:
 
     def leave(self, host: Host) -> None:
         del self.hosts[host.member.name]
+        self.machines -= Counter([host.member.machine])
         self._repairs.pop(host, None)
+        self._have_read.discard(host)
+        self.room.pop(host, None)
         for pack in self._packs_of.pop(host, ()):
             pack.away.add(host.member.name)
             self._forget(pack, host)
@@ -147,6 +158,7 @@ class Copies:
             sources = [self._origin]
         if host and host not in holders:
             readers = self._readers.setdefault(extent, {})
+            self._have_read.add(host)
             if host not in readers:
                 # A binary tree under the holders. A relay always came earlier, so there's no cycle.
                 relayed = self._extents.size[extent] >= LARGE_BYTES and len(readers) >= 2
@@ -165,11 +177,36 @@ class Copies:
         for host in self._readers.pop(extent, ()):
             self._to_free[host].extents.append(self._extents[extent])
 
+    def shed_read(self, hosts: Iterable[Host]) -> None:
+        """Have those of the hosts that are idle erase what they fetched only to read it."""
+        idle = {host for host in hosts if host in self._have_read and not host.load}
+        if not idle:
+            return
+        self._have_read -= idle
+        for extent, readers in self._readers.items():
+            pack = self.packs.get(self._extents.pack[extent])
+            for host in idle.intersection(readers).difference(pack.hosts() if pack else ()):
+                self._to_free[host].extents.append(self._extents[extent])
+        self._send_frees()  # Now, or they could follow a Hold.
+
+    def shed_third_copies(self) -> None:
+        """Take them from idle hosts that are low on space, and make more to be taken next time."""
+        cramped = [host for host in self.hosts.values() if host.low_on_space and not host.load]
+        for host in sorted(cramped, key=lambda host: -host.stored_bytes):
+            for pack in self.packs_of(host):
+                whole = [h for h in self._complete(pack) if h is not host and not pack.copies[h]]
+                if len(whole) >= 2 and pack.sealed and not (pack.asked or pack.doubted):
+                    self._to_free[host].packs.append(pack.number)
+                    self._forget(pack, host)
+                pack.wanted, self._to_review[pack] = 3, None
+        self._send_frees()
+
     def free(self, extent: int) -> None:
         """The ledger has recorded that the extent is dead."""
         pack = self.packs[self._extents.pack[extent]]
         self._extents.references[extent] = FREED
         pack.live -= 1
+        pack.live_bytes -= self._extents.size[extent]
         self.live_bytes -= self._extents.size[extent]
         described, hosts = self._extents[extent], pack.hosts()
         for host in hosts:
@@ -262,6 +299,8 @@ class Copies:
         if target is None or not sources:
             return False
         self._repairs.update((target, sources[0]))
+        if target in self.room:
+            self.room[target] -= pack.live_bytes
         self._ask(pack, target, sources, [])
         return True
 
@@ -278,20 +317,23 @@ class Copies:
         return [h for h, lacks in pack.copies.items() if lacks <= absent and not h.member.draining]
 
     def _short(self, pack: Pack, complete: list[Host]) -> bool:
-        return len(complete) < 2 or (len(complete) < pack.wanted <= len(self.hosts))
+        if len(complete) < 2 or len(complete) < pack.wanted <= len(self.hosts):
+            return True
+        return len({host.member.machine for host in complete}) < min(2, len(self.machines))
 
     def _target(self, pack: Pack, complete: list[Host], limit: int) -> Host | None:
         """Choose the host for one more copy: on another machine, and otherwise spread evenly."""
         machines = {host.member.machine for host in complete}
         hosts = [h for h in self.hosts.values() if h not in complete and not h.member.draining]
+        if len(complete) >= 2:  # Reserves are not for third copies.
+            size = pack.live_bytes
+            hosts = [host for host in hosts if self.room.get(host, size) >= size]
+        if len(complete) >= pack.wanted:
+            hosts = [host for host in hosts if host.member.machine not in machines]
         if not pack.failures:
             hosts = [host for host in hosts if host.member.machine not in machines] or hosts
         return min(
-            (
-                host
-                for host in hosts
-                if self._repairs[host] < limit and not (host.low_on_space and len(complete) >= 2)
-            ),
+            (host for host in hosts if self._repairs[host] < limit),
             key=lambda host: (
                 host.low_on_space,
                 (host in pack.copies) == bool(pack.failures),

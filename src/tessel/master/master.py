@@ -20,6 +20,7 @@ from tessel.master.ledger import Ledger, read_batches
 from tessel.master.lineage import Lineage
 from tessel.master.resume import Resume, load_packs
 from tessel.master.roster import Roster
+from tessel.master.space import describe_largest
 from tessel.master.tables import RAN
 from tessel.master.writers import Writers
 from tessel.store.shelf import Shelf
@@ -150,12 +151,7 @@ class Master:
                 if message.cause is nodes.Cause.FULL:
                     self._on_full_disk(f"{host.member.name}: {message.detail}")
                 elif message.missing and message.missing.pack not in self.copies.packs:
-                    address = "{}:{}".format(*self._spool.address)
-                    self._on_setback(
-                        f"node {host.member.name} cannot fetch the script's values from {address}."
-                        " Nodes must be able to connect to this machine, and nothing may remove"
-                        " Tessel's files from its TMPDIR."
-                    )
+                    self._on_blob_out_of_reach(host)
                 self.roster.refresh(host, self.now)
             case nodes.Stranded(pack):
                 self.writers.on_stranded(pack, self.now)
@@ -192,6 +188,7 @@ class Master:
         self.roster.tick(self.now, waiting=any(self.graph.unfinished))
         self.writers.tick(self.now)
         self.copies.tick(self.now)
+        self.dispatcher.space.tick()
         self._spool.transfers.tick(self.now)
         self._spool.shelf.reclaim()
 
@@ -241,22 +238,34 @@ class Master:
         self._awaited_notes -= 1
         self._world.to_script(script.Answer(request))
 
-    def _on_full_disk(self, detail: str) -> None:
-        self._on_setback(
-            f"the nodes' disks are full ({detail}), and nothing that could free space can run."
-            " Make room or add nodes, then run the same command to resume."
-        )
+    def _on_blob_out_of_reach(self, host: Host) -> None:
+        if self._is_stuck():
+            address = "{}:{}".format(*self._spool.address)
+            raise Halt(
+                f"node {host.member.name} cannot fetch the script's values from {address}. Nodes"
+                " must be able to connect to this machine, and nothing may remove Tessel's files"
+                " from its TMPDIR."
+            )
 
-    def _on_setback(self, reason: str) -> None:
-        """Stop the job if setbacks keep coming, with nothing done or under way."""
+    def _on_full_disk(self, detail: str) -> None:
+        self.dispatcher.space.make_room()
+        if self._is_stuck():
+            raise Halt(
+                f"the nodes' disks are full ({detail}), and nothing that could free space can run."
+                f" The job's values take {describe_largest(self.graph) or 'no room'}. A value is"
+                " kept while it may be read, and once synced until the job ends. Make room or add"
+                " nodes, then run the same command to resume."
+            )
+
+    def _is_stuck(self) -> bool:
+        """Note a setback. Return whether they keep coming, with nothing done or under way."""
         now, executed = self.now, self.commits.executed
         first, last, executed_then = self._setbacks
         if executed != executed_then or now - last > STUCK_SECONDS / 2:
             first = now
         self._setbacks = first, now, executed
         units = self.dispatcher.units.values()
-        if now - first > STUCK_SECONDS and all(unit.sent_at > first for unit in units):
-            raise Halt(reason)
+        return now - first > STUCK_SECONDS and all(unit.sent_at > first for unit in units)
 
     def _notify(self, text: str) -> None:
         self._world.to_script(script.Notice(text))

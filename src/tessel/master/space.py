@@ -4,11 +4,29 @@ The nodes report their room a few times a second, and a job can fill a disk betw
 the master keeps its own account: what is live, and what the tasks in flight are likely to write.
 """
 
+from collections import Counter
+from itertools import compress, count
+
 from tessel.master.copies import Copies
+from tessel.master.graph import Graph
 from tessel.master.hosts import Host
+from tessel.wire.sizes import format_size
 
 _FEW_HOSTS = 16  # Among more, the load evens out.
 _COPIES_IN_FLIGHT = 3  # Two, and one on the reader's node.
+
+
+def describe_largest(graph: Graph) -> str:
+    """Say which lines of the script made most of what is stored."""
+    versions, tasks = graph.versions, graph.tasks
+    sizes: Counter[tuple[int, int]] = Counter()
+    example: dict[tuple[int, int], int] = {}
+    for version in compress(count(), versions.extent[: graph.next_ticket]):
+        task = versions.producer[version]
+        example[key := (tasks.kind[task], tasks.site[task])] = task
+        sizes[key] += versions.size[version]
+    largest = sizes.most_common(3)
+    return ", ".join(f"{format_size(n)} from {graph.describe(example[key])}" for key, n in largest)
 
 
 class Space:
@@ -34,13 +52,21 @@ class Space:
         coming = unreported + _COPIES_IN_FLIGHT * self.expected_bytes
         return self.stored_bytes + coming >= self._total or len(self._capacity) - len(self._low) < 2
 
+    def tick(self) -> None:
+        self._copies.shed_read(self._capacity if self.tight else self._low)
+
+    def make_room(self) -> None:
+        """A write has failed for lack of it."""
+        self._copies.shed_read(self._capacity)
+        self._copies.shed_third_copies()
+
     def set_stored(self, host: Host, stored_bytes: int) -> None:
         self.stored_bytes += stored_bytes - host.stored_bytes
         host.stored_bytes = stored_bytes
         self.stored_peak_bytes = max(self.stored_peak_bytes, self.stored_bytes)
 
     def set_room(self, host: Host, room: int) -> None:
-        host.low_on_space = room < 0
+        host.low_on_space, self._copies.room[host] = room < 0, room
         (self._low.add if room < 0 else self._low.discard)(host)
         self._total -= self._capacity.get(host, 0)
         self._capacity[host] = host.stored_bytes + max(room, 0)

@@ -5,7 +5,9 @@ others, and few pairs of deaths can destroy anything. A pack is sealed when it i
 when its partner fails; writing moves to a new one at once, and never waits for repair.
 """
 
+import bisect
 from dataclasses import dataclass
+from operator import attrgetter
 
 from tessel.master.copies import Copies, Pack
 from tessel.master.hosts import Host
@@ -15,6 +17,7 @@ _MAX_LOG_BYTES = 32 * 2**20
 _MAX_BYTES = 2**30
 _MAX_SECONDS = 60.0
 _SHUN_SECONDS = 30.0
+_rank = attrgetter("rank")
 
 
 @dataclass
@@ -31,6 +34,7 @@ class Writers:
         self.next_pack = pack_number(epoch, 1)  # 0 is the pack of the script's blobs.
         self._writing: dict[Host, _Writing] = {}
         self._unsealed: dict[int, tuple[Host, Host]] = {}  # Writer and partner, by pack.
+        self._ring: list[Host] = []
         self._shunned: dict[tuple[str, str], float] = {}
 
     def prepare(self, host: Host, now: float) -> bool:
@@ -79,6 +83,8 @@ class Writers:
     def leave(self, host: Host) -> list[Pack]:
         """Forget a lost host. Return the packs that it was writing, which are now sealed."""
         self._writing.pop(host, None)
+        if host in self._ring:
+            self._ring.remove(host)
         orphans = [n for n, (writer, _) in self._unsealed.items() if writer is host]
         for number in orphans:
             del self._unsealed[number]
@@ -93,6 +99,7 @@ class Writers:
             writing.due |= writing.partner is host
 
     def join(self, newcomer: Host) -> None:
+        bisect.insort(self._ring, newcomer, key=_rank)
         for host, writing in self._writing.items():
             machine = host.member.machine
             writing.due |= writing.partner.member.machine == machine != newcomer.member.machine
@@ -112,14 +119,19 @@ class Writers:
                 self.prepare(host, now)
 
     def _choose_partner(self, host: Host, now: float) -> Host | None:
-        name, machine = host.member.name, host.member.machine
-        return min(
-            (h for h in self._copies.hosts.values() if h is not host and not h.member.draining),
-            key=lambda other: (
-                max(now, self._shunned.get((name, other.member.name), 0.0)),
-                other.member.machine == machine,
-                other.low_on_space,
-                (other.rank - host.rank) % 2**32,
-            ),
-            default=None,
-        )
+        """Return the first on the ring after `host` with the fewest drawbacks."""
+        name, machine, ring = host.member.name, host.member.machine, self._ring
+        ideal = now, len(self._copies.machines) == 1, False
+        best, fewest = None, None
+        start = bisect.bisect_left(ring, host.rank, key=_rank)
+        for index in range(start - len(ring), start):
+            other = ring[index]
+            if other is host or other.member.draining:
+                continue
+            shunned = max(now, self._shunned.get((name, other.member.name), 0.0))
+            drawbacks = shunned, other.member.machine == machine, other.low_on_space
+            if drawbacks == ideal:
+                return other
+            if fewest is None or drawbacks < fewest:
+                best, fewest = other, drawbacks
+        return best
