@@ -1,10 +1,13 @@
-"""The scripts in the README and the guide run, and give the sequential result."""
+"""The scripts in the docs give the sequential result, and their commands exist."""
 
 import re
+import shlex
 from pathlib import Path
 
 import pytest
 
+from tessel.cli.app import parse
+from tessel.launch.hosts import read_hosts
 from tests.support.scripts import ORACLE, PYTHON
 
 ROOT = Path(__file__).parents[1]
@@ -21,3 +24,24 @@ def test_the_first_script_on_a_page_prints_what_plain_python_does(page, tmp_path
     expected, actual = outcomes
     assert float(expected.stdout)
     assert (actual.status, actual.stdout) == (0, expected.stdout), actual
+
+
+def test_every_command_in_a_shell_block_is_understood(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    pages = "".join(page.read_text() for page in [ROOT / "README.md", *ROOT.glob("docs/*.md")])
+    blocks = "".join(re.findall(r"```sh\n(.*?)```", pages, re.DOTALL))
+    commands = [
+        shlex.split(line, comments=True) for line in re.findall(r"(?m)^tessel (.*)", blocks)
+    ]
+    assert len(commands) > 10
+    for words in commands:
+        for script in (Path(word) for word in words if word.endswith(".py")):
+            script.parent.mkdir(exist_ok=True)
+            script.touch()
+        parse([words[0], "--cluster=basin", *words[1:]])  # It exits if they are wrong.
+
+
+def test_the_example_hosts_file_is_understood(tmp_path):
+    text = re.search(r"# hosts:.*?(?=```)", (ROOT / "docs/cluster.md").read_text(), re.DOTALL)[0]
+    (tmp_path / "hosts").write_text(text)
+    assert [machine.slots for machine in read_hosts(tmp_path / "hosts")] == [64, *[0] * 17, 4]

@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from tessel.launch import plans
 from tessel.launch.hosts import Machine, read_hosts
 from tessel.launch.plans import Wishes, plan
+from tessel.launch.slurm import SlurmLauncher
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, Settings
 
 
@@ -76,3 +78,15 @@ def test_nodes_are_spread_evenly_and_share_all_of_a_machines_slots(tmp_path):
     assert [node.machine for node in plan(cluster, Wishes(hosts=hosts)).nodes] == list("aabc")
     more = plan(cluster, Wishes(hosts=hosts, nodes=7))
     assert [node.machine for node in more.nodes] == list("aabcbca")
+
+
+def test_members_that_crowded_into_a_small_allocation_spread_out_again(tmp_path, monkeypatch):
+    cluster = Cluster(tmp_path / "cluster")
+    monkeypatch.setattr(SlurmLauncher, "check_free", lambda self: None)
+    placed = []
+    for job, names in enumerate(["abcd", "c", "cdef"]):
+        granted = str(job), [Machine(name) for name in names]
+        monkeypatch.setattr(plans, "allocation", lambda granted=granted: granted)
+        cluster.save(plan(cluster, Wishes(slurm=True, tls=False)))
+        placed.append("".join(node.machine for node in cluster.settings().nodes))
+    assert placed == ["abcd", "cccc", "cdef"]

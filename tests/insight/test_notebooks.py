@@ -231,14 +231,15 @@ def test_the_cell_that_imports_tessel_sees_values(tmp_path):
 def test_why_names_the_cell_and_shows_its_line(notebook):
     def worst():
         limits = json.loads(tessel("why", "--json"))["insight"]["limits"]
-        return limits and limits[0]["site"].startswith("In[") and limits[0]
+        is_named = limits and limits[0]["site"].startswith("In[")
+        return is_named and limits[0]["cause"] == "sync_in_loop" and limits[0]
 
     notebook.run("square(1)")
     request = notebook.start("while True:\n    int(task(lambda: time.sleep(0.05) or 1)())")
     limit = wait_until(worst, "a finding")
     notebook.manager.interrupt_kernel()
     assert "tessel/script" not in notebook.finish(request).traceback
-    assert (limit["cause"], limit["site"][-2:]) == ("sync_in_loop", ":2")
+    assert limit["site"].endswith("]:2")
     assert limit["source"].startswith("int(task(")
 
 

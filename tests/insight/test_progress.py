@@ -13,6 +13,7 @@ import termios
 import pyte
 import pytest
 
+from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, wait_until
 from tests.support.scripts import EMBEDDED, PYTHON, write_files
 
@@ -86,6 +87,14 @@ def test_a_script_is_quiet_if_it_is_short_or_told_to_be(tmp_path):
         assert by_option.finish().stderr == by_variable.finish().stderr == ""
 
 
+def test_a_script_says_that_it_waits_for_a_cluster_which_is_down(tmp_path):
+    write_files(tmp_path, {"script.py": SCRIPT})
+    with running_cluster(tmp_path / "cluster") as cluster:
+        cluster.down()
+        with cluster.runner.start(tmp_path) as running:
+            running.wait_for(lambda: "waiting for the cluster" in running.stderr, "the notice")
+
+
 def test_an_unknown_style_is_refused(tmp_path):
     write_files(tmp_path, {"script.py": SCRIPT})
     outcome = PYTHON.run(tmp_path, env={"TESSEL_PROGRESS": "loud"})
@@ -97,10 +106,12 @@ class Terminal:
     def __init__(self, descriptor):
         self.screen = pyte.HistoryScreen(COLUMNS, ROWS, history=1000)
         self._stream, self._descriptor = pyte.ByteStream(self.screen), descriptor
+        self._poll = select.poll()
+        self._poll.register(descriptor, select.POLLIN)
 
     def lines(self):
         """All that has been shown, with what has scrolled away."""
-        while select.select([self._descriptor], [], [], 0)[0]:
+        while self._poll.poll(0):
             self._stream.feed(os.read(self._descriptor, 65536))
         gone = ("".join(row[x].data for x in range(COLUMNS)) for row in self.screen.history.top)
         return [line.rstrip() for line in (*gone, *self.screen.display)]

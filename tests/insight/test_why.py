@@ -15,7 +15,7 @@ from tests.support.commands import TESSEL, Command, tessel
 from tests.support.scripts import EMBEDDED, write_files
 
 PRELUDE = """\
-import itertools, os, time
+import itertools, os, pathlib, time
 import numpy as np
 import tessel
 from tessel import Accumulate, ReadWrite, task
@@ -203,9 +203,10 @@ def test_the_text_has_the_line_and_the_remedy(tmp_path):
     assert "The job is stopped" in tessel("why", "script.py")
 
 
-def test_a_busy_job_is_held_back_only_once_another_shares_the_nodes(tmp_path):
+@pytest.mark.parametrize(("nodes", "slots"), [(2, 2), (4, 1)])
+def test_a_busy_job_is_held_back_only_once_another_shares_the_nodes(tmp_path, nodes, slots):
     with (
-        running_cluster(tmp_path / "cluster") as cluster,
+        running_cluster(tmp_path / "cluster", nodes, slots) as cluster,
         start(cluster.runner, tmp_path / "first", BUSY) as first,
     ):
         first.wait_for(lambda: "4 running" in first.stderr, "the first job to be busy")
@@ -295,7 +296,7 @@ def test_an_input_that_is_made_again_is_named(tmp_path):
         @task
         def field(folder):
             time.sleep(600 * os.path.exists(f"{folder}/second"))
-            return np.ones(1000)
+            return np.ones(500_000)
 
         data = field(os.getcwd())  # here
         work(0, data)
@@ -303,9 +304,12 @@ def test_an_input_that_is_made_again_is_named(tmp_path):
             tessel.barrier()
             work(0, data)
         else:
+            tessel.barrier()
             del data
-            for _ in range(3):  # Long enough for the ledger to record that it was freed.
-                tessel.sync(work(0))
+            home = pathlib.Path(os.environ["TESSEL_HOME"])
+            # Its own files, named PACK.OFFSET, go only once the ledger has recorded that.
+            while list(home.glob("jobs/*/data/node*/packs-*/*/*.[0-9]*")):
+                tessel.sync(work(0.05))
             raise KeyboardInterrupt
     """
     with start(EMBEDDED, tmp_path, body) as first:

@@ -5,7 +5,7 @@ What is not asked for stays as it was. Nodes are added but never dropped, since 
 
 import itertools
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -19,7 +19,6 @@ from tessel.wire.cluster import (
     LOOPBACK,
     Cluster,
     ClusterError,
-    HeadPlan,
     LauncherName,
     NodePlan,
     Settings,
@@ -62,7 +61,7 @@ def plan(cluster: Cluster, wishes: Wishes) -> Settings:
     if old is not None and kind == "slurm":
         SlurmLauncher(cluster).check_free()
     settings = old or _new_settings(cluster, kind, machines, wishes)
-    if kind == "slurm":
+    if kind == "slurm" and job != settings.allocation:
         settings = _move(replace(settings, allocation=job), machines)
     return replace(settings, nodes=_plan_nodes(settings, machines, wishes))
 
@@ -123,20 +122,20 @@ def _new_settings(
 
 
 def _move(settings: Settings, machines: list[Machine]) -> Settings:
-    """Give each member whose machine has gone to the machine that has the fewest of its kind."""
+    """Spread the members evenly over a new allocation. Those that can stay where they were do."""
     moved: dict[str, str] = {}
     for plans in settings.heads, settings.nodes:
-        load = _load(machines, plans)
-        homeless = [one.name for one in plans if one.machine not in load]
+        load = dict.fromkeys((machine.name for machine in machines), 0)
+        homeless = []
+        for one in plans:
+            if one.machine in load and load[one.machine] < max(1, len(plans) // len(machines)):
+                load[one.machine] += 1
+            else:
+                homeless.append(one.name)
         moved |= dict(zip(homeless, _emptiest(load), strict=False))
     heads = [replace(one, machine=moved.get(one.name, one.machine)) for one in settings.heads]
     nodes = [replace(one, machine=moved.get(one.name, one.machine)) for one in settings.nodes]
     return replace(settings, heads=heads, nodes=nodes)
-
-
-def _load(machines: list[Machine], plans: Sequence[HeadPlan | NodePlan]) -> dict[str, int]:
-    counts = Counter(one.machine for one in plans)
-    return {machine.name: counts[machine.name] for machine in machines}
 
 
 def _emptiest(load: dict[str, int]) -> Iterator[str]:
@@ -153,7 +152,8 @@ def _plan_nodes(settings: Settings, machines: list[Machine], wishes: Wishes) -> 
             if wishes.nodes >= FEWEST_NODES
             else f"a cluster needs {FEWEST_NODES} nodes or more, since each output is kept on two"
         )
-    load = _load(machines, nodes)
+    counts = Counter(node.machine for node in nodes)
+    load = {machine.name: counts[machine.name] for machine in machines}
     taken = settings.members
     names = (name for i in itertools.count() if (name := f"node{i}") not in taken)
     model = nodes[0] if nodes else NodePlan("", LOOPBACK if settings.launcher == "local" else "")

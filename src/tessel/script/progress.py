@@ -49,6 +49,9 @@ class Progress:
             self._descriptor = os.dup(2)
             if style == "auto" and status_line.can_show(2):
                 self._line = status_line.StatusLine(self._descriptor)
+        self._silence = ""  # What to say if a named cluster is slow to answer.
+        if options.cluster and self._descriptor is not None:
+            self._silence = f"waiting for the cluster {options.cluster}; see `tessel status`"
         if options.trace or options.graph:
             link.observe(Recording(str(options.trace or ""), str(options.graph or "")))
         link.on_snapshot, link.on_wait = self._on_snapshot, self._on_wait
@@ -71,7 +74,7 @@ class Progress:
                 for line in summarize(self.latest, time.perf_counter() - self._started):
                     self._say(line)
                 if not finished and self.latest.done:
-                    self._say("the done tasks are kept, and the same command resumes the job")
+                    self._say("the same command resumes the job, and `tessel discard` removes it")
 
     def _begin_cell(self) -> None:
         """Each cell gets progress of its own, as a script would."""
@@ -125,6 +128,9 @@ class Progress:
             if self._shell and self.latest:
                 self._introduce_cells(self.latest)
             seconds = time.perf_counter() - self._started
+            if self._silence and self.latest is None and seconds >= _FIRST_LOG_SECONDS:
+                self._say(self._silence)
+                self._silence = ""
             is_due = seconds >= _QUIET_SECONDS or str in map(type, list(self._news))
             if is_due and self.latest is not shown:
                 shown = self.latest

@@ -100,19 +100,18 @@ class Observer:
         master, losses, pace = self._master, self._losses, self._pace
         losses.review()
         pace.update()
-        hosts, placement = master.copies.hosts, master.dispatcher.placement
         lost, master.roster.lost = sorted(set(master.roster.lost)), []
         failures, self._failures = self._failures, []
         insight = Insight(
             seconds=losses.seconds,
             slots=losses.slots,
-            busy_slots=min(placement.load, placement.cores),
+            busy_slots=losses.busy_slots,
             rate=pace.rate,
             seconds_left=pace.seconds_left,
             ideal_seconds=losses.ideal_seconds + pace.underway_seconds / max(1, losses.slots),
             activity=losses.doing.activity,
             window_used=min(max(master.window_used, 0.0), 1.0),
-            stored_bytes=sum(host.stored_bytes for host in hosts.values()),
+            stored_bytes=sum(host.stored_bytes for host in master.copies.hosts.values()),
             packs=len(master.copies.packs),
             short_packs=self._count_short_packs(),
             limits=losses.limits(pace.chain, pace.chain_share),

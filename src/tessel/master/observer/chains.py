@@ -41,10 +41,20 @@ def gathers(graph: Graph, task: int) -> bool:
     )
 
 
+def foremost(master: Master) -> int:
+    """Return the oldest task under way, or 0. A chain's link comes before a side branch of it."""
+    graph, tasks = master.graph, _under_way(master)
+    strands = [graph.tasks.strand[task] or task for task in tasks]
+    for task, strand in zip(tasks, strands, strict=True):
+        if strand == strands[0] and len(list(_following(graph, task))) > MIN_LINKS:
+            return task
+    return tasks[0] if tasks else 0
+
+
 def slowest(master: Master) -> tuple[float, int]:
     """Return the seconds that the slowest chain under way still needs, and its present task."""
     graph, estimates = master.graph, master.dispatcher.estimates
-    tasks = [unit.tasks[0] for unit in islice(master.dispatcher.units.values(), _SAMPLED_UNITS)]
+    tasks = _under_way(master)
     if (oldest := graph.settled()) < graph.count:
         tasks.append(oldest)
     worst = 0.0, 0
@@ -54,6 +64,10 @@ def slowest(master: Master) -> tuple[float, int]:
             known = sum(estimates.seconds[kind] for kind in kinds if estimates.samples[kind])
             worst = max(worst, (left * known / max(1, len(kinds)), task))
     return worst
+
+
+def _under_way(master: Master) -> list[int]:
+    return [unit.tasks[0] for unit in islice(master.dispatcher.units.values(), _SAMPLED_UNITS)]
 
 
 def _following(graph: Graph, task: int) -> Iterator[int]:

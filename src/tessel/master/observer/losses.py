@@ -22,7 +22,8 @@ from tessel.wire.insight import Cell, Doing, Limit
 from tessel.wire.work import LARGE_BYTES
 
 HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
-MEMORY_SECONDS = 30.0  #: How fast "lately" forgets.
+_MEMORY_SECONDS = 30.0  # How fast "lately" forgets.
+_WAITING_SECONDS = 5.0
 _SHORT_SECONDS = 0.002
 _BUSY_CALLS_A_SECOND = 5000  # A script that submits this many does little else.
 _SLOWEST_BYTES_A_SECOND = 10e6  # A longer delay than this explains is not a transfer's.
@@ -48,6 +49,12 @@ class Losses:
         self._recent_seconds = 0.0
         self._unusable: tuple[Cause, int] = Cause.START, 0  # Why, and how many slots.
         self._submitted, self._submits_fast = 1, False
+        self._waited = self._waiting_slots = 0.0  # For other jobs: since the review, and lately.
+
+    @property
+    def busy_slots(self) -> int:
+        placement = self._master.dispatcher.placement
+        return max(0, round(min(placement.load, placement.cores) - self._waiting_slots))
 
     def review(self) -> None:
         """Look at all nodes, and let the recent past fade. Call about once a second."""
@@ -62,7 +69,10 @@ class Losses:
         seconds, self._reviewed_at = now - self._reviewed_at, now
         calls, self._submitted = self._graph.count - self._submitted, self._graph.count
         self._submits_fast = calls > _BUSY_CALLS_A_SECOND * seconds
-        fading = math.exp(-seconds / MEMORY_SECONDS)
+        kept = math.exp(-seconds / _WAITING_SECONDS)
+        self._waiting_slots = self._waiting_slots * kept + self._waited / _WAITING_SECONDS
+        self._waited = 0.0
+        fading = math.exp(-seconds / _MEMORY_SECONDS)
         self._recent_seconds *= fading
         for blame in self._recent:
             self._recent[blame] *= fading
@@ -102,6 +112,11 @@ class Losses:
             transfer = min(span.delay, fetched / _SLOWEST_BYTES_A_SECOND)
             self._charge(self._blame(Cause.TRANSFER, task), transfer * share)
         handling, delay = outcome.busy_seconds - running, span.delay - transfer
+        if unit.host and unit.host.claim < unit.host.member.cores and not span.is_first:
+            # A share is rounded up to whole cores, so a unit may wait for another job's to end.
+            self._charge(_FAIR_SHARE, delay * share)
+            self._waited += delay * unit.cores
+            delay = 0.0
         if span.is_first:
             self._charge((Cause.START, "", ""), (handling + delay) * share)
         elif fetched + sum([extent.size for extent in unit.extents]) >= LARGE_BYTES:
@@ -160,8 +175,7 @@ class Losses:
             return self._blame(Cause.REMAKING, next(iter(lineage.revived)))
         if graph.count == 1:
             return Cause.SCRIPT, "", ""
-        oldest = next(iter(self._master.dispatcher.units.values()), None)
-        task = oldest.tasks[0] if oldest else min(graph.settled(), graph.count - 1)
+        task = chains.foremost(self._master) or min(graph.settled(), graph.count - 1)
         if graph.ready_count:
             if self._master.dispatcher.space.tight:
                 return Cause.DISKS, "", ""
