@@ -29,7 +29,7 @@ class Readers:
 
     def __init__(self, roots: int) -> None:
         self._roots = roots  # How many holders it normally has.
-        self._order: list[Host] = []
+        self._order: list[Host | None] = []
         self._places: dict[Host, int] = {}
 
     @property
@@ -43,6 +43,9 @@ class Readers:
             self._order.append(host)
         return self._places[host]
 
+    def remove(self, host: Host) -> None:
+        self._order[self._places.pop(host)] = None
+
     def routes(self, place: int, holders: list[Address]) -> list[list[Address]]:
         """Return whom the reader at `place` should ask for each lane, best first."""
         return [self._route(place, lane, holders) for lane in range(_LANES)]
@@ -54,6 +57,6 @@ class Readers:
             if sender < self._roots:
                 return [*route, holders[sender % len(holders)]]
             place = sender - self._roots
-            if self._order[place].alive:
-                route.append(self._order[place].member.address)
+            if (relay := self._order[place]) and relay.alive:
+                route.append(relay.member.address)
         return route
