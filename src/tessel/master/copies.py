@@ -184,6 +184,8 @@ class Copies:
             pack = self.packs.get(self._extents.pack[extent])
             for host in idle.intersection(readers.hosts).difference(pack.hosts() if pack else ()):
                 readers.remove(host)
+                if pack:
+                    pack.visitors[host] = None
                 self._to_free[host].extents.append(self._extents[extent])
         self._send_frees()  # Now, or they could follow a Hold.
 
