@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 
 from tessel.node.node import Node
+from tessel.node.room import Room
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Cause, Returned, ToNode
 from tessel.wire.work import Body, Corrupt, Finished, Outcome
@@ -57,7 +58,7 @@ class NodeProcess(Process):
         return self.pools[-1]
 
     def room(self, stored_bytes):
-        return -1 if self.drive.full else self.world.store_bytes - stored_bytes
+        return Room(-1 if self.drive.full else self.world.store_bytes - stored_bytes)
 
 
 class Workers:

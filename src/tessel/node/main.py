@@ -13,12 +13,14 @@ from functools import partial
 from pathlib import Path
 
 from tessel.node.node import Node
+from tessel.node.room import Room
 from tessel.node.session import Session
 from tessel.node.workers import WorkerPool
-from tessel.store.disk import Disk, sync_path
+from tessel.store.disk import Disk
 from tessel.store.peers import Peers
 from tessel.wire.cluster import Cluster
 from tessel.wire.connection import Connection, listen
+from tessel.wire.durable import sync_path
 from tessel.wire.framing import ProtocolError
 from tessel.wire.head_client import HeadClient
 from tessel.wire.heads import Member
@@ -68,13 +70,15 @@ class DataDirectory:
     def after(self, seconds: float, action: Callable[[], None]) -> object:
         return asyncio.get_running_loop().call_later(seconds, action)
 
-    def room(self, stored_bytes: int) -> int:
+    def room(self, stored_bytes: int) -> Room:
         """The reserve is for each job's oldest task, for tasks that free space, and for repair."""
         disk = shutil.disk_usage(self._packs)
-        room = disk.free - min(disk.total // _RESERVE_PARTS, _MAX_RESERVE_BYTES)
+        reserve = min(disk.total // _RESERVE_PARTS, _MAX_RESERVE_BYTES)
+        room = disk.free - reserve
         if self._limit:
-            return min(room, self._limit - self._limit // _RESERVE_PARTS - stored_bytes)
-        return room
+            room = min(room, self._limit - self._limit // _RESERVE_PARTS - stored_bytes)
+            reserve = min(reserve, self._limit // _RESERVE_PARTS)
+        return Room(room, disk.free, reserve)
 
 
 def run_node(

@@ -2,11 +2,13 @@
 
 import logging
 from collections.abc import Callable, Iterable
+from dataclasses import replace
 from functools import partial
 from typing import Protocol
 
 from tessel.node.cores import Cores
 from tessel.node.job import JobData
+from tessel.node.room import Room
 from tessel.node.session import Line, Session, Workers
 from tessel.store.disk import Disk
 from tessel.store.transfer import Network
@@ -15,6 +17,8 @@ from tessel.wire.framing import ProtocolError
 from tessel.wire.heads import Member, NodeStatus
 from tessel.wire.nodes import pack_epoch
 from tessel.wire.work import LARGE_BYTES
+
+_LAST_ROOM = "the last of the disk is kept for other jobs"
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +30,7 @@ class Machine(Protocol):
     def open_disk(self, job: str) -> Disk: ...
     def make_workers(self, session: Session) -> Workers: ...
     def after(self, seconds: float, action: Callable[[], None]) -> object: ...
-    def room(self, stored_bytes: int) -> int: ...
+    def room(self, stored_bytes: int) -> Room: ...
 
 
 class Node:
@@ -39,6 +43,7 @@ class Node:
         self._sessions: dict[Line, Session] = {}
         self._caretakers: dict[Line, JobData] = {}
         self._sent_bytes = 0  # By jobs that have finished.
+        self._room = Room()
         self._now = 0.0
         for job in machine.stored_jobs():
             self._data(job)
@@ -55,6 +60,8 @@ class Node:
                 del self._sessions[line]
                 session.end()
                 self._discard(session.data.id, line.close)
+            elif isinstance(message, wire.Run) and self._refuses(session.data):
+                line.send(wire.Returned(message.unit, wire.Cause.FULL, _LAST_ROOM))
             else:
                 session.on_message(message)
         elif line in self._caretakers and isinstance(message, wire.Hold):
@@ -92,9 +99,6 @@ class Node:
         jobs = {job: data.shelf.stored_bytes for job, data in self._jobs.items()}
         return NodeStatus(needed, sent, self._cores.busy_cores, jobs)
 
-    def _stored_bytes(self) -> int:
-        return sum(data.shelf.stored_bytes for data in self._jobs.values())
-
     def _data(self, job: str) -> JobData | None:
         """Return None if the job has finished, or if there isn't even room for its folder."""
         if job not in self._jobs and job not in self._finished:
@@ -108,7 +112,7 @@ class Node:
 
     def _serve_peer(self, line: Line, message: wire.Read | wire.Keep) -> None:
         answer, data = partial(_reply, line, message.request), self._data(message.job)
-        if data is None:
+        if data is None or (isinstance(message, wire.Keep) and self._refuses(data)):
             answer(None)
         elif isinstance(message, wire.Read):
             data.transfers.serve(message, answer)
@@ -152,9 +156,18 @@ class Node:
             self._report([self._sessions[line]])
 
     def _report(self, sessions: Iterable[Session]) -> None:
-        room = self._machine.room(self._stored_bytes())
+        self._measure_room()
         for session in sessions:
-            session.report(room)
+            session.report(self._room.left_for(session.data.shelf.stored_bytes))
+
+    def _refuses(self, data: JobData) -> bool:
+        if self._room.common < self._room.reserve:  # The last tick's figure may be too old.
+            self._measure_room()
+        return self._room.refuses(data.shelf.stored_bytes)
+
+    def _measure_room(self) -> None:
+        sizes = [data.shelf.stored_bytes for data in self._jobs.values()]
+        self._room = replace(self._machine.room(sum(sizes)), most_stored=max(sizes, default=0))
 
     def _disconnect(self, data: JobData) -> None:
         lines = [line for line, session in self._sessions.items() if session.data is data]

@@ -1,0 +1,40 @@
+"""One job's use of the disks does not stop another job."""
+
+from tests.promises.test_limits import cramped  # noqa: F401
+from tests.support.scripts import write_files
+
+HOG = """
+    import numpy as np, tessel
+
+    @tessel.task
+    def make(number):
+        return np.full(125_000, number)
+
+    arrays = [make(number) for number in range(500)]
+    tessel.barrier()
+"""
+
+MODEST = """
+    import time
+    from pathlib import Path
+    import numpy as np, tessel
+
+    @tessel.task
+    def meet(folder, name, other):
+        Path(folder, name).touch()
+        while not Path(folder, other).exists():
+            time.sleep(0.02)
+        return np.full(25_000, ord(name))
+
+    folder = str(Path.cwd())
+    print([int(a[0]) for a in tessel.sync([meet(folder, "a", "b"), meet(folder, "b", "a")])])
+"""
+
+
+def test_a_job_that_fills_the_disks_does_not_stop_another(cramped, tmp_path):  # noqa: F811
+    write_files(tmp_path / "hog", {"script.py": HOG})
+    write_files(tmp_path / "modest", {"script.py": MODEST})
+    hog = cramped.run(tmp_path / "hog")
+    assert hog.status == 1 and "disks are full" in hog.stderr, str(hog)
+    modest = cramped.run(tmp_path / "modest")
+    assert modest.stdout == "[97, 98]\n", str(modest)
