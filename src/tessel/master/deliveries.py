@@ -5,7 +5,7 @@ disk, where the script maps them.
 """
 
 import heapq
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -118,11 +118,27 @@ class Deliveries:
                 self._look_ahead(request, index)
                 return False
             values.append(value)
+            if index == last:
+                values += self._take_ahead(fetch.ahead)
             if len(values) >= _MESSAGE_VALUES or index == last or type(value) is Report:
                 self._send(Values(fetch.request, request.sent, values))
                 request.sent += len(values)
                 values = request.values = []
         return True
+
+    def _take_ahead(self, wanted: list[int]) -> Iterator[bytes]:
+        state, versions, cache = (
+            self._graph.tasks.state,
+            self._graph.versions,
+            self._graph.extents.cache,
+        )
+        for version in wanted:
+            data, start = cache.get(versions.extent[version]), versions.start[version]
+            done = state[versions.producer[version]] == DONE
+            if data is None or not done or not versions.references[version]:
+                return
+            versions.references[version] += 1  # For good, as in `fetch`.
+            yield data[start : start + versions.size[version]]
 
     def _value(self, version: int, request: _Request) -> bytes | Region | Report | int | None:
         graph, fetch = self._graph, request.fetch

@@ -17,6 +17,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
+from tessel.script.lookahead import Lookahead
 from tessel.store.parts import Buffer, make_part, read_private
 from tessel.wire import script as wire
 from tessel.wire.framing import Channel, Message
@@ -94,6 +95,7 @@ class Link:
         self._summary: Summary | None = None
         self._stopped: str | None = None
         self._values: dict[int, list[bytes | Region | Report | int]] = {}
+        self._lookahead = Lookahead()
         self._pieces: dict[int, list[bytes]] = {}
         self._answered: set[int] = set()
         self._changed = threading.Condition()
@@ -166,10 +168,18 @@ class Link:
         With `partial`, outputs of the very task that raised give what it left in them. Until the
         first `submit`, a version that an earlier run of the job fetched can be fetched again.
         """
+        ahead: list[int] = []
+        if len(versions) == 1:
+            if (value := self._lookahead.take(versions[0])) is not None:
+                return [value]
+            ahead = self._lookahead.guess(versions[0], self.next_ticket)
         request = next(self._requests)
         values = self._values[request] = [b""] * len(versions)
         try:
-            self._ask(wire.Fetch(request, versions, partial), request)
+            self._ask(wire.Fetch(request, versions, partial, ahead), request)
+            if ahead:
+                self._lookahead.keep(dict(zip(ahead, cast(list[bytes], values[1:]), strict=False)))
+                del values[1:]
             if set(map(type, values)) <= {bytes}:
                 return cast(list[Value], values)
             reports = {value.ticket: value for value in values if isinstance(value, Report)}

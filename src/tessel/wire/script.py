@@ -1,5 +1,7 @@
 """The conversation between a script's process and its master."""
 
+import msgspec
+
 from tessel.wire.framing import Message, Record
 from tessel.wire.insight import Observe, Snapshot
 from tessel.wire.work import Define, Part, Setup
@@ -43,6 +45,8 @@ class Fetch(Message):
     request: int
     versions: list[int]
     partial: bool  #: Give what a task that raised left in its outputs, not its failure.
+    #: The answer goes on with these, as far as they are done and the master has their bytes.
+    ahead: list[int] = msgspec.field(default_factory=list)
 
 
 class Release(Message):
