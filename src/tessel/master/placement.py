@@ -45,12 +45,16 @@ class Placement:
         self._idle: dict[Host, None] = {}  # Those that could start it now.
         self._queueing: dict[Host, None] = {}  # Those with more than they can run.
         self._shares: dict[Host, int] = {}
+        # For each claim that only some hosts can meet: those hosts, and the roomy ones among them.
+        self._large: dict[tuple[int, int], tuple[set[Host], dict[Host, None]] | None] = {}
         self._next_rebalance = 0.0
         self._unit_seconds = _QUEUE_SECONDS  # A running mean.
 
     def update(self, host: Host, usable: bool) -> None:
         """Call whenever a host's share or health may have changed."""
         self.cores -= self._shares.pop(host, 0)
+        if usable != (host in self.usable):
+            self._large.clear()
         if usable:
             self.usable[host], self._shares[host] = None, host.share
             self.cores += host.share
@@ -67,6 +71,10 @@ class Placement:
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
+        for large, roomy in filter(None, self._large.values()):
+            roomy.pop(host, None)
+            if host in large and host in self.roomy:
+                roomy[host] = None
         if host.load > (host.share if usable else 0):
             self._queueing[host] = None
         else:
@@ -82,14 +90,13 @@ class Placement:
 
     def fitting(self, kind: Kind) -> dict[Host, None]:
         """Return the hosts with room that are large enough for a task, if any host is."""
-        if kind.cores == 1 and not kind.memory:
-            return self.roomy
-        large = {
-            host: None
-            for host in self.usable
-            if host.member.cores >= kind.cores and host.member.memory >= kind.memory
-        }
-        return {host: None for host in self.roomy if host in large} if large else self.roomy
+        claim = kind.cores, kind.memory
+        if claim not in self._large:
+            large = {host for host in self.usable if not describe_shortfall(kind, host)}
+            roomy = {host: None for host in self.roomy if host in large}
+            self._large[claim] = (large, roomy) if 0 < len(large) < len(self.usable) else None
+        found = self._large[claim]
+        return found[1] if found else self.roomy
 
     def choose(
         self, allowed: dict[Host, None], near: Iterable[Host], size: int, seconds: float

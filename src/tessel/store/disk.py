@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+from tessel.store.holes import Holes
 from tessel.store.layout import PAGE_BYTES, pages
 from tessel.store.parts import checksum_all
 from tessel.wire.connection import pulse
@@ -22,6 +23,7 @@ from tessel.wire.work import LARGE_BYTES
 T = TypeVar("T")
 
 _PUNCH_HOLE_KEEP_SIZE = 3
+_ZEROS = bytes(16 * PAGE_BYTES)
 _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 # Apart, so that checking a restarted node's whole disk never holds up a commit.
@@ -38,6 +40,16 @@ def sync_path(path: str | Path) -> None:
             os.close(descriptor)
 
 
+def _grow_for_tiny(descriptor: int, offset: int, size: int) -> None:
+    """Grow a log ahead of need: a sync that changes neither its size nor its blocks is quicker."""
+    end = os.fstat(descriptor).st_size
+    if 0 < end == offset:
+        with contextlib.suppress(OSError):  # There may still be room for the extent itself.
+            os.pwrite(descriptor, _ZEROS, end)
+    elif end < offset + size:
+        os.ftruncate(descriptor, (offset // PAGE_BYTES + 1) * PAGE_BYTES)
+
+
 class Disk:
     """Slow work runs on threads, and calls back on the event loop."""
 
@@ -45,6 +57,7 @@ class Disk:
         folder.mkdir(mode=0o700, exist_ok=True)
         self._folder = str(folder)
         self._named: set[str] = set()  # Logs whose names are known to be durable.
+        self._holes = Holes(self.punch)
 
     def packs(self) -> set[int]:
         stems = (name.partition(".")[0] for name in os.listdir(self._folder))
@@ -68,12 +81,12 @@ class Disk:
 
     def write(self, extent: Extent, position: int, data: bytes) -> None:
         pulse()
+        self.spare(extent)
         path, offset = self.locate(extent)
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
         try:
-            if extent.size < PAGE_BYTES and os.fstat(descriptor).st_size < offset + extent.size:
-                # A sync that changes neither a file's size nor its blocks skips the journal.
-                os.ftruncate(descriptor, (offset // PAGE_BYTES + 1) * PAGE_BYTES)
+            if extent.size < PAGE_BYTES:
+                _grow_for_tiny(descriptor, offset, extent.size)
             written = os.pwrite(descriptor, data, offset + position)
             while written < len(data):  # The next write says why this one fell short.
                 written += os.pwrite(descriptor, data[written:], offset + position + written)
@@ -109,6 +122,8 @@ class Disk:
             )
             return checksum_all(chunks) == extent.checksum
 
+        for extent in extents:
+            self.spare(extent)
         self._in_thread(_readers, lambda: list(filter(intact, extents)), done)
 
     def sync(self, extents: Iterable[Extent], done: Callable[[], None]) -> None:
@@ -132,6 +147,19 @@ class Disk:
 
     def erase_large(self, extent: Extent) -> None:
         self._unlink(self.locate(extent)[0])
+
+    def erase_small(self, extent: Extent) -> None:
+        """Have `reclaim` give back the extent's pages, which nothing else uses."""
+        self._holes.add(extent.pack, pages(extent))
+
+    def spare(self, extent: Extent) -> None:
+        """Keep the extent's pages from `reclaim`."""
+        if extent.size < LARGE_BYTES:
+            self._holes.spare(extent.pack, pages(extent))
+
+    def reclaim(self) -> None:
+        if self._holes.start_batch():
+            self._in_thread(_cleaner, self._holes.punch_batch, lambda _: None)
 
     def punch(self, pack: int, runs: Iterable[range]) -> None:
         """Give back runs of a log's pages. Without holes, they go when the pack does."""
@@ -199,5 +227,5 @@ class Disk:
         self, pool: ThreadPoolExecutor, work: Callable[[], T], done: Callable[[T], None]
     ) -> None:
         # An error, such as a failed fsync, reaches the loop's handler and ends the process.
-        future = asyncio.get_running_loop().run_in_executor(pool, work)
-        future.add_done_callback(lambda future: done(future.result()))
+        call = asyncio.get_running_loop().call_soon_threadsafe
+        pool.submit(work).add_done_callback(lambda ended: call(lambda: done(ended.result())))

@@ -6,10 +6,9 @@ one as somebody who knows their checksums asks for them.
 """
 
 from collections import Counter, defaultdict
-from itertools import groupby
 
 from tessel.store.disk import Disk
-from tessel.store.layout import PAGE_BYTES, pages
+from tessel.store.layout import PAGE_BYTES
 from tessel.wire.nodes import Extent
 from tessel.wire.work import LARGE_BYTES, Part
 
@@ -22,7 +21,6 @@ class Shelf:
         self._bytes = 0
         self._extents: defaultdict[int, set[Extent]] = defaultdict(set)
         self._sharers: defaultdict[int, Counter[int]] = defaultdict(Counter)  # By pack and page.
-        self._dead_pages: defaultdict[int, set[int]] = defaultdict(set)
 
     def __contains__(self, extent: Extent) -> bool:
         return extent in self._extents.get(extent.pack, ())
@@ -53,8 +51,7 @@ class Shelf:
         self._bytes += extent.size
         if extent.size < PAGE_BYTES:
             self._sharers[extent.pack][extent.offset // PAGE_BYTES] += 1
-        if extent.size < LARGE_BYTES and extent.pack in self._dead_pages:
-            self._dead_pages[extent.pack].difference_update(pages(extent))
+        self.disk.spare(extent)
 
     def doubt(self, extent: Extent) -> None:
         """Take an extent off the shelf, but leave its bytes to be checked again."""
@@ -70,7 +67,7 @@ class Shelf:
             extent.pack in self.inherited
             or extent.offset // PAGE_BYTES in self._sharers.get(extent.pack, ())
         ):
-            self._dead_pages[extent.pack].update(pages(extent))
+            self.disk.erase_small(extent)
 
     def account_for(self, pack: int, keep: set[Extent]) -> None:
         """Erase what an inherited pack holds besides `keep` and what is on the shelf."""
@@ -80,17 +77,13 @@ class Shelf:
     def drop(self, packs: list[int]) -> None:
         for pack in packs:
             self._bytes -= sum(extent.size for extent in self._extents.pop(pack, ()))
-            for table in self.inherited, self._sharers, self._dead_pages:
+            for table in self.inherited, self._sharers:
                 table.pop(pack, None)
         self.disk.drop(packs)
 
     def reclaim(self) -> None:
         """Give dead pages back to the file system. Batched, since neighbours tend to die too."""
-        while self._dead_pages:
-            pack, dead = self._dead_pages.popitem()
-            groups = groupby(enumerate(sorted(dead)), lambda pair: pair[1] - pair[0])
-            runs = ([page for _, page in group] for _, group in groups)
-            self.disk.punch(pack, [range(run[0], run[-1] + 1) for run in runs])
+        self.disk.reclaim()
 
     def _forget(self, extent: Extent) -> bool:
         if extent not in self:
