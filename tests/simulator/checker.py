@@ -86,6 +86,8 @@ class Checker:
             self._pieces = []
             for unit in batch.units:
                 self._recorded(unit)
+            for unit in batch.units:  # A batch counts whole or not at all.
+                self._check_inputs(unit)
             for number in batch.freed:
                 self._freed(number)
 
@@ -158,10 +160,6 @@ class Checker:
                 self._done[ticket] = fingerprint
             else:
                 self._failed.add(ticket)
-        for ticket in unit.tickets:
-            for version in self._run.program.calls[ticket].inputs:
-                producer = max((t for t in self._run.program.calls if t < version), default=0)
-                assert version < 0 or producer in self._done, "a task is done before its input"
         for ticket, end in zip(unit.tickets, unit.ends, strict=True):
             for version in range(ticket, end):  # What an earlier record stored is not this one's.
                 self._places.pop(version, None)
@@ -169,6 +167,12 @@ class Checker:
             self._places[version] = unit.first_extent + part
             if self._run.program.varies and version not in self._run.program.calls:
                 self._accept(version, value)
+
+    def _check_inputs(self, unit):
+        for ticket in unit.tickets:
+            for version in self._run.program.calls[ticket].inputs:
+                producer = max((t for t in self._run.program.calls if t < version), default=0)
+                assert version < 0 or producer in self._done, "a task is done before its input"
 
     def _accept(self, version, value):
         facts = [(version, value)]

@@ -99,16 +99,25 @@ class Peers:
         self._links = {}
         self._requests = itertools.count()
 
+    def tell(self, address, message):
+        if link := self._link(address):
+            link[0].send(message)
+
     def ask(self, address, message, answer):
-        if address not in self._links or self._links[address][0].closed:
-            end, answers = connect(self._process, address, Reply), {}
-            if end is None:
-                self._process.after(0.001, lambda: answer(None))
-                return
-            end.on_message = lambda reply: answers.pop(reply.request)(reply.data)
-            end.on_close = lambda: [waiting(None) for waiting in answers.values()]
-            self._links[address] = end, answers
-        end, answers = self._links[address]
+        if not (link := self._link(address)):
+            self._process.after(0.001, lambda: answer(None))
+            return
+        end, answers = link
         message.request = next(self._requests)
         answers[message.request] = answer
         end.send(message)
+
+    def _link(self, address):
+        if address not in self._links or self._links[address][0].closed:
+            end, answers = connect(self._process, address, Reply), {}
+            if end is None:
+                return None
+            end.on_message = lambda reply: answers.pop(reply.request)(reply.data)
+            end.on_close = lambda: [waiting(None) for waiting in answers.values()]
+            self._links[address] = end, answers
+        return self._links[address]

@@ -8,6 +8,7 @@ from tessel.node.node import Node
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Cause, Returned, ToNode
 from tessel.wire.work import Body, Corrupt, Finished, Outcome
+from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tests.simulator.clock import Process
 from tests.simulator.disks import SimulatedDisk
@@ -65,6 +66,7 @@ class Workers:
         self._process, self._session = process, session
         self._program = process.world.programs[session.attach.epoch]
         self.running = {}
+        self._fed = {}  # By unit.
 
     def define(self, definition):
         pass
@@ -72,6 +74,9 @@ class Workers:
     def start(self, unit, kind, work):
         self.running[unit] = self._run(unit, work)
         self._process.after(0.0001, partial(self._step, unit))
+
+    def feed(self, unit, feed):
+        self._fed.setdefault(unit, []).append(feed)
 
     def kill(self, unit):
         del self.running[unit]
@@ -91,13 +96,28 @@ class Workers:
                 del self.running[unit]
                 self._session.on_worker(unit, stop.value)
 
+    def _exchange(self, unit, lane, count):
+        for feed in lane.take_feeds(count):
+            self._session.on_feed(unit, feed)
+        while not lane.may_go_on(count):
+            if lane.given_up:
+                return False
+            yield 0.001
+            for feed in self._fed.pop(unit, ()):
+                lane.receive(feed)
+        return True
+
     def _run(self, unit, work):
         """Do what a worker does, yielding the time that passes."""
         world, body = self._process.world, msgspec.msgpack.decode(work.body, type=Body)
         inputs = Inputs(body, work.extents, {})
-        outputs = Outputs(str(self._process.drive.folder / "work"))
+        folder = str(self._process.drive.folder / "work")
+        lane = body.lane and LaneOutputs(folder, body, body.lane)
+        outputs, failed = lane or Outputs(folder), False
         values, seconds, handed_over, cut = {}, [], 0, False
         for index, (_, ticket, _, _, versions) in enumerate(body.calls):
+            if lane and not (yield from self._exchange(unit, lane, index)):
+                break
             call = self._program.calls[ticket]
             try:
                 values.update({v: bytes(inputs.read(v)) for v in versions if v not in values})
@@ -108,7 +128,7 @@ class Workers:
             if len(body.calls) > 1 and sum(seconds) + left > body.seconds:
                 left -= body.seconds - sum(seconds)
                 yield call.seconds - left
-                handed_over, cut = body.separable(index), True
+                handed_over, cut = (lane or body).separable(index), True
                 stored, parts = outputs.take(below=body.calls[handed_over][1])
                 continuing = index + 1 - handed_over
                 outcome = Outcome(handed_over, False, continuing, stored, seconds[:handed_over], 0)
@@ -124,12 +144,15 @@ class Workers:
             for version in range(ticket + 1, ticket + 1 + len(made)):
                 if version not in body.unstored:
                     outputs.add(version, [values[version]])
-            if cut or call.raises:
+            if (failed := call.raises) or cut:
                 break
-        for version in sorted({v for later in body.calls[index + 1 :] for v in later[4]}):
+        else:
+            if lane:
+                yield from self._exchange(unit, lane, len(seconds))
+        for version in sorted({v for later in body.calls[len(seconds) :] for v in later[4]}):
             if version in values and version in body.unstored:
                 outputs.add(version, [values[version]])
         stored, parts = outputs.take()
         del seconds[:handed_over]
-        outcome = Outcome(len(seconds), call.raises, 0, stored, seconds, 0, body.reports(stored))
+        outcome = Outcome(len(seconds), failed, 0, stored, seconds, 0, body.reports(stored))
         return Finished(outcome, parts)

@@ -105,3 +105,33 @@ def generate(random, length, variables):
             steps.append(("sync", random.sample(list(held.values()), min(len(held), 2))))
     steps.append(("sync", list(held.values())))
     return Program(steps, random.choice([500, 5000, 10**9]), varies=random.random() < 0.5)
+
+
+def generate_coupled(random, slots):
+    """Return a ring of members whose steps each read their neighbours' edges."""
+    width = random.choice([2, min(slots, 12), min(slots + 3, 12)])
+    seconds, raise_rate = random.choice([0.005, 0.1, 0.2]), random.choice([0, 0, 0.004])
+    steps, ticket, row = [], 1, [()] * width
+    sizes = random.choice(_SIZES), random.choice(_SIZES[:-2])  # A state, and its edge.
+    for number in range(min(60, 240 // width)):
+        made = []
+        for member in range(width):
+            edges = row[member - 1][1:] + row[(member + 1) % width][1:]
+            call = Call(
+                random.choice([0] * 40 + [1, 1, 2]),
+                b"%d" % number,
+                row[member][:1] + edges,
+                sizes if random.random() > 0.01 else tuple(random.choices(_SIZES, k=2)),
+                seconds * (20 if random.random() < 0.01 else random.uniform(0.8, 1.2)),
+                prints=random.random() < 0.05,
+                raises=random.random() < raise_rate,
+            )
+            steps.append(("call", call))
+            made.append((ticket + 1, ticket + 2))
+            ticket += 3
+        steps += [("drop", v) for pair in row for v in pair if random.random() > 0.03]
+        row = made
+        if random.random() < 0.03:
+            steps.append(("sync", list(random.choice(row))))
+    steps.append(("sync", [version for pair in row for version in pair]))
+    return Program(steps, random.choice([20_000, 10**9]), varies=random.random() < 0.5)

@@ -7,6 +7,7 @@ import pytest
 
 from tessel.master import commits
 from tessel.master.copies import Copies, Pack
+from tessel.master.crews import Crews
 from tessel.master.extents import Extents
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
@@ -25,6 +26,13 @@ from tests.simulator.world import World, simulate
 def test_the_promises_hold_through_random_faults(first):
     outcomes = [simulate(seed).outcome for seed in range(first, first + 10)]
     assert "finished" in outcomes
+
+
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_the_promises_hold_for_crews(first):
+    with mock.patch.object(Crews, "sent", autospec=True, side_effect=Crews.sent) as sent:
+        outcomes = [simulate(seed, coupled=True).outcome for seed in range(first, first + 10)]
+    assert "finished" in outcomes and sent.call_count >= 10
 
 
 def test_a_replaced_master_cannot_erase_a_later_run_from_a_node_that_lost_its_mark(tmp_path):

@@ -10,10 +10,10 @@ from unittest import mock
 
 import msgspec
 
-from tessel.master import copies, ledger, units, writers
+from tessel.master import copies, crews, lanes, ledger, units, writers
 from tessel.store import disk, layout, parts, shelf, transfer
 from tessel.wire.heads import Fenced
-from tessel.worker import storage
+from tessel.worker import lane, storage
 from tests.simulator import program as programs
 from tests.simulator.checker import Checker
 from tests.simulator.clock import Clock
@@ -28,7 +28,7 @@ _CALM_SECONDS = 600.0
 
 
 class World:
-    def __init__(self, seed, folder, nodes=None, faults=()):
+    def __init__(self, seed, folder, nodes=None, faults=(), coupled=False):
         self.random = random.Random(seed)
         self.folder, self.clock = Path(folder), Clock()
         count = nodes or self.random.choice([2, 3, 4, 6])
@@ -46,6 +46,8 @@ class World:
         self.program = programs.generate(
             self.random, length, self.random.choice([2, 8, 40]) + count
         )
+        if coupled:
+            self.program = programs.generate_coupled(self.random, count * self.cores)
         self.run = self.caretaker = None
         self.store_bytes = self.random.choice([50_000, 10**9, 10**9])
         self.faults = Faults(self, faults)
@@ -112,12 +114,13 @@ class World:
 
 
 @contextlib.contextmanager
-def scaled_down():
+def scaled_down(eager_crews=False):
     """Shrink the sizes and ages at which behaviour changes, so that short runs cross them all."""
     with contextlib.ExitStack() as stack:
         settings = [
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (disk, layout, parts, shelf)),
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, storage, copies)),
+            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (lane, lanes)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (ledger, "ENTRY_BYTES", 700),
             (units, "_MAX_TASKS", 7),
@@ -125,13 +128,18 @@ def scaled_down():
             (writers, "_MAX_SECONDS", 4.0),
             (copies, "THIRD_COPY_SECONDS", 10.0),
         ]
+        if eager_crews:  # At every chance, however badly they do.
+            eager = {"_SHORT_SECONDS": 9, "_BUSY_FRACTION": 9, "_GAIN": 0, "_LANE_OVER_UNIT": 0.5}
+            eager |= {"_MEASURE_SECONDS": 0.001, "_LONGEST_PAUSE_SECONDS": 0.01, "_MAX_TASKS": 48}
+            settings += [(crews, name, value) for name, value in eager.items()]
+            settings += [(crews.Crews, "_has_paid", lambda *_: True)]
         for module, name, value in settings:
             stack.enter_context(mock.patch.object(module, name, value))
         yield
 
 
-def simulate(seed, nodes=None, faults=()):
-    with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
-        world = World(seed, folder, nodes, faults)
+def simulate(seed, nodes=None, faults=(), coupled=False):
+    with scaled_down(coupled), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
+        world = World(seed, folder, nodes, faults, coupled)
         world.outcome = world.play()
         return world

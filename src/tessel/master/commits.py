@@ -3,6 +3,7 @@
 A unit may read what another has only *ran*. It then commits only with or after that one, and is
 squashed with it if that attempt is lost. So one attempt of each task becomes done, and it read only
 attempts that are done. A unit in a ledger batch is never squashed: the append may have landed.
+The lanes of a crew read from each other, so they enter one batch, or are squashed, together.
 
 A unit enters a batch only while it has two holders. That knowledge may be old by the time the batch
 arrives, if this process is paused, and nobody else repairs what the ledger lacks. So the heads
@@ -44,12 +45,15 @@ class Unit:
     number: int = 0
     host: Host | None = None
     cores: int = 0
+    seconds: float = 0.0  #: Expected.
     expected_bytes: int = 0
     sent_at: float = 0.0
     fetched: Collection[int] = ()  #: The extents that its node was told to get.
     stage: Stage = Stage.SENT
     blockers: int = 0  #: Units that it read from, and that are not yet in a ledger batch.
     dependents: list["Unit"] = field(default_factory=list)
+    #: If it is a lane: all that commit or are squashed with it. They share this list.
+    crew: list["Unit"] = field(default_factory=list)
     failed: bool = False  #: Its last task did.
     cut: bool = False
     outcome: Outcome | None = None
@@ -85,17 +89,30 @@ class Commits:
 
     def sent(self, unit: Unit, read: set[int]) -> None:
         for maker in {self._makers[extent]: None for extent in read if extent in self._makers}:
-            _depend(unit, maker)
+            if maker.crew is not unit.crew:
+                _depend(unit, maker)
 
     def split(self, unit: Unit, count: int) -> Unit:
         """Return a unit's first tasks as a unit of their own, which the rest then follows."""
         head = Unit(unit.tasks[:count], host=unit.host, cores=unit.cores)
         del unit.tasks[:count]
+        if unit.crew:  # No other lane has read from the rest.
+            head.crew, unit.crew = unit.crew, []
+            head.crew[head.crew.index(unit)] = head
         # It read some of what the whole did. The whole's makers don't say which, so ask the graph.
         extent = self._graph.versions.extent
         self.sent(head, {extent[v] for t in head.tasks for v in self._graph.inputs(t) if v > 0})
         _depend(unit, head)
         return head
+
+    def excuse(self, unit: Unit) -> None:
+        """A unit has run nothing, so its crew can commit without it."""
+        crew, unit.crew = unit.crew, []
+        if crew:
+            crew.remove(unit)
+        self.squash(unit)
+        if crew:
+            self._record_if_able(crew[0])
 
     def ran(self, unit: Unit, message: Ran) -> None:
         """Take in a unit's outputs. A unit that was squashed meanwhile only has them freed."""
@@ -181,7 +198,8 @@ class Commits:
             if unit.stage is Stage.SENT:
                 self.on_cancel(unit)
             unit.stage = Stage.SQUASHED
-            doomed += unit.dependents
+            doomed += unit.dependents + unit.crew
+            unit.crew.clear()
             tasks += unit.tasks
             self._unplace(unit)
             self._close(unit)
@@ -271,15 +289,20 @@ class Commits:
         able = [first]
         while able:
             unit = able.pop()
-            if unit.stage is not Stage.STORED or unit.blockers or not self._has_two_holders(unit):
+            together = unit.crew or [unit]
+            if not all(map(self._may_record, reversed(together))):
                 continue
             if not self._lineage.may_commit(unit.tasks):
                 self._unproven[unit] = None
                 continue
-            self._record(unit)
-            for dependent in unit.dependents:
-                dependent.blockers -= 1
-            able += unit.dependents
+            for unit in together:  # No lane has a revived task.
+                self._record(unit)
+                for dependent in unit.dependents:
+                    dependent.blockers -= 1
+                able += unit.dependents
+
+    def _may_record(self, unit: Unit) -> bool:
+        return unit.stage is Stage.STORED and not unit.blockers and self._has_two_holders(unit)
 
     def _record(self, unit: Unit) -> None:
         unit.stage = Stage.RECORDING
@@ -307,7 +330,7 @@ class Commits:
 
     def _done(self, unit: Unit, redone: list[int]) -> None:
         self._close(unit)
-        unit.dependents = []
+        unit.dependents, unit.crew = [], []
         graph, versions = self._graph, self._graph.versions
         done = unit.tasks[:-1] if unit.failed else unit.tasks
         graph.finish(done)

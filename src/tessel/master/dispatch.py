@@ -1,14 +1,15 @@
 """Sending ready tasks to nodes, and dealing with units that come back."""
 
-import itertools
 from collections import Counter
 from collections.abc import Callable
+from itertools import chain
 
 import msgspec
 
 from tessel.master.columns import gather
 from tessel.master.commits import Commits, Stage, Unit
 from tessel.master.copies import Copies
+from tessel.master.crews import Crews
 from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
@@ -19,12 +20,13 @@ from tessel.master.space import Space
 from tessel.master.tables import READY, SENT, WAITING
 from tessel.master.units import Plan, Planner
 from tessel.master.writers import Writers
-from tessel.wire.nodes import Cancel, Cause, Ran, Returned, Run
+from tessel.wire.nodes import Cancel, Cause, Crew, Ran, Returned, Run
 from tessel.wire.work import Define, Outcome
 
 #: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
 #: killer looks the same, so a task that is killed this often has failed.
 MAX_KILLS = 8
+_CHEAP_TO_MOVE_BYTES = 256 * 1024
 _encode = msgspec.msgpack.Encoder().encode
 
 
@@ -42,7 +44,8 @@ class Dispatcher:
         self.space = Space(copies)
         self._planner = Planner(graph, self.ready, self.estimates)
         self._planner.stored_anyway = lineage.expected
-        self._numbers = itertools.count(1)
+        self._crews = Crews(graph, self.estimates, self._planner, self.placement, self.units)
+        self._next_number = 1
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
         self._recalled: set[int] = set()
@@ -58,7 +61,10 @@ class Dispatcher:
         if not placement.cores:
             return
         self.ready.refresh(now, placement.cores)
-        while placement.takes(graph.ready_count):
+        allowed_crew = not (self.space.tight or self._lineage.revived)
+        if lanes := self._crews.advance(now, allowed=allowed_crew):
+            self._send_crew(lanes, now, urgent)
+        while placement.takes(graph.ready_count) and self._crews.leaves_room():
             task = self.ready.first()
             tight = self.space.tight
             if tight and not self._pays_its_way(task):
@@ -69,8 +75,9 @@ class Dispatcher:
                 return
             saturated = graph.ready_count + placement.load > placement.cores
             plan = self._planner.plan(task, placement.cores, saturated=saturated, single=tight)
-            if all(map(self._copies.reachable, plan.fetched)):
-                self._send(plan, allowed, now, urgent or self.ready.awaited in plan.tasks)
+            if self._locate(plan):
+                self._crews.count(plan)
+                self._send(plan, self._book(plan, self._choose(plan, allowed), now), urgent)
             else:
                 self._park(plan, now)
         if not graph.ready_count:
@@ -87,13 +94,16 @@ class Dispatcher:
         unit.cut |= bool(unrun)
         for task in unrun:
             self._graph.tasks.state[task] = WAITING
+        waited = bool(unit.crew)
         if not outcome.continuing:
             self._retire(unit)
+            if not unit.tasks:
+                self._commits.excuse(unit)
         elif outcome.count:
             unit = self._commits.split(unit, outcome.count)
         else:
             unit = Unit([], stage=Stage.SQUASHED)
-        self.estimates.learn(gather(self._graph.tasks.kind, unit.tasks), outcome)
+        self.estimates.learn(gather(self._graph.tasks.kind, unit.tasks), outcome, waited=waited)
         if len(message.extents) > 1:
             self.estimates.learn_sizes(self._graph, outcome)
         if outcome.failed and (self._lost_input(unit, outcome) or self._may_retry(unit.tasks[-1])):
@@ -112,6 +122,7 @@ class Dispatcher:
         first = unit.tasks[0]
         if message.cause is Cause.RECALLED:
             self._recalled.add(first)
+            self._commits.excuse(unit)
         elif message.cause in (Cause.NO_INPUT, Cause.FULL):
             host.bench(now)
             for extent in unit.fetched:
@@ -160,17 +171,43 @@ class Dispatcher:
         self._failures[task] += 1
         return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
 
-    def _send(self, plan: Plan, allowed: dict[Host, None], now: float, urgent: bool) -> None:
-        graph, copies = self._graph, self._copies
-        first = plan.tasks[0]
-        kind = graph.tasks.kind[first]
+    def _locate(self, plan: Plan) -> bool:
+        self._planner.locate(plan)
+        return all(map(self._copies.reachable, plan.fetched))
+
+    def _send_crew(self, plans: list[Plan], now: float, urgent: bool) -> None:
+        if not all(map(self._locate, plans)):
+            self._crews.disband(now)
+            return
+        idle, sizes = self.placement.idle, self._graph.extents.size
+        crew: list[Unit] = []
+        for plan in plans:
+            host = crew[-1].host if crew else None  # Neighbours are the likeliest to feed it.
+            if host not in idle or any(sizes[e] > _CHEAP_TO_MOVE_BYTES for e in plan.fetched):
+                host = self._choose(plan, idle)
+            crew.append(self._book(plan, host, now))
+            crew[-1].crew = crew
+        addresses = [unit.host.member.address for unit in crew if unit.host]
+        for plan, unit in zip(plans, crew, strict=True):
+            lane = plan.body.lane
+            assert lane is not None
+            mates = {n: addresses[n] for n in chain(lane.sources, *lane.readers.values())}
+            self._send(plan, unit, urgent, Crew(crew[0].number, mates, plan.body.seconds))
+        self._crews.sent(crew, now)
+
+    def _choose(self, plan: Plan, allowed: dict[Host, None]) -> Host:
+        graph, copies, first = self._graph, self._copies, plan.tasks[0]
         largest = max(plan.fetched, key=graph.extents.size.__getitem__, default=0)
         size = graph.extents.size[largest]
         if first in self._recalled:  # It has waited for its inputs' node long enough.
             self._recalled.remove(first)
             size = 0
         near = copies.nearby(largest) if largest else ()
-        host = self.placement.choose(allowed, near, size, plan.seconds)
+        return self.placement.choose(allowed, near, size, plan.seconds)
+
+    def _book(self, plan: Plan, host: Host, now: float) -> Unit:
+        graph, first = self._graph, plan.tasks[0]
+        kind = graph.tasks.kind[first]
         prepared = self._writers.prepare(host, now)
         assert prepared, "a host is usable only while it could have a partner"
         if kind not in self._measured:
@@ -180,14 +217,23 @@ class Dispatcher:
         for number in set(gather(graph.tasks.kind, plan.tasks)) - host.kinds:
             host.kinds.add(number)
             host.send(Define(number, graph.kinds[number]))
-        unit = Unit(plan.tasks, next(self._numbers), host, weight(graph.kinds[kind], host))
+        unit = Unit(plan.tasks, self._next_number, host, weight(graph.kinds[kind], host))
+        self._next_number += 1
         self.units[unit.number], unit.sent_at, unit.fetched = unit, now, plan.fetched
         self.placement.charge(host, unit.cores)
-        unit.expected_bytes = plan.output_bytes
+        unit.seconds, unit.expected_bytes = plan.seconds, plan.output_bytes
         self.space.expected_bytes += unit.expected_bytes
         self._commits.sent(unit, plan.read)
-        wants = [copies.want(extent, host) for extent in plan.fetched]
-        host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent))
+        return unit
+
+    def _send(self, plan: Plan, unit: Unit, urgent: bool, crew: Crew | None = None) -> None:
+        assert unit.host is not None
+        wants = [self._copies.want(extent, unit.host) for extent in plan.fetched]
+        kind, urgent = (
+            self._graph.tasks.kind[plan.tasks[0]],
+            urgent or self.ready.awaited in plan.tasks,
+        )
+        unit.host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent, crew))
 
     def _park(self, plan: Plan, now: float) -> None:
         graph = self._graph

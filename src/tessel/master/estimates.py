@@ -16,6 +16,8 @@ class Estimates:
         self.seconds: list[float] = []  #: A task's mean time, by kind.
         self.overhead: list[float] = []  #: A unit's time for loading and storing, by first kind.
         self.output_bytes: list[int] = []  #: What a task stores, erring on the high side.
+        #: The same for each output that isn't small, by kind and distance from the ticket.
+        self.sizes: dict[tuple[int, int], int] = {}
         self.uneven = False  #: Some task has taken many times its kind's mean.
         self.total_seconds = 0.0
         self.samples: list[int] = []
@@ -26,7 +28,7 @@ class Estimates:
         self.output_bytes.append(0)
         self.samples.append(0)
 
-    def learn(self, kinds: list[int], outcome: Outcome) -> None:
+    def learn(self, kinds: list[int], outcome: Outcome, *, waited: bool) -> None:
         """Take in the times of a unit whose tasks were of these kinds."""
         total = sum(outcome.seconds)
         self.total_seconds += total
@@ -39,7 +41,7 @@ class Estimates:
             self.samples[kind] = min(self.samples[kind], _MEMORY_TASKS) + count
             error = spent / count + _CALL_SECONDS - self.seconds[kind]
             self.seconds[kind] += error * count / self.samples[kind]
-        if kinds:
+        if kinds and not waited:
             overhead = max(0.0, outcome.busy_seconds - total - _CALL_SECONDS * len(kinds))
             self.overhead[kinds[0]] += (overhead - self.overhead[kinds[0]]) / 2
 
@@ -47,7 +49,14 @@ class Estimates:
         written: Counter[int] = Counter()
         for version, _, _, size, _ in outcome.stored:
             if size > SMALL_BYTES:
-                written[graph.versions.producer[version]] += size
+                task = graph.versions.producer[version]
+                written[task] += size
+                output = graph.tasks.kind[task], version - graph.tasks.ticket[task]
+                self.sizes[output] = _follow(self.sizes.get(output, 0), size)
         for task, size in written.items():
             kind = graph.tasks.kind[task]
-            self.output_bytes[kind] = max(size, (3 * self.output_bytes[kind] + size) // 4)
+            self.output_bytes[kind] = _follow(self.output_bytes[kind], size)
+
+
+def _follow(guess: int, size: int) -> int:
+    return max(size, (3 * guess + size) // 4)

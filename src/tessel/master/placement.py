@@ -42,7 +42,7 @@ class Placement:
         self.load = 0
         self.usable: dict[Host, None] = {}
         self.roomy: dict[Host, None] = {}  #: Those that can take another unit.
-        self._idle: dict[Host, None] = {}  # Those that could start it now.
+        self.idle: dict[Host, None] = {}  #: Those that could start it now.
         self._queueing: dict[Host, None] = {}  # Those with more than they can run.
         self._shares: dict[Host, int] = {}
         # For each claim that only some hosts can meet: those hosts, and the roomy ones among them.
@@ -67,7 +67,7 @@ class Placement:
         self.load += cores
         usable = host in self.usable
         depth = 1 + min(1.0, _QUEUE_SECONDS / self._unit_seconds)
-        for hosts, limit in (self._idle, host.share), (self.roomy, host.share * depth):
+        for hosts, limit in (self.idle, host.share), (self.roomy, host.share * depth):
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
@@ -85,7 +85,7 @@ class Placement:
 
         The last few long ones wait for an idle core: in a queue, they might miss it.
         """
-        reserve = 0 if self._idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
+        reserve = 0 if self.idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
         return ready > reserve and bool(self.roomy)
 
     def fitting(self, kind: Kind) -> dict[Host, None]:
@@ -105,21 +105,21 @@ class Placement:
         self._unit_seconds += (seconds - self._unit_seconds) / 16
         local = [host for host in near if host in allowed]
         for host in local:
-            if host in self._idle:
+            if host in self.idle:
                 return host
         if local and size / _TRANSFER_BYTES_A_SECOND > seconds:
             return local[0]
-        for host in self._idle:
+        for host in self.idle:
             if host in allowed:
                 return host
         return local[0] if local else next(iter(allowed))
 
     def rebalance(self, now: float) -> None:
         """Nothing is ready, so take queued units back for the cores that idle."""
-        if not self._idle or not self._queueing or now < self._next_rebalance:
+        if not self.idle or not self._queueing or now < self._next_rebalance:
             return
         self._next_rebalance = now + _REBALANCE_SECONDS_A_HOST * len(self.usable)
-        spare = [host.share - host.load for host in self._idle]
+        spare = [host.share - host.load for host in self.idle]
         left, widest = sum(spare), max(spare)
         for host in self._queueing:
             queued = host.load - host.share if host in self.usable else host.load

@@ -7,7 +7,7 @@ ready ones. An output that only the unit itself reads is never stored.
 
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain, compress
 from operator import not_
 
@@ -28,7 +28,7 @@ _NOT_WORTH_SPREADING_SECONDS = 0.001
 _CHAIN_SECONDS, _MAX_CHAIN_SECONDS = 0.25, 2.0
 _CHAIN_OVER_OVERHEAD = 50
 _HORIZON_OVER_CHAIN = 20
-_MASTER_SECONDS_A_UNIT = 0.0005  # Several times what one costs.
+MASTER_SECONDS_A_UNIT = 0.0005  #: Several times what one costs.
 _HORIZON_OVER_FLOOR = 4
 _MIN_PATIENCE_SECONDS = 0.1
 
@@ -39,8 +39,15 @@ class Plan:
     seconds: float  #: Expected.
     output_bytes: int  #: Expected.
     body: Body
-    fetched: dict[int, int]  #: The extents that the node needs, each with its index.
-    read: set[int]  #: Those, and the extents of inline inputs.
+    needed: set[int]  #: The stored versions and blobs that it reads.
+    #: Once it is located: the extents that the node needs, each with its index,
+    fetched: dict[int, int] = field(default_factory=dict)
+    read: set[int] = field(default_factory=set)  #: and those with the extents of inline inputs.
+
+
+def patience(seconds: float) -> float:
+    """Return how long something that should take `seconds` may, before that counts as wrong."""
+    return max(_MIN_PATIENCE_SECONDS, 2 * seconds)
 
 
 class Planner:
@@ -55,6 +62,10 @@ class Planner:
         kind = self._graph.kinds[-1]
         self._classes.append(0 if kind.timeout else (kind.cores, kind.memory))
 
+    def is_plain(self, kind: int) -> bool:
+        """Whether its tasks take one core, and have no limits to enforce."""
+        return self._classes[kind] == (1, 0)
+
     def plan(self, first: int, cores: int, *, saturated: bool, single: bool) -> Plan:
         """Take `first`, which is ready, and what should go with it."""
         graph, tasks = self._graph, self._graph.tasks
@@ -68,7 +79,7 @@ class Planner:
         most = max(int(_NOT_WORTH_SPREADING_SECONDS / each), graph.ready_count // cores + 1)
         most = min(most, _MAX_OUTPUT_BYTES // (self._estimates.output_bytes[kinds[first]] or 1))
         # On a large cluster even long tasks share units, or the master couldn't keep up with them.
-        floor = min(cores * _MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR)
+        floor = min(cores * MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR)
         budget = max(_BATCH_SECONDS, floor)
         most = 1 if wanted == -1 else min(most, int(budget / each), _MAX_TASKS)
         spent, run = 0.0, self._run_from(first, most)
@@ -82,7 +93,7 @@ class Planner:
                 spent = self._follow(run.start, members, spent, budget, wanted, saturated)
             task = self._ready.first() if most > 0 and len(members) < _MAX_TASKS else 0
             if not self._may_join(task, wanted) or spent + seconds[kinds[task]] > budget:
-                return self._describe(sorted(members), spent)
+                return self.describe(sorted(members), spent)
             run = range(task, task + 1)
 
     def _may_join(self, task: int, wanted: object) -> bool:
@@ -175,9 +186,9 @@ class Planner:
                 return False
         return True
 
-    def _describe(self, members: list[int], seconds: float) -> Plan:
+    def describe(self, members: list[int], seconds: float) -> Plan:
         graph, tasks = self._graph, self._graph.tasks
-        kind, extent = tasks.kind, graph.versions.extent
+        kind = tasks.kind
         tickets, ends = gather(tasks.ticket, members), gather(tasks.ticket, members, 1)
         data, read = graph.arguments.maps["data"], graph.edges.version
         inputs = [read[a:b].tolist() if a < b else [] for a, b in _spans(tasks.edges, members)]
@@ -195,23 +206,23 @@ class Planner:
                 needed.add(version)
         checked = self.stored_anyway
         unstored = [v for v in compress(outside, map(not_, outside.values())) if v not in checked]
-        patience = max(_MIN_PATIENCE_SECONDS, 2 * seconds)
         sizes, producer = self._estimates.output_bytes, graph.versions.producer
         kept = outside.keys() - unstored - set(tickets) if any(sizes) else ()
         storing = {producer[version] for version in kept}
         output_bytes = sum([sizes[kind[task]] for task in storing])
-        plan = Plan(
-            members, seconds, output_bytes, Body(calls, unstored, {}, {}, patience), {}, set()
-        )
-        inline_bytes = 0
-        for version in needed:
+        body = Body(calls, unstored, {}, {}, patience(seconds))
+        return Plan(members, seconds, output_bytes, body, needed)
+
+    def locate(self, plan: Plan) -> None:
+        """Find the inputs, all of which must be available."""
+        graph, extent, inline_bytes = self._graph, self._graph.versions.extent, 0
+        for version in plan.needed:
             inline_bytes += self._locate(
                 version,
                 extent[version] if version > 0 else graph.blobs.extent[-version],
                 plan,
                 inline_bytes < _MAX_INLINE_BYTES,
             )
-        return plan
 
     def _locate(self, version: int, extent: int, plan: Plan, may_inline: bool) -> int:
         """Tell the worker where an input is. Return the bytes that this adds inline."""

@@ -46,6 +46,10 @@ class Node:
     def on_message(self, line: Line, message: wire.ToNode) -> None:
         if isinstance(message, wire.Read | wire.Keep):
             self._serve_peer(line, message)
+        elif isinstance(message, wire.Relay):
+            for other in self._sessions.values():
+                if other.attach.job == message.job and other.attach.epoch == message.epoch:
+                    other.feeds.deliver(message.units, message)
         elif isinstance(message, wire.Attach):
             self._attach(line, message)
         elif isinstance(message, wire.Ping):

@@ -10,6 +10,7 @@ from functools import partial
 from typing import Protocol
 
 from tessel.node.cores import Booking, Cores, Tenant
+from tessel.node.feeds import Feeds
 from tessel.node.job import JobData
 from tessel.node.writer import Later, PackWriter
 from tessel.store.parts import remove_files
@@ -17,7 +18,7 @@ from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
 from tessel.wire.framing import Address, Message
 from tessel.wire.nodes import Cause, Extent, Ran, Returned, Usage
-from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
+from tessel.wire.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Work
 
 _SMALL_PART_BYTES = 256 * 1024
 _QUIET_TICKS = 20
@@ -35,6 +36,7 @@ class Workers(Protocol):
 
     def define(self, definition: Define) -> None: ...
     def start(self, unit: int, kind: Kind, work: Work) -> None: ...
+    def feed(self, unit: int, feed: Feed) -> None: ...
     def kill(self, unit: int) -> None: ...
     def close(self) -> None: ...
 
@@ -56,6 +58,7 @@ class Session:
         self._later = later
         self._tenant = Tenant(attach.user, self._start)
         self._workers = make_workers(self)
+        self.feeds = Feeds(attach, address, network, self._workers.feed)
         self._kinds: dict[int, Kind] = {}
         self._bookings: dict[int, Booking] = {}
         self._writer: PackWriter | None = None
@@ -119,6 +122,11 @@ class Session:
             case Returned():
                 self.line.send(news)
 
+    def on_feed(self, unit: int, feed: Feed) -> None:
+        crew = self._bookings[unit].run.crew
+        assert crew is not None
+        self.feeds.send(crew, feed)
+
     def report(self, room: int) -> None:
         share = self._cores.share(self._tenant) if self._tenant.claim else 0
         usage = Usage(share, self.data.shelf.stored_bytes, _roughly(room))
@@ -140,6 +148,8 @@ class Session:
         kind, cores = self._kinds[run.kind], self._cores
         booking = Booking(run, min(kind.cores, cores.cores), min(kind.memory, cores.memory))
         self._bookings[run.unit] = booking
+        if run.crew:
+            self.feeds.booked(run.unit)
         self.data.transfers.gather(run.inputs, partial(self._gathered, booking))
 
     def _gathered(self, booking: Booking, missing: list[Extent]) -> None:
@@ -160,6 +170,10 @@ class Session:
         run, locate = booking.run, self.data.shelf.disk.locate
         work = Work(run.body, [locate(want.extent) for want in run.inputs])
         self._workers.start(run.unit, self._kinds[run.kind], work)
+        if run.crew:
+            self.feeds.started(run.unit)
+            give_up = partial(self.feeds.deliver, [run.unit], Feed([], GIVE_UP, b""))
+            self._later(run.crew.patience, give_up)
 
     def _store(self, unit: int, finished: Finished, urgent: bool) -> None:
         assert self._writer, "the master opens a pack before it sends work"
@@ -198,6 +212,7 @@ class Session:
         self._release(unit)
 
     def _release(self, unit: int) -> None:
+        self.feeds.ended(unit)
         self._cores.release(self._tenant, self._bookings.pop(unit))
 
 

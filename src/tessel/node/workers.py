@@ -23,7 +23,7 @@ from tessel.wire import template
 from tessel.wire.connection import Connection, adopt
 from tessel.wire.framing import Message
 from tessel.wire.nodes import Cause, Returned, Stderr, Unfit
-from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
+from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Work
 
 _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS = 0.1
@@ -84,6 +84,9 @@ class WorkerPool:
         if worker.pid:
             self._enforce_limits(worker)
 
+    def feed(self, unit: int, feed: Feed) -> None:
+        self._by_unit[unit].send(feed)
+
     def kill(self, unit: int) -> None:
         self._end(self._by_unit[unit])
 
@@ -113,7 +116,7 @@ class WorkerPool:
                 connection.close()
 
         task: asyncio.Task[object] = asyncio.create_task(
-            adopt(ours, Finished | Corrupt | Full, opened)
+            adopt(ours, Feed | Finished | Corrupt | Full, opened)
         )
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
@@ -185,10 +188,13 @@ class WorkerPool:
                             os.killpg(worker.pid, signal.SIGKILL)
                     self._lose(worker, Cause.KILLED, "lost its template process")
 
-    def _on_news(self, worker: _Worker, news: Finished | Corrupt | Full) -> None:
+    def _on_news(self, worker: _Worker, news: Feed | Finished | Corrupt | Full) -> None:
         unit = worker.unit
         if unit is None:
             remove_files(news.parts if isinstance(news, Finished) else [])
+            return
+        if isinstance(news, Feed):
+            self._session.on_feed(unit, news)
             return
         if not (isinstance(news, Finished) and news.outcome.continuing):
             self._vacate(worker)

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from tessel.store.transfer import Answer
 from tessel.wire.connection import Connection, Credentials, connect
 from tessel.wire.framing import Address, ProtocolError
-from tessel.wire.nodes import Keep, Read, Reply
+from tessel.wire.nodes import Keep, Read, Relay, Reply
 
 _IDLE_SECONDS = 30.0
 _RETRY_SECONDS = 1.0
@@ -17,10 +17,17 @@ _RETRY_SECONDS = 1.0
 @dataclass
 class _Peer:
     connection: Connection | None = None
-    unsent: list[Read | Keep] = field(default_factory=list)
+    unsent: list[Read | Keep | Relay] = field(default_factory=list)
     answers: dict[int, Answer] = field(default_factory=dict)
     used: bool = True
     failed: bool = False
+
+    def send(self, message: Read | Keep | Relay) -> None:
+        self.used = True
+        if self.connection:
+            self.connection.send(message)
+        else:
+            self.unsent.append(message)
 
 
 class Peers:
@@ -33,21 +40,26 @@ class Peers:
         self._tasks: set[asyncio.Task[None]] = set()
 
     def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
+        peer = self._peer(address)
+        if peer.failed:
+            asyncio.get_running_loop().call_soon(answer, None)
+            return
+        message.request = next(self._requests)
+        peer.answers[message.request] = answer
+        peer.send(message)
+
+    def tell(self, address: Address, message: Relay) -> None:
+        if not (peer := self._peer(address)).failed:
+            peer.send(message)
+
+    def _peer(self, address: Address) -> _Peer:
         peer = self._peers.get(address)
         if peer is None:
             peer = self._peers[address] = _Peer()
             task = asyncio.create_task(self._serve(address, peer))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)
-        if peer.failed:
-            asyncio.get_running_loop().call_soon(answer, None)
-            return
-        message.request = next(self._requests)
-        peer.answers[message.request], peer.used = answer, True
-        if peer.connection:
-            peer.connection.send(message)
-        else:
-            peer.unsent.append(message)
+        return peer
 
     async def _serve(self, address: Address, peer: _Peer) -> None:
         closed = asyncio.Event()

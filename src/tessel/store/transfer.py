@@ -17,7 +17,7 @@ import xxhash
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.wire.framing import Address
-from tessel.wire.nodes import Extent, Keep, Read, Want
+from tessel.wire.nodes import Extent, Keep, Read, Relay, Want
 from tessel.wire.work import LARGE_BYTES
 
 CHUNK_BYTES = LARGE_BYTES  # So an extent of the log is one chunk, checked before it is written.
@@ -31,6 +31,9 @@ Answer = Callable[[bytes | None], None]
 class Network(Protocol):
     def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
         """Send a request. `answer` is called once and later, with None if the peer fails."""
+
+    def tell(self, address: Address, message: Relay) -> None:
+        """Send a message that may get lost."""
 
 
 @dataclass(eq=False)

@@ -65,12 +65,21 @@ class Seal(Message):
     """Seal the pack that outputs go to. No more work follows before the next Open."""
 
 
+class Crew(Record):
+    """What a node needs to know of a unit that is a lane."""
+
+    first: int  #: The unit that is lane 0. The others follow it.
+    mates: dict[int, Address]  #: The nodes of the lanes that this one deals with.
+    patience: float  #: How long after its start it may go on waiting for them.
+
+
 class Run(Message):
     unit: int
     kind: int  #: Whose claims and limits apply.
     inputs: list[Want]
     body: bytes
     urgent: bool  #: Somebody may be waiting for it to be done.
+    crew: Crew | None = None
 
 
 class Cancel(Message):
@@ -137,6 +146,16 @@ class Keep(Message):
     writer: Address
 
 
+class Relay(Message):
+    """A Feed on its way to lanes on another node. It is not answered."""
+
+    job: str
+    epoch: int
+    units: list[int]
+    version: int
+    data: bytes
+
+
 class Reply(Message):
     """Answers a Read with the chunk, or a Keep with no bytes. None means that it failed."""
 
@@ -145,7 +164,7 @@ class Reply(Message):
 
 
 FromMaster = Define | Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
-ToNode = Attach | Ping | FromMaster | Read | Keep
+ToNode = Attach | Ping | FromMaster | Read | Keep | Relay
 
 
 class Attached(Message):

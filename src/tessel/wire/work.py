@@ -40,6 +40,15 @@ class Kind(Record):
 Call = tuple[int, int, int, bytes, list[int]]
 
 
+class Lane(Record):
+    """A unit's ties to the others of its crew, which are numbered from 0."""
+
+    awaited: list[int]  #: Inputs that other lanes make,
+    sources: list[int]  #: and those lanes.
+    readers: dict[int, list[int]]  #: Outputs that other lanes read, each with those lanes.
+    passing: list[int]  #: Those of them that nothing outside the crew can ever read.
+
+
 class Body(Record):
     """A unit: calls for one worker, in program order. Later ones may read earlier ones' outputs."""
 
@@ -49,6 +58,7 @@ class Body(Record):
     #: The other inputs, by version: index into the unit's extents, start, size, checksum.
     places: dict[int, tuple[int, int, int, int]]
     seconds: float  #: After this long, no more calls start.
+    lane: Lane | None = None
 
     def reports(self, stored: list["Stored"]) -> list[int]:
         tickets = {call[1] for call in self.calls}
@@ -79,6 +89,18 @@ class Work(Message):
 
     body: bytes
     extents: list[tuple[str, int]]  #: File, and offset in it.
+
+
+#: In place of a Feed's version: a reading lane has run all its calls; or, wait no longer.
+SATISFIED, GIVE_UP = 0, -1
+
+
+class Feed(Message):
+    """A value for other lanes, between a worker and its node."""
+
+    lanes: list[int]
+    version: int
+    data: bytes
 
 
 class Part(Record):

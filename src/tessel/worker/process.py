@@ -15,8 +15,9 @@ from pathlib import Path
 import msgspec
 
 from tessel.wire.framing import Channel, Message
-from tessel.wire.work import Body, Corrupt, Define, Finished, Full, Outcome, Stored, Work
+from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Stored, Work
 from tessel.worker.executor import Executor
+from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
 _WATCH_SECONDS = 0.02
@@ -35,7 +36,8 @@ class _Unit:
 
 class Worker:
     def __init__(self, node: socket.socket, folder: Path, outbox: Path) -> None:
-        self._channel = Channel(node, Define | Work)
+        self._channel = Channel(node, Define | Work | Feed)
+        self._messages = iter(self._channel)
         self._executor = Executor(folder)
         self._outbox = str(outbox)
         self._trusted: dict[str, float] = {}
@@ -45,15 +47,16 @@ class Worker:
         self._watchdog = threading.Thread(target=self._watch, name="tessel", daemon=True)
 
     def serve(self) -> None:
-        for message in self._channel:
+        for message in self._messages:
             if isinstance(message, Define):
                 self._executor.define(message.number, message.kind)
-            else:
+            elif isinstance(message, Work):  # A Feed here has come too late.
                 self._channel.send(self._run(message))
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
-        unit = _Unit(body, Outputs(self._outbox))
+        lane = body.lane and LaneOutputs(self._outbox, body, body.lane)
+        unit = _Unit(body, lane or Outputs(self._outbox))
         if len(body.calls) > 1:
             self._watched = unit
             self._busy.set()
@@ -61,6 +64,8 @@ class Worker:
                 self._watchdog.start()
 
         def may_start(index: int) -> bool:
+            if lane and not self._exchange(unit, lane, index):
+                return False
             with self._lock:
                 if not unit.cut:
                     unit.current = index
@@ -75,6 +80,8 @@ class Worker:
             finally:
                 with self._lock:
                     self._watched = None
+            if lane and not failed and len(seconds) == len(body.calls):
+                self._exchange(unit, lane, len(seconds))
             stored, parts = unit.outputs.take()
         except CorruptInput as error:
             unit.outputs.abandon()
@@ -87,6 +94,18 @@ class Worker:
         return Finished(
             Outcome(len(seconds), failed, 0, stored, seconds, busy, *_extras(unit, stored)), parts
         )
+
+    def _exchange(self, unit: _Unit, lane: LaneOutputs, count: int) -> bool:
+        """After `count` calls, feed the other lanes and wait for them. Return whether to go on."""
+        with self._lock:
+            if unit.cut:
+                return False
+            self._channel.send(*lane.take_feeds(count))
+        while not lane.may_go_on(count):
+            if lane.given_up or (feed := next(self._messages, None)) is None:
+                return False
+            lane.receive(feed)
+        return True
 
     def _watch(self) -> None:
         while True:
@@ -104,7 +123,8 @@ class Worker:
             self._busy.set()
             return
         unit.cut = True
-        count = unit.body.separable(unit.current)
+        whole = unit.outputs if isinstance(unit.outputs, LaneOutputs) else unit.body
+        count = whole.separable(unit.current)
         try:
             stored, parts = unit.outputs.take(below=unit.body.calls[count][1])
         except OSError:

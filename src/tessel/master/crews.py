@@ -1,0 +1,217 @@
+"""Crews: units that run at the same time, pass values to each other, and commit as one.
+
+Short tasks that read each other's outputs, as in a halo exchange, would each be a unit, and each
+dependency would pass through the master. A crew takes a whole stretch of such a graph instead, in
+lanes (see `lanes`), and the master hears nothing until they end. A lane whose input doesn't come in
+time stops short, like any unit, so a wrong guess costs time but no task runs twice for it.
+
+A crew is drawn up while the units before it still run, and is sent when they have all returned.
+Crews are tried when units are short and cores idle, and go on for as long as they measure faster.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass
+from itertools import chain
+
+from tessel.master.columns import fill, gather
+from tessel.master.commits import Unit
+from tessel.master.estimates import Estimates
+from tessel.master.graph import Graph
+from tessel.master.lanes import Layout
+from tessel.master.placement import Placement
+from tessel.master.tables import READY, SENT
+from tessel.master.units import MASTER_SECONDS_A_UNIT, Plan, Planner, patience
+from tessel.wire.work import Lane
+
+_SHORT_SECONDS = 0.02  # Of a unit.
+_BUSY_FRACTION, _GAIN = 0.9, 1.1
+_MEASURE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.03, 10.0
+_CREW_SECONDS, _MAX_CREW_SECONDS, _CREW_OVER_UNIT = 0.4, 2.0, 16
+_MAX_TASKS = 2**15
+_LANE_OVER_UNIT = 4  # In tasks. A crew that saves fewer units than this isn't worth its planning.
+_TASKS_A_COUPLING = 16
+
+
+@dataclass
+class _Pace:
+    """What has been sent in plain units, since when."""
+
+    since: float
+    units: int = 0
+    tasks: int = 0
+    seconds: float = 0.0
+
+
+@dataclass
+class _Crew:
+    plans: list[Plan]
+    tasks: int
+    work: float
+    seconds: float  # Expected, from start to end.
+    after: list[Unit]  # Those that must return first, as far as they are not known to have.
+    overdue_at: float
+    sent_at: float = 0.0
+
+
+class Crews:
+    def __init__(
+        self,
+        graph: Graph,
+        estimates: Estimates,
+        planner: Planner,
+        placement: Placement,
+        units: dict[int, Unit],
+    ) -> None:
+        self._graph, self._estimates, self._planner = graph, estimates, planner
+        self._placement, self._units = placement, units
+        self._pace = self._plain = _Pace(0.0)  # The one being measured, and the one to beat.
+        self._plain_speed = 0.0  # In busy cores.
+        self._next: _Crew | None = None
+        self._running: _Crew | None = None
+        self._lanes: list[Unit] = []  # Of the running one.
+        self._try_at, self._pause = 0.0, _MEASURE_SECONDS
+
+    def count(self, plan: Plan) -> None:
+        """A plain unit has been sent."""
+        pace = self._pace
+        pace.units += 1
+        pace.tasks += len(plan.tasks)
+        pace.seconds += plan.seconds
+
+    def leaves_room(self) -> bool:
+        """Whether a plain unit can be sent without taking a core that the next crew needs."""
+        crew, placement = self._next, self._placement
+        if crew is None:
+            return True
+        awaited = sum(unit.number in self._units for unit in crew.after)
+        return placement.load - awaited + len(crew.plans) < placement.cores
+
+    def advance(self, now: float, *, allowed: bool) -> list[Plan]:
+        """Return the lanes of a crew to send now, if any. `sent` or `disband` must follow."""
+        if self._next is None and allowed and self._is_time(now):
+            self._draw_up(now)
+        crew = self._next
+        if crew is None:
+            return []
+        while crew.after and crew.after[-1].number not in self._units:
+            crew.after.pop()
+        if crew.after and now < crew.overdue_at and allowed:
+            return []
+        if crew.after or not allowed or not self._has_paid(now) or not self._can_start(crew):
+            self.disband(now)
+            return []
+        return crew.plans
+
+    def sent(self, lanes: list[Unit], now: float) -> None:
+        assert self._next is not None
+        self._running, self._next, self._lanes = self._next, None, lanes[:]
+        self._running.sent_at = now
+
+    def disband(self, now: float) -> None:
+        """Go back to plain units, for longer each time."""
+        for plan in self._next.plans if self._next else ():
+            for task in plan.tasks:
+                if self._graph.tasks.state[task] == SENT:
+                    self._graph.requeue(task)
+        self._next = self._running = None
+        self._lanes = []
+        self._pace, self._try_at = _Pace(now), now + self._pause
+        self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
+
+    def _is_time(self, now: float) -> bool:
+        if crew := self._running:
+            # Late enough for the script to have refilled the window, and for the lanes to be off.
+            halfway = now > crew.sent_at + crew.seconds / 2
+            return halfway or any(lane.number not in self._units for lane in self._lanes)
+        pace, cores = self._pace, self._placement.cores
+        unit_seconds = pace.seconds / (pace.units or 1)
+        short = unit_seconds < max(_SHORT_SECONDS, cores * MASTER_SECONDS_A_UNIT)
+        if now - pace.since < max(_MEASURE_SECONDS, 4 * unit_seconds * short):
+            return False
+        self._pace, self._plain = _Pace(now), pace
+        self._plain_speed = pace.seconds / (now - pace.since)
+        return (
+            now >= self._try_at
+            and short
+            and pace.units > 0
+            and self._plain_speed < _BUSY_FRACTION * cores
+            and self._placement.load * _LANE_OVER_UNIT <= _MAX_TASKS
+            and sum(self._graph.unfinished) > self._graph.ready_count + self._least_tasks(2)
+        )
+
+    def _least_tasks(self, lanes: int) -> float:
+        return _LANE_OVER_UNIT * lanes * self._plain.tasks / self._plain.units
+
+    def _draw_up(self, now: float) -> None:
+        graph, plain, cores = self._graph, self._plain, self._placement.cores
+        budget = max(_CREW_SECONDS, _CREW_OVER_UNIT * plain.seconds / plain.units)
+        budget = min(budget, _MAX_CREW_SECONDS)
+        seconds = [
+            each if each < budget / _LANE_OVER_UNIT and self._planner.is_plain(kind) else math.inf
+            for kind, each in enumerate(self._estimates.seconds)
+        ]
+        after = [
+            unit
+            for unit in self._units.values()
+            if unit.crew or (unit.cores == 1 and unit.seconds < budget / _LANE_OVER_UNIT)
+        ]
+        # While crews follow each other, whatever they leave ready needs cores of its own.
+        lanes = cores - self._placement.load + len(after)
+        lanes -= min(graph.ready_count, cores // 4) if self._running else 0
+        coming = set(chain.from_iterable(unit.tasks for unit in after))
+        budget = min(budget, _MAX_TASKS * plain.seconds / plain.tasks / max(1, lanes))
+        layout = Layout(graph, self._estimates, seconds, coming, max(0, lanes), budget)
+        layout.fill(_MAX_TASKS, self._planner.alone)
+        tasks, used = len(layout.placed), sum(map(bool, layout.lanes))
+        if (
+            not tasks
+            or tasks < self._least_tasks(used)
+            or tasks > _TASKS_A_COUPLING * layout.couplings
+            or layout.work < _GAIN * self._plain_speed * max(layout.ends)
+        ):
+            self.disband(now)
+            return
+        overdue_at = now + patience(max([unit.seconds for unit in after], default=0.0))
+        plans = self._describe(layout)
+        self._next = _Crew(plans, tasks, layout.work, max(layout.ends), after, overdue_at)
+
+    def _describe(self, layout: Layout) -> list[Plan]:
+        graph, seconds = self._graph, max(layout.ends)
+        used = [lane for lane, tasks in enumerate(layout.lanes) if tasks]
+        plans = [self._planner.describe(layout.lanes[lane], seconds) for lane in used]
+        index = {lane: number for number, lane in enumerate(used)}
+        lanes = [Lane([], [], {}, []) for _ in plans]
+        placed, producer = layout.placed, graph.versions.producer
+        for number, (plan, lane) in enumerate(zip(plans, lanes, strict=True)):
+            graph.ready_count -= gather(graph.tasks.state, plan.tasks).count(READY)
+            fill(graph.tasks.state, plan.tasks, SENT)
+            lane.awaited = [v for v in plan.needed if v > 0 and producer[v] in placed]
+            plan.needed.difference_update(lane.awaited)
+            sources = [index[placed[producer[version]][0]] for version in lane.awaited]
+            for version, source in zip(lane.awaited, sources, strict=True):
+                lanes[source].readers.setdefault(version, []).append(number)
+            lane.sources, plan.body.lane = sorted(set(sources)), lane
+        reads = Counter(chain.from_iterable(call[4] for p in plans for call in p.body.calls))
+        references = graph.versions.references
+        for lane in lanes:
+            lane.passing = [v for v in lane.readers if references[v] == reads[v]]
+        return plans
+
+    def _has_paid(self, now: float) -> bool:
+        """Whether the crew that has just returned, if any, was faster than plain units."""
+        crew = self._running
+        if crew is None:
+            return True
+        work = crew.work * sum(len(lane.tasks) for lane in self._lanes) / crew.tasks
+        if work < self._plain_speed * (now - crew.sent_at):
+            return False
+        self._pause = _MEASURE_SECONDS
+        return True
+
+    def _can_start(self, crew: _Crew) -> bool:
+        extent, cause = self._graph.versions.extent, self._graph.tasks.cause
+        return len(crew.plans) <= self._placement.cores - self._placement.load and not any(
+            any(gather(cause, plan.tasks)) or not all(v < 0 or extent[v] for v in plan.needed)
+            for plan in crew.plans
+        )

@@ -1,0 +1,145 @@
+"""Laying coupled tasks out over cores, ahead of time.
+
+This is list scheduling in program order, on expected times. Each task goes to the *lane* where it
+could end soonest, given that a value from another lane takes a while to arrive and costs both of
+them some work. So tiny tasks stay together, longer ones spread, and a large state never moves.
+Every lane is in program order, so lanes that run at once cannot wait for each other in a circle.
+"""
+
+import heapq
+import math
+from collections.abc import Container
+
+from tessel.master.estimates import Estimates
+from tessel.master.graph import Graph
+from tessel.master.tables import READY, SENT, WAITING
+from tessel.wire.work import LARGE_BYTES
+
+FEED_SECONDS = 0.0004  #: From the end of a task to the start of its reader in another lane.
+_IMPORT_SECONDS, _FEED_BYTES_A_SECOND = 40e-6, 500e6
+_BYTES_A_LANE = 2 * 2**20  # Of arguments, and of outputs that may have to be stored.
+_MISSES_A_LANE = 8  # Tasks in a row that can't be placed, before the scan jumps ahead.
+_JUMPS_A_LANE = 4
+
+
+class Layout:
+    def __init__(
+        self,
+        graph: Graph,
+        estimates: Estimates,
+        seconds: list[float],
+        coming: Container[int],
+        lanes: int,
+        budget: float,
+    ) -> None:
+        """`seconds` is by kind, and infinite for those to leave out. The `coming` tasks are
+        running, and are taken to have finished. No lane will go on for longer than `budget`.
+        """
+        self._graph, self._sizes = graph, estimates.sizes
+        self._seconds, self._coming, self._budget = seconds, coming, budget
+        self.lanes: list[list[int]] = [[] for _ in range(lanes)]
+        self.placed: dict[int, tuple[int, float]] = {}  #: Each task's lane, and when it ends.
+        self.ends = [0.0] * lanes
+        self.work = 0.0
+        self.couplings = 0  #: Inputs that a mere chain would not have.
+        self._by_end = [(0.0, lane) for lane in range(lanes)]  # A heap, brought up to date lazily.
+        self._latest = 0  # The lane that was last added to.
+        self._room = lanes * _BYTES_A_LANE
+
+    def fill(self, most: int, shunned: Container[int]) -> None:
+        """Place up to `most` tasks."""
+        graph, state, cause = self._graph, self._graph.tasks.state, self._graph.tasks.cause
+        task = graph.settled()
+        for _ in range(_JUMPS_A_LANE * len(self.lanes)):
+            task, misses = self._next_front(task), 0
+            while task < graph.count and misses < _MISSES_A_LANE * len(self.lanes):
+                if state[task] <= READY:
+                    fits = not cause[task] and task not in shunned and self._place(task)
+                    misses = 0 if fits else misses + 1
+                    if len(self.placed) >= most or self._room < 0:
+                        return
+                task += 1
+            if task >= graph.count:
+                return
+
+    def _next_front(self, task: int) -> int:
+        """Skip a run of waiting tasks. Only what follows a ready or running one can start soon."""
+        find, end = self._graph.tasks.maps["state"].find, self._graph.count
+        if self._graph.tasks.state[task] != WAITING:
+            return task
+        for state in SENT, READY:
+            if (found := find(bytes([state]), task, end)) >= 0:
+                end = found
+        return end
+
+    def _place(self, task: int) -> bool:
+        graph, tasks, placed = self._graph, self._graph.tasks, self.placed
+        extent, producer = graph.versions.extent, graph.versions.producer
+        savings: dict[int, float] = {}  # By lane: the work that having its inputs there saves.
+        # The last input to arrive, its lane, and the last from any other lane.
+        last = other = 0.0
+        last_lane = -1
+        for version in graph.inputs(task):
+            if version < 0 or extent[version]:
+                continue
+            maker = producer[version]
+            if maker not in placed:
+                if maker in self._coming:
+                    continue
+                return False
+            lane, arrival = placed[maker]
+            size = self._size(maker, version) if self._sizes else 0
+            moving = _IMPORT_SECONDS + size / _FEED_BYTES_A_SECOND
+            savings[lane] = savings.get(lane, 0.0) + moving
+            arrival += FEED_SECONDS + moving if size < LARGE_BYTES else math.inf
+            if arrival > last:
+                other = other if lane == last_lane else last
+                last, last_lane = arrival, lane
+            elif arrival > other and lane != last_lane:
+                other = arrival
+        lane, start = self._choose(savings, last_lane, last, other)
+        seconds = self._seconds[tasks.kind[task]]
+        end = start + sum(savings.values()) - savings.get(lane, 0.0) + seconds
+        if end > self._budget:
+            return False
+        self.lanes[lane].append(task)
+        placed[task], self.ends[lane], self._latest = (lane, end), end, lane
+        self.work += seconds
+        self.couplings += len(savings) - (lane in savings)
+        if len(savings) == 1:
+            self.couplings += tasks.waiting[task] > 1
+        self._room -= tasks.arguments[task + 1] - tasks.arguments[task]
+        if self._sizes:
+            self._room -= self._output_bytes(task)
+        return True
+
+    def _choose(
+        self, savings: dict[int, float], last_lane: int, last: float, other: float
+    ) -> tuple[int, float]:
+        """Return the best lane for a task, and when it could start there."""
+        ends, heap = self.ends, self._by_end
+        if not savings and ends[self._latest] < FEED_SECONDS:
+            return self._latest, ends[self._latest]
+        while heap[0][0] != ends[best := heap[0][1]]:
+            heapq.heapreplace(heap, (ends[best], best))
+        start = cost = max(ends[best], last)
+        for lane, saving in savings.items():
+            possible = max(ends[lane], other if lane == last_lane else last)
+            if possible - saving < cost:
+                best, start, cost = lane, possible, possible - saving
+        return best, start
+
+    def _size(self, task: int, version: int) -> int:
+        tasks = self._graph.tasks
+        return self._sizes.get((tasks.kind[task], version - tasks.ticket[task]), 0)
+
+    def _output_bytes(self, task: int) -> int:
+        """A large output that only one task can read will stay in its worker's memory."""
+        versions, total = self._graph.versions, 0
+        for version in self._graph.outputs(task):
+            size = self._size(task, version)
+            if size < LARGE_BYTES or versions.references[version] > bool(
+                versions.last_edge[version]
+            ):
+                total += size
+        return total
