@@ -12,7 +12,7 @@ Crews are tried when units are short and cores idle, and go on for as long as th
 import math
 from collections import Counter
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, compress
 
 from tessel.master.columns import fill, gather
 from tessel.master.commits import Unit
@@ -156,9 +156,10 @@ class Crews:
             for unit in self._units.values()
             if unit.crew or (unit.cores == 1 and unit.seconds < budget / _LANE_OVER_UNIT)
         ]
-        # While crews follow each other, whatever they leave ready needs cores of its own.
+        # Tasks that no crew can take must not starve while crews follow each other.
+        others = sum(compress(graph.unfinished, map(math.isinf, seconds)))
         lanes = cores - self._placement.load + len(after)
-        lanes -= min(graph.ready_count, cores // 4) if self._running else 0
+        lanes -= min(graph.ready_count, others, -(-cores // 4))
         coming = set(chain.from_iterable(unit.tasks for unit in after))
         budget = min(budget, _MAX_TASKS * plain.seconds / plain.tasks / max(1, lanes))
         layout = Layout(graph, self._estimates, seconds, coming, max(0, lanes), budget)

@@ -134,12 +134,7 @@ class Layout:
         return self._sizes.get((tasks.kind[task], version - tasks.ticket[task]), 0)
 
     def _output_bytes(self, task: int) -> int:
-        """A large output that only one task can read will stay in its worker's memory."""
-        versions, total = self._graph.versions, 0
-        for version in self._graph.outputs(task):
-            size = self._size(task, version)
-            if size < LARGE_BYTES or versions.references[version] > bool(
-                versions.last_edge[version]
-            ):
-                total += size
-        return total
+        """An output that only one task can read is likely to stay in its worker's memory."""
+        references, read = self._graph.versions.references, self._graph.versions.last_edge
+        kept = [v for v in self._graph.outputs(task) if references[v] > bool(read[v])]
+        return sum([self._size(task, version) for version in kept])

@@ -34,6 +34,7 @@ class ReadyQueue:
         self._next_rescan = 0.0
         self.awaited = 0
         self.horizon = 0.0  #: The time that the unfinished tasks need if every core is busy.
+        self.longest = 0.0  #: No ready chain needs more time than this.
         graph.on_ready = self._push
         graph.on_chained = lambda task: self._chains.__setitem__(task, task)
 
@@ -74,8 +75,10 @@ class ReadyQueue:
         self._critical_seconds = fraction * self.horizon
         state = self._graph.tasks.state
         self._chains = {task: old for task, old in self._chains.items() if state[task] == READY}
+        self.longest = self._critical_seconds
         for task, old in self._chains.items():
             urgency = self._urgency(task)
+            self.longest = max(self.longest, -urgency / 1e6)
             if urgency and urgency < old:
                 self._chains[task] = urgency
                 heapq.heappush(self._heap, urgency << _TASK_BITS | task)

@@ -27,7 +27,7 @@ _NOT_WORTH_SPREADING_SECONDS = 0.001
 # A chain's unit is long enough to make loading and storing cheap, and short beside the whole job.
 _CHAIN_SECONDS, _MAX_CHAIN_SECONDS = 0.25, 2.0
 _CHAIN_OVER_OVERHEAD = 50
-_HORIZON_OVER_CHAIN = 20
+_HORIZON_OVER_CHAIN, _SLACK_OVER_CHAIN = 20, 7
 MASTER_SECONDS_A_UNIT = 0.0005  #: Several times what one costs.
 _HORIZON_OVER_FLOOR = 4
 _MIN_PATIENCE_SECONDS = 0.1
@@ -136,7 +136,11 @@ class Planner:
         worthwhile = max(
             _CHAIN_OVER_OVERHEAD * estimates.overhead[tasks.kind[task]], _CHAIN_SECONDS
         )
-        affordable = self._ready.horizon / _HORIZON_OVER_CHAIN if saturated else _MAX_CHAIN_SECONDS
+        horizon = self._ready.horizon
+        # A chain that waits for a core can afford to, as long as it has slack.
+        slack = 0.0 if estimates.uneven else horizon - self._ready.longest
+        affordable = max(horizon / _HORIZON_OVER_CHAIN, slack / _SLACK_OVER_CHAIN)
+        affordable = affordable if saturated else _MAX_CHAIN_SECONDS
         budget = max(least, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
         argument_bytes = output_bytes = 0
         while (link := tasks.successor[task]) and len(members) < _MAX_TASKS:
