@@ -33,6 +33,7 @@ class _Request:
     sent: int = 0
     looked_ahead: int = 0
     hurried: int = 0
+    plain: bool = True  # Its values are all bytes, so the script will send no Release.
     values: list[bytes | Region | Report | int] = field(default_factory=list)
     failures: set[int] = field(default_factory=set)  # Tasks whose reports it has been given.
 
@@ -78,6 +79,8 @@ class Deliveries:
         finished = [request for request in self.requests if self._advance(request)]
         for request in finished:
             self.requests.remove(request)
+            if request.plain and request.fetch.request in self._borrowed:
+                self.release(request.fetch.request)
         return [request.fetch.request for request in finished]
 
     def reports(self, now: float) -> tuple[int, list[Report]]:
@@ -114,6 +117,7 @@ class Deliveries:
                 value = cache[extents[version]][start : start + sizes[version]]
             else:
                 value = self._value(version, request)
+                request.plain &= value is None or type(value) is bytes
             if value is None:
                 self._look_ahead(request, index)
                 return False

@@ -15,6 +15,7 @@ from tessel.wire.work import Kind
 _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
 _RECALL_SECONDS = 0.02
+_WARM_SECONDS = 0.001
 _REBALANCE_SECONDS_A_HOST = 2e-5
 
 
@@ -109,7 +110,9 @@ class Placement:
                 return host
         if local and size / _TRANSFER_BYTES_A_SECOND > seconds:
             return local[0]
-        for host in self.idle:
+        # Work spreads, but a lone short unit is quickest where the processor's caches are warm.
+        lone = not self.load and seconds < _WARM_SECONDS
+        for host in reversed(self.idle) if lone else self.idle:
             if host in allowed:
                 return host
         return local[0] if local else next(iter(allowed))

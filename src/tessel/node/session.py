@@ -188,8 +188,8 @@ class Session:
             self.line.send(Returned(unit, Cause.FULL, str(error)))
             return
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
+        self._writer.commit(urgent=urgent)  # First: the partner's sync is the longer path.
         self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
-        self._writer.commit(urgent=urgent)
 
     def _seal(self) -> None:
         if self._writer:

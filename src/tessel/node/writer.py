@@ -55,7 +55,7 @@ class PackWriter:
         self._stranded = self._sealing = self._due = self._lingering = False
 
     def append(self, parts: list[Part]) -> list[Extent]:
-        """Write one outcome's parts. Call `commit` once the master has been told of them."""
+        """Write one outcome's parts. Call `commit`, and tell the master, in the same turn."""
         extents = [self._allocator.place(part) for part in parts]
         try:
             for extent, part in zip(extents, parts, strict=True):

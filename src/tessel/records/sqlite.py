@@ -5,6 +5,7 @@ waiting into one transaction, and answers none of them, reads included, until th
 """
 
 import asyncio
+import contextlib
 import queue
 import sqlite3
 import threading
@@ -24,6 +25,9 @@ _SETUP = """
     PRAGMA synchronous = FULL;
     CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, value BLOB NOT NULL);
 """
+# A commit syncs sooner if it doesn't make the log longer. This is more than the cache holds, so it
+# spills into the log, and leaves that as long as it ever gets.
+_GROW_LOG = "BEGIN; INSERT INTO records VALUES ('', zeroblob(6500000)); ROLLBACK"
 
 
 class SqliteStore:
@@ -81,6 +85,8 @@ class SqliteStore:
         return future
 
     def _serve(self) -> None:
+        with contextlib.suppress(sqlite3.Error), self._database:
+            self._database.executescript(_GROW_LOG)
         while True:
             taken = [self._requests.get()]
             taken += [self._requests.get() for _ in range(self._requests.qsize())]

@@ -168,15 +168,17 @@ class Link:
         """
         request = next(self._requests)
         values = self._values[request] = [b""] * len(versions)
+        plain = False
         try:
             self._ask(wire.Fetch(request, versions, partial), request)
-            if set(map(type, values)) <= {bytes}:
+            if plain := set(map(type, values)) <= {bytes}:
                 return cast(list[Value], values)
             reports = {value.ticket: value for value in values if isinstance(value, Report)}
             return [_open(value, reports) for value in values]
         finally:
             del self._values[request]
-            self._send(wire.Release(request))
+            if not plain:
+                self._send(wire.Release(request))
 
     def wait(self, ticket: int | None = None) -> None:
         """Wait until every task up to `ticket`, or every task so far, has settled."""
