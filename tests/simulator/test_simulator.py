@@ -53,6 +53,26 @@ def test_lost_outputs_are_made_again_or_the_job_stops(first):
     assert any(world.checker.data_destroyed for world in worlds)
 
 
+def test_a_lost_crew_is_made_again_or_the_job_stops():
+    faults = "all_disks_old", "rot", "kill_master"
+    worlds = [simulate(seed, faults=faults, coupled=True) for seed in range(20)]
+    assert any(world.checker.data_destroyed for world in worlds)
+
+
+def test_a_lane_that_commits_without_its_crew_is_caught(monkeypatch):
+    original = Crews.sent
+
+    def sent(self, lanes, now):
+        original(self, lanes, now)
+        for lane in lanes:
+            lane.crew = []
+
+    monkeypatch.setattr(Crews, "sent", sent)
+    with pytest.raises(AssertionError, match="done before its input"):
+        for seed in range(50):
+            simulate(seed, coupled=True)
+
+
 def test_a_returning_node_keeps_the_only_copy_of_what_three_others_lack():
     extents = Extents()
     copies, sent = Copies(extents, ("master", 0)), []
