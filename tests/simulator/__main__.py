@@ -12,7 +12,7 @@ from tests.simulator.world import simulate
 
 def attempt(options, seed):
     try:
-        world = simulate(seed, options.nodes, options.faults, options.coupled)
+        world = simulate(seed, options.nodes, options.faults, options.coupled, options.bundled)
     except Exception as error:
         frame = traceback.extract_tb(error.__traceback__)[-1]
         return seed, f"{frame.name}:{frame.lineno} {type(error).__name__} {str(error)[:90]}", None
@@ -27,6 +27,7 @@ def main():
     parser.add_argument("--nodes", type=int, help="default: 2 to 6, by seed")
     parser.add_argument("--jobs", type=int, help="processes; default: one a core")
     parser.add_argument("--faults", nargs="+", default=(), help="only these, such as kill_node")
+    parser.add_argument("--bundled", action="store_true", help="send work as to a large cluster")
     parser.add_argument("--coupled", action="store_true", help="programs that run in crews")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)

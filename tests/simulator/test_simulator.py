@@ -8,6 +8,7 @@ import pytest
 from tessel.master import commits
 from tessel.master.copies import Copies, Pack
 from tessel.master.crews import Crews
+from tessel.master.dispatch import Dispatcher
 from tessel.master.extents import Extents
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
@@ -163,3 +164,13 @@ def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
             if re.search(complaint, str(error)):
                 return
     pytest.fail("no seed drew the complaint")
+
+
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_the_promises_hold_for_bundles(first):
+    with mock.patch.object(
+        Dispatcher, "on_split", autospec=True, side_effect=Dispatcher.on_split
+    ) as split:
+        outcomes = [simulate(seed, bundled=True).outcome for seed in range(first, first + 10)]
+    pieces = [call.args[2].pieces for call in split.call_args_list]
+    assert "finished" in outcomes and min(pieces) == 1 and max(pieces) > 1

@@ -10,7 +10,8 @@ from unittest import mock
 
 import msgspec
 
-from tessel.master import copies, crews, lanes, ledger, units, writers
+from tessel.master import copies, crews, lanes, ledger, placement, units, writers
+from tessel.node import bundles
 from tessel.store import disk, layout, parts, shelf, transfer
 from tessel.wire.heads import Fenced
 from tessel.worker import lane, storage
@@ -114,13 +115,13 @@ class World:
 
 
 @contextlib.contextmanager
-def scaled_down(eager_crews=False):
+def scaled_down(eager_crews=False, bundled=False):
     """Shrink the sizes and ages at which behaviour changes, so that short runs cross them all."""
     with contextlib.ExitStack() as stack:
         settings = [
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (disk, layout, parts, shelf)),
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, storage, copies)),
-            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (lane, lanes)),
+            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (lane, lanes, bundles)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
             (ledger, "ENTRY_BYTES", 700),
             (units, "_MAX_TASKS", 7),
@@ -133,13 +134,20 @@ def scaled_down(eager_crews=False):
             eager |= {"_MEASURE_SECONDS": 0.001, "_LONGEST_PAUSE_SECONDS": 0.01, "_MAX_TASKS": 48}
             settings += [(crews, name, value) for name, value in eager.items()]
             settings += [(crews.Crews, "_has_paid", lambda *_: True)]
+        if bundled:  # As on a cluster of thousands of cores.
+            settings += [(units, "MASTER_SECONDS_A_UNIT", 1.0), (units, "_PIECE_SECONDS", 0.02)]
+            settings += [(placement.Placement, "widest_bundle", lambda *_: 5)]
+            settings += [(units.Planner, "_may_bundle", lambda self, t, _: t not in self.alone)]
         for module, name, value in settings:
             stack.enter_context(mock.patch.object(module, name, value))
         yield
 
 
-def simulate(seed, nodes=None, faults=(), coupled=False):
-    with scaled_down(coupled), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
+def simulate(seed, nodes=None, faults=(), coupled=False, bundled=False):
+    with (
+        scaled_down(coupled, bundled),
+        tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder,
+    ):
         world = World(seed, folder, nodes, faults, coupled)
         world.outcome = world.play()
         return world

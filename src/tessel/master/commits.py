@@ -46,6 +46,7 @@ class Unit:
     host: Host | None = None
     cores: int = 0
     seconds: float = 0.0  #: Expected.
+    pieces: int = 0  #: Of a bundle.
     expected_bytes: int = 0
     sent_at: float = 0.0
     fetched: Collection[int] = ()  #: The extents that its node was told to get.
@@ -99,11 +100,14 @@ class Commits:
         if unit.crew:  # No other lane has read from the rest.
             head.crew, unit.crew = unit.crew, []
             head.crew[head.crew.index(unit)] = head
-        # It read some of what the whole did. The whole's makers don't say which, so ask the graph.
-        extent = self._graph.versions.extent
-        self.sent(head, {extent[v] for t in head.tasks for v in self._graph.inputs(t) if v > 0})
+        self.adopt(head)
         _depend(unit, head)
         return head
+
+    def adopt(self, part: Unit) -> None:
+        """Take in some of a sent unit's tasks. Only the graph says which makers they read from."""
+        extent = self._graph.versions.extent
+        self.sent(part, {extent[v] for t in part.tasks for v in self._graph.inputs(t) if v > 0})
 
     def excuse(self, unit: Unit) -> None:
         """A unit has run nothing, so its crew can commit without it."""

@@ -77,7 +77,7 @@ class Crews:
         pace = self._pace
         pace.units += 1
         pace.tasks += len(plan.tasks)
-        pace.seconds += plan.seconds
+        pace.seconds += plan.seconds * (len(plan.pieces) or 1)
 
     def leaves_room(self) -> bool:
         """Whether a plain unit can be sent without taking a core that the next crew needs."""

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable
-from itertools import chain
+from itertools import chain, filterfalse
 
 import msgspec
 
@@ -20,7 +20,7 @@ from tessel.master.space import Space
 from tessel.master.tables import READY, SENT, WAITING
 from tessel.master.units import Plan, Planner
 from tessel.master.writers import Writers
-from tessel.wire.nodes import Cancel, Cause, Crew, Ran, Returned, Run
+from tessel.wire.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
 from tessel.wire.work import Define, Outcome
 
 #: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
@@ -74,7 +74,10 @@ class Dispatcher:
             if not allowed or graph.tasks.state[task] != READY:
                 return
             saturated = graph.ready_count + placement.load > placement.cores
-            plan = self._planner.plan(task, placement.cores, saturated=saturated, single=tight)
+            widest = placement.widest_bundle(graph.ready_count) if allowed_crew else 1
+            plan = self._planner.plan(
+                task, placement.cores, widest, saturated=saturated, single=tight
+            )
             if self._locate(plan):
                 self._crews.count(plan)
                 self._send(plan, self._book(plan, self._choose(plan, allowed), now), urgent)
@@ -82,6 +85,25 @@ class Dispatcher:
                 self._park(plan, now)
         if not graph.ready_count:
             placement.rebalance(now)
+
+    def on_split(self, host: Host, message: Split) -> None:
+        bundle = self.units.get(message.bundle)
+        if bundle is None:
+            host.send(Cancel(message.unit))
+            return
+        tasks = list(map(self._graph.versions.producer.__getitem__, message.tickets))
+        each = bundle.cores // bundle.pieces
+        unit = self.units[message.unit] = Unit(tasks, message.unit, host, each)
+        unit.sent_at, unit.seconds, unit.fetched = bundle.sent_at, bundle.seconds, bundle.fetched
+        self._commits.adopt(unit)
+        bundle.tasks = list(filterfalse(set(tasks).__contains__, bundle.tasks))
+        bundle.pieces -= message.pieces
+        bundle.cores -= each * message.pieces
+        host.bundled -= each * message.pieces
+        self.placement.charge(host, each - each * message.pieces)  # Several have all ended.
+        if not bundle.pieces:
+            self._retire(bundle)
+            bundle.stage = Stage.SQUASHED
 
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)
@@ -218,7 +240,10 @@ class Dispatcher:
             host.kinds.add(number)
             host.send(Define(number, graph.kinds[number]))
         unit = Unit(plan.tasks, self._next_number, host, weight(graph.kinds[kind], host))
-        self._next_number += 1
+        if plan.pieces:
+            unit.pieces, unit.cores = len(plan.pieces), unit.cores * len(plan.pieces)
+            host.bundled += unit.cores
+        self._next_number += 1 + unit.pieces
         self.units[unit.number], unit.sent_at, unit.fetched = unit, now, plan.fetched
         self.placement.charge(host, unit.cores)
         unit.seconds, unit.expected_bytes = plan.seconds, plan.output_bytes
@@ -233,7 +258,7 @@ class Dispatcher:
             self._graph.tasks.kind[plan.tasks[0]],
             urgent or self.ready.awaited in plan.tasks,
         )
-        unit.host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent, crew))
+        unit.host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent, crew, plan.pieces))
 
     def _park(self, plan: Plan, now: float) -> None:
         graph = self._graph
@@ -255,5 +280,6 @@ class Dispatcher:
     def _retire(self, unit: Unit) -> None:
         assert unit.host is not None
         del self.units[unit.number]
+        unit.host.bundled -= unit.cores if unit.pieces else 0
         self.placement.charge(unit.host, -unit.cores)
         self.space.expected_bytes -= unit.expected_bytes

@@ -43,6 +43,7 @@ class Estimates:
             self.seconds[kind] += error * count / self.samples[kind]
         if kinds and not waited:
             overhead = max(0.0, outcome.busy_seconds - total - _CALL_SECONDS * len(kinds))
+            overhead /= len(outcome.pieces) or 1
             self.overhead[kinds[0]] += (overhead - self.overhead[kinds[0]]) / 2
 
     def learn_sizes(self, graph: Graph, outcome: Outcome) -> None:

@@ -28,6 +28,7 @@ class Host:
     claim: float = 0.0  #: Cores that the job has laid claim to.
     share: int = 0  #: Cores that the job can count on.
     load: int = 0  #: Cores claimed by the units that it has.
+    bundled: int = 0  #: The part of that which is for bundles.
     kinds: set[int] = field(default_factory=set)
     strikes: int = 0
     benched_until: float = 0.0

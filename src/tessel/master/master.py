@@ -141,6 +141,8 @@ class Master:
         match message:
             case nodes.Ran():
                 self.dispatcher.on_ran(host, message)
+            case nodes.Split():
+                self.dispatcher.on_split(host, message)
             case nodes.Stored(pack, count, stored_bytes):
                 host.strikes = 0
                 self.dispatcher.space.set_stored(host, stored_bytes)

@@ -14,6 +14,7 @@ from tessel.wire.work import Kind
 
 _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
+_UNREPORTED = 0.4  # About this much of a bundle has ended, and waits for the rest.
 _RECALL_SECONDS = 0.02
 _WARM_SECONDS = 0.001
 _REBALANCE_SECONDS_A_HOST = 2e-5
@@ -68,7 +69,8 @@ class Placement:
         self.load += cores
         usable = host in self.usable
         depth = 1 + min(1.0, _QUEUE_SECONDS / self._unit_seconds)
-        for hosts, limit in (self.idle, host.share), (self.roomy, host.share * depth):
+        most = host.share * depth + host.bundled * _UNREPORTED
+        for hosts, limit in (self.idle, host.share), (self.roomy, most):
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
@@ -88,6 +90,10 @@ class Placement:
         """
         reserve = 0 if self.idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
         return ready > reserve and bool(self.roomy)
+
+    def widest_bundle(self, ready: int) -> int:
+        """Return the most cores for one bundle: half a host's share, and its part of the work."""
+        return min(self.cores // 2, ready) // len(self.usable)
 
     def fitting(self, kind: Kind) -> dict[Host, None]:
         """Return the hosts with room that are large enough for a task, if any host is."""

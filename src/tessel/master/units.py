@@ -3,6 +3,9 @@
 Everything after this point costs per unit, not per task. A unit starts with the best ready task,
 follows its chain while the next link needs nothing else, and, if the tasks are tiny, takes more
 ready ones. An output that only the unit itself reads is never stored.
+
+The master can only afford so many units a second. So on a large cluster, a unit is a bundle of
+several such pieces, each for a worker of its own (see `node.bundles`), or failing that it is long.
 """
 
 import re
@@ -30,6 +33,8 @@ _CHAIN_OVER_OVERHEAD = 50
 _HORIZON_OVER_CHAIN, _SLACK_OVER_CHAIN = 20, 7
 MASTER_SECONDS_A_UNIT = 0.0005  #: Several times what one costs.
 _HORIZON_OVER_FLOOR = 4
+_PIECE_SECONDS = 0.5
+_PIECE_INPUT_BYTES = 256 * 1024  # With more of its own, a task should go where they are.
 _MIN_PATIENCE_SECONDS = 0.1
 
 
@@ -43,6 +48,7 @@ class Plan:
     #: Once it is located: the extents that the node needs, each with its index,
     fetched: dict[int, int] = field(default_factory=dict)
     read: set[int] = field(default_factory=set)  #: and those with the extents of inline inputs.
+    pieces: list[list[int]] = field(default_factory=list)  #: A bundle's, as places in `tasks`.
 
 
 def patience(seconds: float) -> float:
@@ -66,8 +72,53 @@ class Planner:
         """Whether its tasks take one core, and have no limits to enforce."""
         return self._classes[kind] == (1, 0)
 
-    def plan(self, first: int, cores: int, *, saturated: bool, single: bool) -> Plan:
-        """Take `first`, which is ready, and what should go with it."""
+    def plan(self, first: int, cores: int, widest: int, *, saturated: bool, single: bool) -> Plan:
+        """Take `first`, which is ready, and what should go with it, for at most `widest` cores."""
+        work, longest = cores * MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR
+        width = 1 if single or widest < 2 else self._width(first, cores, widest, work, longest)
+        budget = max(_BATCH_SECONDS, min(work / width, longest))
+        pieces = [self._take(first, cores, budget, saturated=saturated, single=single)]
+        taken = len(pieces[0][0])
+        while len(pieces) < width and taken < _MAX_TASKS:
+            task = self._ready.first()
+            if not (task and self._same_limits(first, task) and self._may_bundle(task, cores)):
+                break
+            pieces.append(self._take(task, cores, budget, saturated=saturated, single=False))
+            taken += len(pieces[-1][0])
+        if len(pieces) == 1:
+            return self.describe(*pieces[0])
+        members = sorted(chain.from_iterable(tasks for tasks, _ in pieces))
+        plan = self.describe(members, max(seconds for _, seconds in pieces))
+        place = dict(zip(members, range(taken), strict=True))
+        plan.pieces = [[place[task] for task in tasks] for tasks, _ in pieces]
+        return plan
+
+    def _width(self, first: int, cores: int, widest: int, work: float, longest: float) -> int:
+        """Return how many pieces it takes to give a unit `work` core-seconds."""
+        kind = self._graph.tasks.kind[first]
+        each = self._estimates.seconds[kind] if self._estimates.samples[kind] else 0.0
+        piece = max(each, min(_PIECE_SECONDS, longest), _PIECE_SECONDS / 4)
+        width = int(min(widest, work / piece)) // self._graph.kinds[kind].cores
+        return width if width > 1 and self._may_bundle(first, cores) else 1
+
+    def _same_limits(self, first: int, task: int) -> bool:
+        one, other = self._graph.tasks.kind[first], self._graph.tasks.kind[task]
+        return one == other or self._classes[one] == self._classes[other] != 0
+
+    def _may_bundle(self, task: int, cores: int) -> bool:
+        """A piece waits for the others, which must cost no idle core."""
+        graph = self._graph
+        return (
+            (graph.ready_count >= cores or not graph.tasks.successor[task])
+            and task not in self.alone
+            and self._has_short_arguments(task)
+            and self._ready.frees(task)[0] <= _PIECE_INPUT_BYTES
+        )
+
+    def _take(
+        self, first: int, cores: int, budget: float, *, saturated: bool, single: bool
+    ) -> tuple[list[int], float]:
+        """Return the tasks for one worker, and their expected time."""
         graph, tasks = self._graph, self._graph.tasks
         members: dict[int, None] = {}
         seconds, kinds, classes = self._estimates.seconds, tasks.kind, self._classes
@@ -78,9 +129,6 @@ class Planner:
         each = seconds[kinds[first]]
         most = max(int(_NOT_WORTH_SPREADING_SECONDS / each), graph.ready_count // cores + 1)
         most = min(most, _MAX_OUTPUT_BYTES // (self._estimates.output_bytes[kinds[first]] or 1))
-        # On a large cluster even long tasks share units, or the master couldn't keep up with them.
-        floor = min(cores * MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR)
-        budget = max(_BATCH_SECONDS, floor)
         most = 1 if wanted == -1 else min(most, int(budget / each), _MAX_TASKS)
         spent, run = 0.0, self._run_from(first, most)
         while True:
@@ -93,7 +141,7 @@ class Planner:
                 spent = self._follow(run.start, members, spent, budget, wanted, saturated)
             task = self._ready.first() if most > 0 and len(members) < _MAX_TASKS else 0
             if not self._may_join(task, wanted) or spent + seconds[kinds[task]] > budget:
-                return self.describe(sorted(members), spent)
+                return sorted(members), spent
             run = range(task, task + 1)
 
     def _may_join(self, task: int, wanted: object) -> bool:
@@ -102,8 +150,12 @@ class Planner:
             task != 0
             and self._classes[tasks.kind[task]] == wanted
             and task not in self.alone
-            and tasks.arguments[task + 1] - tasks.arguments[task] <= _MAX_ARGUMENT_BYTES // 1024
+            and self._has_short_arguments(task)
         )
+
+    def _has_short_arguments(self, task: int) -> bool:
+        starts = self._graph.tasks.arguments
+        return starts[task + 1] - starts[task] <= _MAX_ARGUMENT_BYTES // 1024
 
     def _run_from(self, task: int, most: int) -> range:
         """Return `task` with those that follow it, if they are all ready, alike and unchained."""

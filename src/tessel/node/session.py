@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
+from tessel.node.bundles import Bundles
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.node.feeds import Feeds
 from tessel.node.job import JobData
@@ -59,6 +60,7 @@ class Session:
         self._tenant = Tenant(attach.user, self._start)
         self._workers = make_workers(self)
         self.feeds = Feeds(attach, address, network, self._workers.feed)
+        self._bundles = Bundles(line.send, self._store, later)
         self._kinds: dict[int, Kind] = {}
         self._bookings: dict[int, Booking] = {}
         self._writer: PackWriter | None = None
@@ -70,13 +72,15 @@ class Session:
     def on_message(self, message: wire.FromMaster) -> None:
         match message:
             case wire.Run():
-                self._book(message)
+                for run in self._bundles.unpack(message):
+                    self._book(run)
             case wire.Free():
                 self.data.free(message)
             case wire.Cancel(unit):
-                if unit in self._bookings:
-                    self._abandon(unit)
-                    self._cores.fill()
+                for booked in self._bundles.cancel(unit):
+                    if booked in self._bookings:
+                        self._abandon(booked)
+                self._cores.fill()
             case wire.Recall(cores, widest):
                 self._give_back(cores, widest)
             case Define(number, kind):
@@ -112,15 +116,16 @@ class Session:
             self._cores.fill()
         match news:
             case Finished():
-                self._store(unit, news, booking.run.urgent)
+                if not self._bundles.hold(unit, news):
+                    self._store(unit, news, booking.run.urgent)
             case Corrupt(index):
                 extent = booking.run.inputs[index].extent
                 self.data.shelf.doubt(extent)
-                self.line.send(Returned(unit, Cause.NO_INPUT, missing=extent))
+                self._return(Returned(unit, Cause.NO_INPUT, missing=extent))
             case Full(reason):
-                self.line.send(Returned(unit, Cause.FULL, reason))
+                self._return(Returned(unit, Cause.FULL, reason))
             case Returned():
-                self.line.send(news)
+                self._return(news)
 
     def on_feed(self, unit: int, feed: Feed) -> None:
         crew = self._bookings[unit].run.crew
@@ -140,6 +145,7 @@ class Session:
     def end(self) -> None:
         for unit in list(self._bookings):
             self._release(unit)
+        self._bundles.close()
         self._workers.close()
         self._cores.tenants.remove(self._tenant)
         self._cores.fill()
@@ -161,10 +167,10 @@ class Session:
         unit, transfers = booking.run.unit, self.data.transfers
         self._release(unit)
         if transfers.write_error:
-            self.line.send(Returned(unit, Cause.FULL, str(transfers.write_error)))
+            self._return(Returned(unit, Cause.FULL, str(transfers.write_error)))
             transfers.write_error = None
         else:
-            self.line.send(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
+            self._return(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
 
     def _start(self, booking: Booking) -> None:
         run, locate = booking.run, self.data.shelf.disk.locate
@@ -185,11 +191,15 @@ class Session:
             if unit in self._bookings:
                 self._abandon(unit)
                 self._cores.fill()
-            self.line.send(Returned(unit, Cause.FULL, str(error)))
+            self._return(Returned(unit, Cause.FULL, str(error)))
             return
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
         self._writer.commit(urgent=urgent)  # First: the partner's sync is the longer path.
         self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
+
+    def _return(self, news: Returned) -> None:
+        self._bundles.detach(news.unit)
+        self.line.send(news)
 
     def _seal(self) -> None:
         if self._writer:
@@ -203,7 +213,7 @@ class Session:
                 break
             cores -= booking.cores
             self._release(booking.run.unit)
-            self.line.send(Returned(booking.run.unit, Cause.RECALLED))
+            self._return(Returned(booking.run.unit, Cause.RECALLED))
         self._cores.fill()
 
     def _abandon(self, unit: int) -> None:

@@ -80,6 +80,8 @@ class Run(Message):
     body: bytes
     urgent: bool  #: Somebody may be waiting for it to be done.
     crew: Crew | None = None
+    #: For a bundle: each piece's calls, by place in the body. Their numbers follow the unit's.
+    pieces: list[list[int]] = msgspec.field(default_factory=list)
 
 
 class Cancel(Message):
@@ -187,6 +189,15 @@ class Ran(Message):
     small: bytes | None  #: The first part, if it is short, for the master to pass on.
 
 
+class Split(Message):
+    """Some of a bundle's pieces are now one unit of their own. News of it follows."""
+
+    bundle: int
+    unit: int
+    tickets: list[int]
+    pieces: int
+
+
 class Cause(Enum):
     RECALLED = 0
     NO_INPUT = 1  #: No source gave the input.
@@ -244,5 +255,16 @@ class Stderr(Message):
 
 
 FromNode = (
-    Attached | Unfit | Ran | Returned | Stored | Stranded | Sealed | Held | Usage | Pong | Stderr
+    Attached
+    | Unfit
+    | Split
+    | Ran
+    | Returned
+    | Stored
+    | Stranded
+    | Sealed
+    | Held
+    | Usage
+    | Pong
+    | Stderr
 )

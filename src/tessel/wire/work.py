@@ -116,6 +116,15 @@ class Part(Record):
 Stored = tuple[int, int, int, int, int]
 
 
+class Piece(Record):
+    """One worker's part in a bundle's outcome."""
+
+    tickets: list[int]
+    busy_seconds: float
+    ended: float
+    pid: int
+
+
 class Outcome(Record):
     """How a unit went."""
 
@@ -130,6 +139,7 @@ class Outcome(Record):
     )  #: The tickets among the stored versions.
     ended: float = 0.0  #: Unix time on the node. Only for people to read.
     pid: int = 0
+    pieces: list[Piece] = msgspec.field(default_factory=list)  #: If it is several workers'.
 
 
 class Finished(Message):

@@ -136,7 +136,8 @@ class Observer:
         span = self._spans.measure(unit, self._master.now)
         if span is not None:
             self._losses.on_span(span)
-            self._record(Trace.add, span)
+            for part in self._spans.by_worker(span, self._master.now) if self._trace else ():
+                self._record(Trace.add, part)
         if unit.failed:
             self._on_failure(unit.tasks[-1])
 

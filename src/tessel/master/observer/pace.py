@@ -39,7 +39,8 @@ class Pace:
         self.submitted = graph.count - 1 - self._helpers
         self.skipped = graph.skipped - self._skipped_helpers
         self.done = max(0, self.submitted - unfinished - self._count_failed())
-        self.running = min(len(dispatcher.units), dispatcher.placement.cores, unfinished)
+        workers = sum(unit.pieces or 1 for unit in dispatcher.units.values())
+        self.running = min(workers, dispatcher.placement.cores, unfinished)
         self.waiting = unfinished - self.running
         self._measure_underway()
         self._estimate(self.done - self.skipped - executed)

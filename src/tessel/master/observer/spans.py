@@ -1,7 +1,8 @@
 """When each unit ran, on the master's clock."""
 
 import time
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
 
 from tessel.master.commits import Unit
 from tessel.wire.work import Outcome
@@ -38,11 +39,28 @@ class Spans:
             return None
         name = unit.host.member.name
         node = self._nodes.get(name) or self._nodes.setdefault(name, _Node(now - time.time()))
-        began = outcome.ended - outcome.busy_seconds
-        node.offset = min(max(node.offset, unit.sent_at - began), now - outcome.ended)
+        timed = outcome.pieces[0] if outcome.pieces else outcome
+        began = timed.ended - timed.busy_seconds
+        node.offset = min(max(node.offset, unit.sent_at - began), now - timed.ended)
         began += node.offset
-        free_since = node.free_since.get(outcome.pid, 0.0)
-        node.free_since[outcome.pid] = max(free_since, began + outcome.busy_seconds)
+        free_since = node.free_since.get(timed.pid, 0.0)
+        node.free_since[timed.pid] = max(free_since, began + timed.busy_seconds)
         # Tasks that were handed over ahead of the rest of their unit have no time of sending.
         delay = max(0.0, began - max(unit.sent_at, free_since)) if unit.sent_at else 0.0
         return Span(unit, outcome, name, began, delay, is_first=not free_since)
+
+    def by_worker(self, span: Span, now: float) -> Iterator[Span]:
+        """Yield a span for each of a bundle's pieces, or else the one."""
+        unit, pieces = span.unit, span.outcome.pieces
+        if not pieces:
+            yield span
+            return
+        tickets = sorted(ticket for piece in pieces for ticket in piece.tickets)
+        place = {ticket: index for index, ticket in enumerate(tickets)}
+        for piece in pieces:
+            places = [place[ticket] for ticket in piece.tickets]
+            seconds = [span.outcome.seconds[index] for index in places]
+            outcome = Outcome(len(places), False, 0, [], seconds, piece.busy_seconds)
+            outcome.ended, outcome.pid = piece.ended, piece.pid
+            part = replace(unit, tasks=[unit.tasks[index] for index in places], outcome=outcome)
+            yield from filter(None, [self.measure(part, now)])

@@ -1,0 +1,154 @@
+"""Units that take several workers at once.
+
+On a large cluster the master can't afford a unit for each worker's turn, so it sends a bundle of
+independent pieces. Here each piece is booked like any unit, under a number of its own. Pieces that
+end well wait a little for the others, and go back as one unit. A piece that has any other news
+becomes a unit of its own first, so failures need no logic of their own.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import msgspec
+
+from tessel.node.writer import Later
+from tessel.store.parts import checksum, remove_files
+from tessel.wire.framing import Message
+from tessel.wire.nodes import Run, Split, Want
+from tessel.wire.work import LARGE_BYTES, Body, Call, Finished, Outcome, Part, Piece, Stored
+
+_MAX_HOLD_SECONDS = 5.0
+_decode, _encode = msgspec.msgpack.Decoder(Body).decode, msgspec.msgpack.Encoder().encode
+
+
+@dataclass
+class _Bundle:
+    run: Run
+    tickets: dict[int, list[int]] = field(default_factory=dict)  # Of the pieces that it still has.
+    held: dict[int, Finished] = field(default_factory=dict)
+
+
+class Bundles:
+    def __init__(
+        self,
+        send: Callable[[Message], None],
+        store: Callable[[int, Finished, bool], None],
+        later: Later,
+    ) -> None:
+        self._send, self._store, self._later = send, store, later
+        self._bundles: dict[int, _Bundle] = {}
+        self._by_piece: dict[int, _Bundle] = {}
+
+    def unpack(self, run: Run) -> list[Run]:
+        """Return what to book."""
+        if not run.pieces:
+            return [run]
+        bundle = self._bundles[run.unit] = _Bundle(run)
+        body, runs = _decode(run.body), []
+        unstored = set(body.unstored)
+        for number, places in enumerate(run.pieces, run.unit + 1):
+            calls = [body.calls[place] for place in places]
+            piece, wants = _excerpt(body, calls, unstored, run.inputs)
+            bundle.tickets[number], self._by_piece[number] = [call[1] for call in calls], bundle
+            runs.append(Run(number, run.kind, wants, _encode(piece), run.urgent))
+        return runs
+
+    def hold(self, unit: int, finished: Finished) -> bool:
+        """Return whether the outcome is a piece's, and will be stored with others."""
+        bundle, outcome = self._by_piece.get(unit), finished.outcome
+        if bundle is None:
+            return False
+        if outcome.failed or outcome.count < len(bundle.tickets[unit]) or finished.parts[0].path:
+            self.detach(unit)
+            return False
+        if sum(one.parts[0].size for one in [finished, *bundle.held.values()]) >= LARGE_BYTES:
+            self._hand_over(bundle)  # Together, their small versions would need a file.
+        if not bundle.held:
+            seconds = min(outcome.busy_seconds, _MAX_HOLD_SECONDS)
+            self._later(seconds, partial(self._hand_over, bundle))
+        bundle.held[unit] = finished
+        if len(bundle.held) == len(bundle.tickets):
+            self._hand_over(bundle)
+        return True
+
+    def detach(self, unit: int) -> None:
+        """Call before telling the master anything of a unit."""
+        if bundle := self._by_piece.get(unit):
+            self._split(bundle, [unit])
+
+    def cancel(self, unit: int) -> list[int]:
+        """Return the bookings to end."""
+        bundle = self._bundles.pop(unit, None)
+        if bundle is None:
+            return [unit]
+        for piece in bundle.tickets:
+            del self._by_piece[piece]
+        while bundle.held:
+            remove_files(bundle.held.popitem()[1].parts)
+        return list(bundle.tickets)
+
+    def close(self) -> None:
+        for unit in list(self._bundles):
+            self.cancel(unit)
+
+    def _hand_over(self, bundle: _Bundle) -> None:
+        held, bundle.held = bundle.held, {}
+        if held:
+            merged = _merge([(bundle.tickets[piece], held[piece]) for piece in held])
+            self._split(bundle, list(held))
+            self._store(next(iter(held)), merged, bundle.run.urgent)
+
+    def _split(self, bundle: _Bundle, pieces: list[int]) -> None:
+        tickets = sorted(ticket for piece in pieces for ticket in bundle.tickets.pop(piece))
+        for piece in pieces:
+            del self._by_piece[piece]
+        if not bundle.tickets:
+            del self._bundles[bundle.run.unit]
+        self._send(Split(bundle.run.unit, pieces[0], tickets, len(pieces)))
+
+
+def _excerpt(
+    body: Body, calls: list[Call], unstored: set[int], wants: list[Want]
+) -> tuple[Body, list[Want]]:
+    made = [v for _, ticket, count, _, _ in calls for v in range(ticket + 1, ticket + 1 + count)]
+    piece = Body(calls, [version for version in made if version in unstored], {}, {}, body.seconds)
+    indexes: dict[int, int] = {}
+    for version in {version for call in calls for version in call[4]}:
+        if version in body.inline:
+            piece.inline[version] = body.inline[version]
+        elif version in body.places:
+            index, start, size, digest = body.places[version]
+            piece.places[version] = indexes.setdefault(index, len(indexes)), start, size, digest
+    return piece, [wants[index] for index in indexes]
+
+
+def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
+    small, large = bytearray(), list[Part]()
+    stored: list[Stored] = []
+    seconds: dict[int, float] = {}
+    for tickets, finished in pieces:
+        stored += [
+            (version, part + len(large), start, size, digest)
+            if part
+            else (version, 0, start + len(small), size, digest)
+            for version, part, start, size, digest in finished.outcome.stored
+        ]
+        small += finished.parts[0].data
+        large += finished.parts[1:]
+        seconds.update(zip(tickets, finished.outcome.seconds, strict=True))
+    outcomes = [finished.outcome for _, finished in pieces]
+    merged = Outcome(
+        count=len(seconds),
+        failed=False,
+        continuing=0,
+        stored=sorted(stored),
+        seconds=[seconds[ticket] for ticket in sorted(seconds)],
+        busy_seconds=sum(outcome.busy_seconds for outcome in outcomes),
+        reports=sorted(ticket for outcome in outcomes for ticket in outcome.reports),
+        pieces=[
+            Piece(tickets, outcome.busy_seconds, outcome.ended, outcome.pid)
+            for (tickets, _), outcome in zip(pieces, outcomes, strict=True)
+        ],
+    )
+    return Finished(merged, [Part(len(small), checksum(small), bytes(small)), *large])
