@@ -49,7 +49,7 @@ class _Crew:
     tasks: int
     work: float
     seconds: float  # Expected, from start to end.
-    after: list[Unit]  # Those that must return first, as far as they are not known to have.
+    after: set[int]  # The tasks that must return first.
     overdue_at: float
     sent_at: float = 0.0
 
@@ -79,13 +79,13 @@ class Crews:
         pace.tasks += len(plan.tasks)
         pace.seconds += plan.seconds * (len(plan.pieces) or 1)
 
-    def leaves_room(self) -> bool:
-        """Whether a plain unit can be sent without taking a core that the next crew needs."""
-        crew, placement = self._next, self._placement
+    def load_limit(self) -> float:
+        """Return the load up to which plain units take no core that the next crew needs."""
+        crew = self._next
         if crew is None:
-            return True
-        awaited = sum(unit.number in self._units for unit in crew.after)
-        return placement.load - awaited + len(crew.plans) < placement.cores
+            return math.inf
+        awaited = sum([unit.cores for unit in self._units.values() if unit.tasks[0] in crew.after])
+        return self._placement.cores - len(crew.plans) + awaited
 
     def advance(self, now: float, *, allowed: bool) -> list[Plan]:
         """Return the lanes of a crew to send now, if any. `sent` or `disband` must follow."""
@@ -94,11 +94,10 @@ class Crews:
         crew = self._next
         if crew is None:
             return []
-        while crew.after and crew.after[-1].number not in self._units:
-            crew.after.pop()
-        if crew.after and now < crew.overdue_at and allowed:
+        waiting = any(unit.tasks[0] in crew.after for unit in self._units.values())
+        if waiting and now < crew.overdue_at and allowed:
             return []
-        if crew.after or not allowed or not self._has_paid(now) or not self._can_start(crew):
+        if waiting or not allowed or not self._has_paid(now) or not self._can_start(crew):
             self.disband(now)
             return []
         return crew.plans
@@ -154,11 +153,12 @@ class Crews:
         after = [
             unit
             for unit in self._units.values()
-            if unit.crew or (unit.cores == 1 and unit.seconds < budget / _LANE_OVER_UNIT)
+            if unit.crew
+            or (unit.cores == (unit.pieces or 1) and unit.seconds < budget / _LANE_OVER_UNIT)
         ]
         # Tasks that no crew can take must not starve while crews follow each other.
         others = sum(compress(graph.unfinished, map(math.isinf, seconds)))
-        lanes = cores - self._placement.load + len(after)
+        lanes = cores - self._placement.load + sum(unit.cores for unit in after)
         lanes -= min(graph.ready_count, others, -(-cores // 4))
         coming = set(chain.from_iterable(unit.tasks for unit in after))
         budget = min(budget, _MAX_TASKS * plain.seconds / plain.tasks / max(1, lanes))
@@ -175,7 +175,7 @@ class Crews:
             return
         overdue_at = now + patience(max([unit.seconds for unit in after], default=0.0))
         plans = self._describe(layout)
-        self._next = _Crew(plans, tasks, layout.work, max(layout.ends), after, overdue_at)
+        self._next = _Crew(plans, tasks, layout.work, max(layout.ends), coming, overdue_at)
 
     def _describe(self, layout: Layout) -> list[Plan]:
         graph, seconds = self._graph, max(layout.ends)

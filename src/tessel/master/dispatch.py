@@ -64,7 +64,8 @@ class Dispatcher:
         allowed_crew = not (self.space.tight or self._lineage.revived)
         if lanes := self._crews.advance(now, allowed=allowed_crew):
             self._send_crew(lanes, now, urgent)
-        while placement.takes(graph.ready_count) and self._crews.leaves_room():
+        limit = self._crews.load_limit() if graph.ready_count else 0
+        while placement.takes(graph.ready_count) and placement.load < limit:
             task = self.ready.first()
             tight = self.space.tight
             if tight and not self._pays_its_way(task):
@@ -254,10 +255,8 @@ class Dispatcher:
     def _send(self, plan: Plan, unit: Unit, urgent: bool, crew: Crew | None = None) -> None:
         assert unit.host is not None
         wants = [self._copies.want(extent, unit.host) for extent in plan.fetched]
-        kind, urgent = (
-            self._graph.tasks.kind[plan.tasks[0]],
-            urgent or self.ready.awaited in plan.tasks,
-        )
+        kind = self._graph.tasks.kind[plan.tasks[0]]
+        urgent = urgent or self.ready.awaited in plan.tasks
         unit.host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent, crew, plan.pieces))
 
     def _park(self, plan: Plan, now: float) -> None:
