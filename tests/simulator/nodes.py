@@ -154,5 +154,6 @@ class Workers:
                 outputs.add(version, [values[version]])
         stored, parts = outputs.take()
         del seconds[:handed_over]
-        outcome = Outcome(len(seconds), failed, 0, stored, seconds, 0, body.reports(stored))
+        outcome = Outcome(len(seconds), failed, 0, stored, seconds, sum(seconds))
+        outcome.reports = body.reports(stored)
         return Finished(outcome, parts)
