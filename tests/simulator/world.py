@@ -136,8 +136,7 @@ def scaled_down(eager_crews=False, bundled=False):
             settings += [(crews.Crews, "_has_paid", lambda *_: True)]
         if bundled:  # As on a cluster of thousands of cores.
             settings += [(units, "MASTER_SECONDS_A_UNIT", 1.0), (units, "_PIECE_SECONDS", 0.02)]
-            settings += [(placement.Placement, "widest_bundle", lambda *_: 5)]
-            settings += [(units.Planner, "_may_bundle", lambda self, t, _: t not in self.alone)]
+            settings += [(placement.Placement, "widest_bundle", 5)]
         for module, name, value in settings:
             stack.enter_context(mock.patch.object(module, name, value))
         yield

@@ -74,10 +74,8 @@ class Dispatcher:
             allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
             if not allowed or graph.tasks.state[task] != READY:
                 return
-            saturated = graph.ready_count + placement.load > placement.cores
-            widest = placement.widest_bundle(graph.ready_count) if allowed_crew else 1
             plan = self._planner.plan(
-                task, placement.cores, widest, saturated=saturated, single=tight
+                task, placement, single=tight, bundled=allowed_crew and not tight
             )
             if self._locate(plan):
                 self._crews.count(plan)

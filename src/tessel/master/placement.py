@@ -91,9 +91,10 @@ class Placement:
         reserve = 0 if self.idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
         return ready > reserve and bool(self.roomy)
 
-    def widest_bundle(self, ready: int) -> int:
-        """Return the most cores for one bundle: half a host's share, and its part of the work."""
-        return min(self.cores // 2, ready) // len(self.usable)
+    @property
+    def widest_bundle(self) -> int:
+        """In cores: half of a host's usual share."""
+        return self.cores // 2 // len(self.usable)
 
     def fitting(self, kind: Kind) -> dict[Host, None]:
         """Return the hosts with room that are large enough for a task, if any host is."""

@@ -17,6 +17,7 @@ from operator import not_
 from tessel.master.columns import Column, fill, gather
 from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
+from tessel.master.placement import Placement
 from tessel.master.ready import ReadyQueue
 from tessel.master.tables import READY, SENT, WAITING
 from tessel.wire.work import SMALL_BYTES, Body
@@ -72,19 +73,33 @@ class Planner:
         """Whether its tasks take one core, and have no limits to enforce."""
         return self._classes[kind] == (1, 0)
 
-    def plan(self, first: int, cores: int, widest: int, *, saturated: bool, single: bool) -> Plan:
-        """Take `first`, which is ready, and what should go with it, for at most `widest` cores."""
-        work, longest = cores * MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR
-        width = 1 if single or widest < 2 else self._width(first, cores, widest, work, longest)
-        budget = max(_BATCH_SECONDS, min(work / width, longest))
-        pieces = [self._take(first, cores, budget, saturated=saturated, single=single)]
-        taken = len(pieces[0][0])
-        while len(pieces) < width and taken < _MAX_TASKS:
-            task = self._ready.first()
-            if not (task and self._same_limits(first, task) and self._may_bundle(task, cores)):
+    def plan(self, first: int, placement: Placement, *, single: bool, bundled: bool) -> Plan:
+        """Take `first`, which is ready, and what should go with it."""
+        graph, cores = self._graph, placement.cores
+        wanted_cores = graph.ready_count + placement.load
+        saturated = wanted_cores > cores
+        # With this many core-seconds in each unit, the master keeps up.
+        work = min(cores, wanted_cores) * MASTER_SECONDS_A_UNIT
+        width = 1
+        if bundled and work >= 2 * _PIECE_SECONDS and self._may_bundle(first):
+            width = max(1, placement.widest_bundle // graph.kinds[graph.tasks.kind[first]].cores)
+        # Near the end, a long unit could be left to run alone.
+        longest = min(work, self._ready.horizon / _HORIZON_OVER_FLOOR) if saturated else work
+        chain_seconds = max(_BATCH_SECONDS, longest)
+        batch_seconds = min(chain_seconds, max(_PIECE_SECONDS, work / width))
+        pieces: list[tuple[list[int], float]] = []
+        task, taken = first, 0
+        while True:
+            tasks, seconds = self._take(
+                task, cores, batch_seconds, chain_seconds, saturated=saturated, single=single
+            )
+            pieces.append((tasks, seconds))
+            taken += len(tasks)
+            seconds = seconds if self._estimates.samples[graph.tasks.kind[task]] else _PIECE_SECONDS
+            work -= seconds
+            task = self._ready.first() if len(pieces) < width and work > seconds / 2 else 0
+            if not task or taken >= _MAX_TASKS or not self._may_bundle(task, first):
                 break
-            pieces.append(self._take(task, cores, budget, saturated=saturated, single=False))
-            taken += len(pieces[-1][0])
         if len(pieces) == 1:
             return self.describe(*pieces[0])
         members = sorted(chain.from_iterable(tasks for tasks, _ in pieces))
@@ -93,30 +108,25 @@ class Planner:
         plan.pieces = [[place[task] for task in tasks] for tasks, _ in pieces]
         return plan
 
-    def _width(self, first: int, cores: int, widest: int, work: float, longest: float) -> int:
-        """Return how many pieces it takes to give a unit `work` core-seconds."""
-        kind = self._graph.tasks.kind[first]
-        each = self._estimates.seconds[kind] if self._estimates.samples[kind] else 0.0
-        piece = max(each, min(_PIECE_SECONDS, longest), _PIECE_SECONDS / 4)
-        width = int(min(widest, work / piece)) // self._graph.kinds[kind].cores
-        return width if width > 1 and self._may_bundle(first, cores) else 1
-
-    def _same_limits(self, first: int, task: int) -> bool:
-        one, other = self._graph.tasks.kind[first], self._graph.tasks.kind[task]
-        return one == other or self._classes[one] == self._classes[other] != 0
-
-    def _may_bundle(self, task: int, cores: int) -> bool:
-        """A piece waits for the others, which must cost no idle core."""
-        graph = self._graph
+    def _may_bundle(self, task: int, first: int = 0) -> bool:
+        """Pieces are all held to the limits of the first."""
+        kind, leader = self._graph.tasks.kind[task], self._graph.tasks.kind[first or task]
         return (
-            (graph.ready_count >= cores or not graph.tasks.successor[task])
+            (kind == leader or self._classes[kind] == self._classes[leader] != 0)
             and task not in self.alone
             and self._has_short_arguments(task)
             and self._ready.frees(task)[0] <= _PIECE_INPUT_BYTES
         )
 
     def _take(
-        self, first: int, cores: int, budget: float, *, saturated: bool, single: bool
+        self,
+        first: int,
+        cores: int,
+        budget: float,
+        chain_budget: float,
+        *,
+        saturated: bool,
+        single: bool,
     ) -> tuple[list[int], float]:
         """Return the tasks for one worker, and their expected time."""
         graph, tasks = self._graph, self._graph.tasks
@@ -138,7 +148,7 @@ class Planner:
             most -= len(run)
             spent += seconds[kinds[run.start]] * len(run)
             if tasks.successor[run.start]:
-                spent = self._follow(run.start, members, spent, budget, wanted, saturated)
+                spent = self._follow(run.start, members, spent, chain_budget, wanted, saturated)
             task = self._ready.first() if most > 0 and len(members) < _MAX_TASKS else 0
             if not self._may_join(task, wanted) or spent + seconds[kinds[task]] > budget:
                 return sorted(members), spent
