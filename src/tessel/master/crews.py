@@ -7,6 +7,7 @@ time stops short, like any unit, so a wrong guess costs time but no task runs tw
 
 A crew is drawn up while the units before it still run, and is sent when they have all returned.
 Crews are tried when units are short and cores idle, and go on for as long as they measure faster.
+In a close race, plain units get another turn now and then, to be measured again.
 """
 
 import math
@@ -18,16 +19,17 @@ from tessel.master.columns import fill, gather
 from tessel.master.commits import Unit
 from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
-from tessel.master.lanes import Layout
+from tessel.master.lanes import FEED_SECONDS, Layout
 from tessel.master.placement import Placement
 from tessel.master.tables import READY, SENT
 from tessel.master.units import MASTER_SECONDS_A_UNIT, Plan, Planner, patience
 from tessel.wire.work import Lane
 
 _SHORT_SECONDS = 0.02  # Of a unit.
-_BUSY_FRACTION, _GAIN = 0.9, 1.1
+_BUSY_FRACTION, _GAIN, _CLEAR_GAIN = 0.9, 1.1, 1.8
 _MEASURE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.03, 10.0
 _CREW_SECONDS, _MAX_CREW_SECONDS, _CREW_OVER_UNIT = 0.4, 2.0, 16
+_GOOD_GUESS = 0.8  # Uneven task times make crews slower than expected, and plain units don't mind.
 _MAX_TASKS = 2**15
 _LANE_OVER_UNIT = 4  # In tasks. A crew that saves fewer units than this isn't worth its planning.
 _TASKS_A_COUPLING = 16
@@ -71,6 +73,8 @@ class Crews:
         self._running: _Crew | None = None
         self._lanes: list[Unit] = []  # Of the running one.
         self._try_at, self._pause = 0.0, _MEASURE_SECONDS
+        self._accuracy = 1.0  # The last crew's speed over what was expected of it.
+        self._streak, self._longest_streak = 0, 1  # Crews in a row, in a close race.
 
     def count(self, plan: Plan) -> None:
         """A plain unit has been sent."""
@@ -83,7 +87,7 @@ class Crews:
         """Return the load up to which plain units take no core that the next crew needs."""
         crew = self._next
         if crew is None:
-            return math.inf
+            return self._placement.cores if self._running else math.inf  # None waits for a lane.
         awaited = sum([unit.cores for unit in self._units.values() if unit.tasks[0] in crew.after])
         return self._placement.cores - len(crew.plans) + awaited
 
@@ -93,6 +97,8 @@ class Crews:
             self._draw_up(now)
         crew = self._next
         if crew is None:
+            if self._running and not allowed:
+                self.disband(now)
             return []
         waiting = any(unit.tasks[0] in crew.after for unit in self._units.values())
         if waiting and now < crew.overdue_at and allowed:
@@ -169,8 +175,9 @@ class Crews:
             not tasks
             or tasks < self._least_tasks(used)
             or tasks > _TASKS_A_COUPLING * layout.couplings
-            or layout.work < _GAIN * self._plain_speed * max(layout.ends)
+            or self._accuracy * layout.work < _GAIN * self._plain_speed * max(layout.ends)
         ):
+            self._accuracy += (1 - self._accuracy) / 16  # The tasks may have changed.
             self.disband(now)
             return
         overdue_at = now + patience(max([unit.seconds for unit in after], default=0.0))
@@ -200,15 +207,21 @@ class Crews:
         return plans
 
     def _has_paid(self, now: float) -> bool:
-        """Whether the crew that has just returned, if any, was faster than plain units."""
+        """Whether the crew that has just returned, if any, is known to beat plain units."""
         crew = self._running
         if crew is None:
             return True
         work = crew.work * sum(len(lane.tasks) for lane in self._lanes) / crew.tasks
-        if work < self._plain_speed * (now - crew.sent_at):
+        speed = work / max(now - crew.sent_at, FEED_SECONDS)
+        self._accuracy = min(1.0, speed * crew.seconds / crew.work)
+        if speed < self._plain_speed:
             return False
-        self._pause = _MEASURE_SECONDS
-        return True
+        self._pause = 2 * _MEASURE_SECONDS
+        self._streak += speed < _CLEAR_GAIN * self._plain_speed and self._accuracy < _GOOD_GUESS
+        if self._streak < self._longest_streak:
+            return True
+        self._streak, self._longest_streak = 0, 4 * self._longest_streak
+        return False
 
     def _can_start(self, crew: _Crew) -> bool:
         extent, cause = self._graph.versions.extent, self._graph.tasks.cause
