@@ -1,18 +1,14 @@
-"""Progress on standard error, and telling the master's observer what the script is doing.
-
-A call costs nothing here. A wait notes its line. One thread does the rest, ten times a second.
-"""
+"""Progress on standard error. One thread does all of it, ten times a second."""
 
 import contextlib
-import linecache
 import os
 import sys
 import threading
 import time
 from collections import deque
-from types import FrameType
 
-from tessel.script import sources, status_line
+from tessel.script import status_line
+from tessel.script.activity import Activity
 from tessel.script.files import hooks
 from tessel.script.hosted import ipython
 from tessel.script.link import JobStopped, Link
@@ -20,7 +16,7 @@ from tessel.script.options import RunOptions
 from tessel.script.progress_lines import describe, summarize
 from tessel.values.report import read_report
 from tessel.wire.cluster import ClusterError
-from tessel.wire.insight import Cell, Doing, Failed, Recording, Snapshot
+from tessel.wire.insight import Failed, Recording, Snapshot
 from tessel.wire.script import Report
 from tessel.wire.wording import format_duration, harmless
 
@@ -28,15 +24,12 @@ _SAMPLE_SECONDS = 0.1
 _QUIET_SECONDS = 2.0  # A script that ends sooner shows nothing.
 _FIRST_LOG_SECONDS, _MAX_LOG_SECONDS = 5.0, 60.0
 _MESSAGE_CHARACTERS = 300
-_RUNNING, _AT_END, _IDLE = Doing(), Doing("end"), Doing("idle")
 
 
 class Progress:
     def __init__(self, link: Link, options: RunOptions, started: float) -> None:
         self._link, self._started = link, started
         self._is_interactive = not options.script.name
-        self._doing = self._between_waits = _RUNNING
-        self._waits: dict[str, tuple[int, int]] = {}  # By line: repeats, and tasks at the last.
         self.latest: Snapshot | None = None
         self._news: deque[Failed | str] = deque()
         self._has_shown = False
@@ -54,13 +47,11 @@ class Progress:
             self._silence = f"waiting for the cluster {options.cluster}; see `tessel status`"
         if options.trace or options.graph:
             link.observe(Recording(str(options.trace or ""), str(options.graph or "")))
-        link.on_snapshot, link.on_wait = self._on_snapshot, self._on_wait
-        link.on_resume = self._on_resume
-        self._shell, self._first_ticket = ipython(), 0
-        self._cells: set[str] = set()  # The files of those that the master knows.
-        if self._shell:
-            self._shell.events.register("pre_execute", self._begin_cell)
-            self._shell.events.register("post_execute", self._end_cell)
+        self._first_ticket = 0  # Of the present cell.
+        if shell := ipython():
+            shell.events.register("pre_execute", self._begin_cell)
+        self._activity = Activity(link, shell)
+        link.on_snapshot = self._on_snapshot
         threading.Thread(target=self._watch, name="tessel-progress", daemon=True).start()
 
     def close(self, finished: bool = True) -> None:
@@ -78,38 +69,8 @@ class Progress:
 
     def _begin_cell(self) -> None:
         """Each cell gets progress of its own, as a script would."""
-        self._doing = self._between_waits = _RUNNING
         self._first_ticket = self._link.next_ticket
         self._started, self._next_log = time.perf_counter(), _FIRST_LOG_SECONDS
-        self._waits.clear()
-
-    def _end_cell(self) -> None:
-        self._doing = self._between_waits = _IDLE
-
-    def _introduce_cells(self, snapshot: Snapshot) -> None:
-        for file in {limit.site.rpartition(":")[0] for limit in snapshot.insight.limits}:
-            if file not in self._cells and (label := self._shell.compile.format_code_name(file)):
-                self._cells.add(file)
-                self._link.observe(Cell(file, label[1], linecache.getlines(file)))
-
-    def _on_wait(self, for_window: bool) -> None:
-        if threading.current_thread().name.startswith("tessel"):
-            return
-        site, submitted = _waiting_line(), self._link.submitted
-        if not site:
-            self._doing = _AT_END
-            return
-        if for_window:
-            self._doing = Doing("window", site)
-            return
-        repeats, before = self._waits.get(site, (0, submitted))
-        repeats += submitted != before
-        self._waits[site] = repeats, submitted
-        self._doing = Doing("results", site, repeats)
-
-    def _on_resume(self) -> None:
-        if not threading.current_thread().name.startswith("tessel"):
-            self._doing = self._between_waits
 
     def _on_snapshot(self, snapshot: Snapshot) -> None:
         if self._descriptor is not None:
@@ -121,12 +82,9 @@ class Progress:
         self.latest = snapshot
 
     def _watch(self) -> None:
-        told, shown = _RUNNING, None
+        shown = None
         while not self._closed.wait(_SAMPLE_SECONDS):
-            if (doing := self._doing) != told:
-                self._link.observe(told := doing)
-            if self._shell and self.latest:
-                self._introduce_cells(self.latest)
+            self._activity.tell(self.latest)
             seconds = time.perf_counter() - self._started
             if self._silence and self.latest is None and seconds >= _FIRST_LOG_SECONDS:
                 self._say(self._silence)
@@ -172,17 +130,6 @@ class Progress:
         assert self._descriptor is not None
         with contextlib.suppress(OSError):
             os.write(self._descriptor, f"tessel: {harmless(text)}\n".encode())
-
-
-def _waiting_line() -> str:
-    """Return the user's `file:line` that this thread is in, or nothing after the script's end."""
-    frame: FrameType | None = sys._getframe()
-    with hooks.unwatched:
-        while frame is not None and frame.f_code.co_qualname != "Session.finish":
-            if sources.is_users(frame.f_code.co_filename):
-                return f"{frame.f_code.co_filename}:{frame.f_lineno}"
-            frame = frame.f_back
-    return ""
 
 
 def _style() -> str:
