@@ -38,6 +38,18 @@ def test_part_of_a_tree(part, folder, tmp_path):
     assert packed(tmp_path / "part") == packed(f"{folder}{part}")
 
 
+def test_parts_of_trees_with_one_listing_keep_their_own_contents(tmp_path):
+    for text in "one", "two":
+        write_files(tmp_path / text, {"a": "first", "b": text})
+        tree.Tree(packed(tmp_path / text)).extract(str(tmp_path / f"{text}.txt"), "/b")
+        assert (tmp_path / f"{text}.txt").read_text() == text
+
+
+@pytest.mark.parametrize("part", ["", "/link", "/a/b/text", "/linked", "/link/x", "/link/x/y"])
+def test_only_what_lies_under_a_link_hides_behind_it(part, folder):
+    assert tree.Tree(packed(folder)).hides_behind_link(part) == part.startswith("/link/")
+
+
 def test_large_file_becomes_its_own_packed_bytes(folder):
     expected = packed(folder / "a/large")
     assert not tree.Packed(str(folder)).complete_in_place()

@@ -132,3 +132,26 @@ def test_memory_that_forked_children_share_counts_once(run):
         print(sync(share()))
     """)
     assert outcome.stdout == "60000000\n", outcome
+
+
+def test_futures_that_are_used_one_by_one_each_give_their_own_outcome(run):
+    """Values are fetched ahead of such loops, whatever lies between them."""
+    outcome = run("""
+        @task
+        def make(number):
+            if number % 97 == 50:
+                raise ValueError(number)
+            return [number] * (2000 if number % 61 == 0 else 1)
+
+        futures = [make(number) for number in range(600)]
+        del futures[300:310]
+        found = []
+        for future in futures[::3] + futures[::-7] + futures:
+            try:
+                found.append(sync(future)[0])
+            except ValueError as error:
+                found.append(error.args[0])
+        numbers = [*range(300), *range(310, 600)]
+        print(found == numbers[::3] + numbers[::-7] + numbers)
+    """)
+    assert outcome.stdout == "True\n", outcome

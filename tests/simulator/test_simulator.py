@@ -7,6 +7,8 @@ import pytest
 
 from tessel.master import commits
 from tessel.master.copies import Copies, Pack
+from tessel.master.crews import Crews
+from tessel.master.dispatch import Dispatcher
 from tessel.master.extents import Extents
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
@@ -27,6 +29,13 @@ def test_the_promises_hold_through_random_faults(first):
     assert "finished" in outcomes
 
 
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_the_promises_hold_for_crews(first):
+    with mock.patch.object(Crews, "sent", autospec=True, side_effect=Crews.sent) as sent:
+        outcomes = [simulate(seed, coupled=True).outcome for seed in range(first, first + 10)]
+    assert "finished" in outcomes and sent.call_count >= 10
+
+
 def test_a_replaced_master_cannot_erase_a_later_run_from_a_node_that_lost_its_mark(tmp_path):
     world = World(0, tmp_path)
     drive = world.drives["0"]
@@ -43,6 +52,26 @@ def test_lost_outputs_are_made_again_or_the_job_stops(first):
     faults = "all_disks_old", "rot", "kill_master"
     worlds = [simulate(seed, faults=faults) for seed in range(first, first + 10)]
     assert any(world.checker.data_destroyed for world in worlds)
+
+
+def test_a_lost_crew_is_made_again_or_the_job_stops():
+    faults = "all_disks_old", "rot", "kill_master"
+    worlds = [simulate(seed, faults=faults, coupled=True) for seed in range(20)]
+    assert any(world.checker.data_destroyed for world in worlds)
+
+
+def test_a_lane_that_commits_without_its_crew_is_caught(monkeypatch):
+    original = Crews.sent
+
+    def sent(self, lanes, now):
+        original(self, lanes, now)
+        for lane in lanes:
+            lane.crew = []
+
+    monkeypatch.setattr(Crews, "sent", sent)
+    with pytest.raises(AssertionError, match="done before its input"):
+        for seed in range(50):
+            simulate(seed, coupled=True)
 
 
 def test_a_returning_node_keeps_the_only_copy_of_what_three_others_lack():
@@ -140,3 +169,13 @@ def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
             if re.search(complaint, str(error)):
                 return
     pytest.fail("no seed drew the complaint")
+
+
+@pytest.mark.parametrize("first", range(0, 60, 10))
+def test_the_promises_hold_for_bundles(first):
+    with mock.patch.object(
+        Dispatcher, "on_split", autospec=True, side_effect=Dispatcher.on_split
+    ) as split:
+        outcomes = [simulate(seed, bundled=True).outcome for seed in range(first, first + 10)]
+    pieces = [call.args[2].pieces for call in split.call_args_list]
+    assert "finished" in outcomes and min(pieces) == 1 and max(pieces) > 1

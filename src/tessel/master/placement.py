@@ -14,7 +14,9 @@ from tessel.wire.work import Kind
 
 _TRANSFER_BYTES_A_SECOND = 500e6
 _QUEUE_SECONDS = 0.01  # Of work for each core, beyond what is running.
+_UNREPORTED = 0.4  # About this much of a bundle has ended, and waits for the rest.
 _RECALL_SECONDS = 0.02
+_WARM_SECONDS = 0.001
 _REBALANCE_SECONDS_A_HOST = 2e-5
 
 Near = Callable[[Collection[Host]], Iterator[Host]]  #: Picks out those that have an input.
@@ -44,15 +46,19 @@ class Placement:
         self.load = 0
         self.usable: dict[Host, None] = {}
         self.roomy: dict[Host, None] = {}  #: Those that can take another unit.
-        self._idle: dict[Host, None] = {}  # Those that could start it now.
+        self.idle: dict[Host, None] = {}  #: Those that could start it now.
         self._queueing: dict[Host, None] = {}  # Those with more than they can run.
         self._shares: dict[Host, int] = {}
+        # For each claim that only some hosts can meet: those hosts, and the roomy ones among them.
+        self._large: dict[tuple[int, int], tuple[set[Host], dict[Host, None]] | None] = {}
         self._next_rebalance = 0.0
         self._unit_seconds = _QUEUE_SECONDS  # A running mean.
 
     def update(self, host: Host, usable: bool) -> None:
         """Call whenever a host's share or health may have changed."""
         self.cores -= self._shares.pop(host, 0)
+        if usable != (host in self.usable):
+            self._large.clear()
         if usable:
             self.usable[host], self._shares[host] = None, host.share
             self.cores += host.share
@@ -65,10 +71,15 @@ class Placement:
         self.load += cores
         usable = host in self.usable
         depth = 1 + min(1.0, _QUEUE_SECONDS / self._unit_seconds)
-        for hosts, limit in (self._idle, host.share), (self.roomy, host.share * depth):
+        most = host.share * depth + host.bundled * _UNREPORTED
+        for hosts, limit in (self.idle, host.share), (self.roomy, most):
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
+        for large, roomy in filter(None, self._large.values()):
+            roomy.pop(host, None)
+            if host in large and host in self.roomy:
+                roomy[host] = None
         if host.load > (host.share if usable else 0):
             self._queueing[host] = None
         else:
@@ -79,40 +90,46 @@ class Placement:
 
         The last few long ones wait for an idle core: in a queue, they might miss it.
         """
-        reserve = 0 if self._idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
+        reserve = 0 if self.idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
         return ready > reserve and bool(self.roomy)
+
+    @property
+    def widest_bundle(self) -> int:
+        """In cores: half of a host's usual share."""
+        return self.cores // 2 // len(self.usable)
 
     def fitting(self, kind: Kind) -> dict[Host, None]:
         """Return the hosts with room that are large enough for a task, if any host is."""
-        if kind.cores == 1 and not kind.memory:
-            return self.roomy
-        large = {
-            host: None
-            for host in self.usable
-            if host.member.cores >= kind.cores and host.member.memory >= kind.memory
-        }
-        return {host: None for host in self.roomy if host in large} if large else self.roomy
+        claim = kind.cores, kind.memory
+        if claim not in self._large:
+            large = {host for host in self.usable if not describe_shortfall(kind, host)}
+            roomy = {host: None for host in self.roomy if host in large}
+            self._large[claim] = (large, roomy) if 0 < len(large) < len(self.usable) else None
+        found = self._large[claim]
+        return found[1] if found else self.roomy
 
     def choose(self, allowed: dict[Host, None], near: Near, size: int, seconds: float) -> Host:
         """Choose for a unit of `seconds`, whose largest input has `size` bytes and is `near`."""
         self._unit_seconds += (seconds - self._unit_seconds) / 16
-        for host in near(self._idle):
+        for host in near(self.idle):
             if host in allowed:
                 return host
         local = next(near(allowed), None)
         if local and size / _TRANSFER_BYTES_A_SECOND > seconds:
             return local
-        for host in self._idle:
+        # Work spreads, but a lone short unit is quickest where the processor's caches are warm.
+        lone = not self.load and seconds < _WARM_SECONDS
+        for host in reversed(self.idle) if lone else self.idle:
             if host in allowed:
                 return host
         return local or next(iter(allowed))
 
     def rebalance(self, now: float) -> None:
         """Nothing is ready, so take queued units back for the cores that idle."""
-        if not self._idle or not self._queueing or now < self._next_rebalance:
+        if not self.idle or not self._queueing or now < self._next_rebalance:
             return
         self._next_rebalance = now + _REBALANCE_SECONDS_A_HOST * len(self.usable)
-        spare = [host.share - host.load for host in self._idle]
+        spare = [host.share - host.load for host in self.idle]
         left, widest = sum(spare), max(spare)
         for host in self._queueing:
             queued = host.load - host.share if host in self.usable else host.load

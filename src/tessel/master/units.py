@@ -3,17 +3,21 @@
 Everything after this point costs per unit, not per task. A unit starts with the best ready task,
 follows its chain while the next link needs nothing else, and, if the tasks are tiny, takes more
 ready ones. An output that only the unit itself reads is never stored.
+
+The master can only afford so many units a second. So on a large cluster, a unit is a bundle of
+several such pieces, each for a worker of its own (see `node.bundles`), or failing that it is long.
 """
 
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import chain, compress
 from operator import not_
 
 from tessel.master.columns import Column, fill, gather
 from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
+from tessel.master.placement import Placement
 from tessel.master.ready import ReadyQueue
 from tessel.master.tables import READY, SENT, WAITING
 from tessel.wire.work import SMALL_BYTES, Body
@@ -27,9 +31,11 @@ _NOT_WORTH_SPREADING_SECONDS = 0.001
 # A chain's unit is long enough to make loading and storing cheap, and short beside the whole job.
 _CHAIN_SECONDS, _MAX_CHAIN_SECONDS = 0.25, 2.0
 _CHAIN_OVER_OVERHEAD = 50
-_HORIZON_OVER_CHAIN = 20
-_MASTER_SECONDS_A_UNIT = 0.0005  # Several times what one costs.
+_HORIZON_OVER_CHAIN, _SLACK_OVER_CHAIN = 20, 7
+MASTER_SECONDS_A_UNIT = 0.0005  #: Several times what one costs.
 _HORIZON_OVER_FLOOR = 4
+_PIECE_SECONDS = 0.5
+_PIECE_INPUT_BYTES = 256 * 1024  # With more of its own, a task should go where they are.
 _MIN_PATIENCE_SECONDS = 0.1
 
 
@@ -39,8 +45,16 @@ class Plan:
     seconds: float  #: Expected.
     output_bytes: int  #: Expected.
     body: Body
-    fetched: dict[int, int]  #: The extents that the node needs, each with its index.
-    read: set[int]  #: Those, and the extents of inline inputs.
+    needed: set[int]  #: The stored versions and blobs that it reads.
+    #: Once it is located: the extents that the node needs, each with its index,
+    fetched: dict[int, int] = field(default_factory=dict)
+    read: set[int] = field(default_factory=set)  #: and those with the extents of inline inputs.
+    pieces: list[list[int]] = field(default_factory=list)  #: A bundle's, as places in `tasks`.
+
+
+def patience(seconds: float) -> float:
+    """Return how long something that should take `seconds` may, before that counts as wrong."""
+    return max(_MIN_PATIENCE_SECONDS, 2 * seconds)
 
 
 class Planner:
@@ -55,8 +69,66 @@ class Planner:
         kind = self._graph.kinds[-1]
         self._classes.append(0 if kind.timeout else (kind.cores, kind.memory))
 
-    def plan(self, first: int, cores: int, *, saturated: bool, single: bool) -> Plan:
+    def is_plain(self, kind: int) -> bool:
+        """Whether its tasks take one core, and have no limits to enforce."""
+        return self._classes[kind] == (1, 0)
+
+    def plan(self, first: int, placement: Placement, *, single: bool, bundled: bool) -> Plan:
         """Take `first`, which is ready, and what should go with it."""
+        graph, cores = self._graph, placement.cores
+        wanted_cores = graph.ready_count + placement.load
+        saturated = wanted_cores > cores
+        # With this many core-seconds in each unit, the master keeps up.
+        work = min(cores, wanted_cores) * MASTER_SECONDS_A_UNIT
+        width = 1
+        if bundled and work >= 2 * _PIECE_SECONDS and self._may_bundle(first):
+            width = max(1, placement.widest_bundle // graph.kinds[graph.tasks.kind[first]].cores)
+        # Near the end, a long unit could be left to run alone.
+        longest = min(work, self._ready.horizon / _HORIZON_OVER_FLOOR) if saturated else work
+        chain_seconds = max(_BATCH_SECONDS, longest)
+        batch_seconds = min(chain_seconds, max(_PIECE_SECONDS, work / width))
+        pieces: list[tuple[list[int], float]] = []
+        task, taken = first, 0
+        while True:
+            tasks, seconds = self._take(
+                task, cores, batch_seconds, chain_seconds, saturated=saturated, single=single
+            )
+            pieces.append((tasks, seconds))
+            taken += len(tasks)
+            seconds = seconds if self._estimates.samples[graph.tasks.kind[task]] else _PIECE_SECONDS
+            work -= seconds
+            task = self._ready.first() if len(pieces) < width and work > seconds / 2 else 0
+            if not task or taken >= _MAX_TASKS or not self._may_bundle(task, first):
+                break
+        if len(pieces) == 1:
+            return self.describe(*pieces[0])
+        members = sorted(chain.from_iterable(tasks for tasks, _ in pieces))
+        plan = self.describe(members, max(seconds for _, seconds in pieces))
+        place = dict(zip(members, range(taken), strict=True))
+        plan.pieces = [[place[task] for task in tasks] for tasks, _ in pieces]
+        return plan
+
+    def _may_bundle(self, task: int, first: int = 0) -> bool:
+        """Pieces are all held to the limits of the first."""
+        kind, leader = self._graph.tasks.kind[task], self._graph.tasks.kind[first or task]
+        return (
+            (kind == leader or self._classes[kind] == self._classes[leader] != 0)
+            and task not in self.alone
+            and self._has_short_arguments(task)
+            and self._ready.frees(task)[0] <= _PIECE_INPUT_BYTES
+        )
+
+    def _take(
+        self,
+        first: int,
+        cores: int,
+        budget: float,
+        chain_budget: float,
+        *,
+        saturated: bool,
+        single: bool,
+    ) -> tuple[list[int], float]:
+        """Return the tasks for one worker, and their expected time."""
         graph, tasks = self._graph, self._graph.tasks
         members: dict[int, None] = {}
         seconds, kinds, classes = self._estimates.seconds, tasks.kind, self._classes
@@ -67,9 +139,6 @@ class Planner:
         each = seconds[kinds[first]]
         most = max(int(_NOT_WORTH_SPREADING_SECONDS / each), graph.ready_count // cores + 1)
         most = min(most, _MAX_OUTPUT_BYTES // (self._estimates.output_bytes[kinds[first]] or 1))
-        # On a large cluster even long tasks share units, or the master couldn't keep up with them.
-        floor = min(cores * _MASTER_SECONDS_A_UNIT, self._ready.horizon / _HORIZON_OVER_FLOOR)
-        budget = max(_BATCH_SECONDS, floor)
         most = 1 if wanted == -1 else min(most, int(budget / each), _MAX_TASKS)
         spent, run = 0.0, self._run_from(first, most)
         while True:
@@ -79,10 +148,10 @@ class Planner:
             most -= len(run)
             spent += seconds[kinds[run.start]] * len(run)
             if tasks.successor[run.start]:
-                spent = self._follow(run.start, members, spent, budget, wanted, saturated)
+                spent = self._follow(run.start, members, spent, chain_budget, wanted, saturated)
             task = self._ready.first() if most > 0 and len(members) < _MAX_TASKS else 0
             if not self._may_join(task, wanted) or spent + seconds[kinds[task]] > budget:
-                return self._describe(sorted(members), spent)
+                return sorted(members), spent
             run = range(task, task + 1)
 
     def _may_join(self, task: int, wanted: object) -> bool:
@@ -91,8 +160,12 @@ class Planner:
             task != 0
             and self._classes[tasks.kind[task]] == wanted
             and task not in self.alone
-            and tasks.arguments[task + 1] - tasks.arguments[task] <= _MAX_ARGUMENT_BYTES // 1024
+            and self._has_short_arguments(task)
         )
+
+    def _has_short_arguments(self, task: int) -> bool:
+        starts = self._graph.tasks.arguments
+        return starts[task + 1] - starts[task] <= _MAX_ARGUMENT_BYTES // 1024
 
     def _run_from(self, task: int, most: int) -> range:
         """Return `task` with those that follow it, if they are all ready, alike and unchained."""
@@ -125,7 +198,11 @@ class Planner:
         worthwhile = max(
             _CHAIN_OVER_OVERHEAD * estimates.overhead[tasks.kind[task]], _CHAIN_SECONDS
         )
-        affordable = self._ready.horizon / _HORIZON_OVER_CHAIN if saturated else _MAX_CHAIN_SECONDS
+        horizon = self._ready.horizon
+        # A chain that waits for a core can afford to, as long as it has slack.
+        slack = 0.0 if estimates.uneven else horizon - self._ready.longest
+        affordable = max(horizon / _HORIZON_OVER_CHAIN, slack / _SLACK_OVER_CHAIN)
+        affordable = affordable if saturated else _MAX_CHAIN_SECONDS
         budget = max(least, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
         argument_bytes = output_bytes = 0
         while (link := tasks.successor[task]) and len(members) < _MAX_TASKS:
@@ -175,9 +252,9 @@ class Planner:
                 return False
         return True
 
-    def _describe(self, members: list[int], seconds: float) -> Plan:
+    def describe(self, members: list[int], seconds: float) -> Plan:
         graph, tasks = self._graph, self._graph.tasks
-        kind, extent = tasks.kind, graph.versions.extent
+        kind = tasks.kind
         tickets, ends = gather(tasks.ticket, members), gather(tasks.ticket, members, 1)
         data, read = graph.arguments.maps["data"], graph.edges.version
         inputs = [read[a:b].tolist() if a < b else [] for a, b in _spans(tasks.edges, members)]
@@ -195,23 +272,23 @@ class Planner:
                 needed.add(version)
         checked = self.stored_anyway
         unstored = [v for v in compress(outside, map(not_, outside.values())) if v not in checked]
-        patience = max(_MIN_PATIENCE_SECONDS, 2 * seconds)
         sizes, producer = self._estimates.output_bytes, graph.versions.producer
         kept = outside.keys() - unstored - set(tickets) if any(sizes) else ()
         storing = {producer[version] for version in kept}
         output_bytes = sum([sizes[kind[task]] for task in storing])
-        plan = Plan(
-            members, seconds, output_bytes, Body(calls, unstored, {}, {}, patience), {}, set()
-        )
-        inline_bytes = 0
-        for version in needed:
+        body = Body(calls, unstored, {}, {}, patience(seconds))
+        return Plan(members, seconds, output_bytes, body, needed)
+
+    def locate(self, plan: Plan) -> None:
+        """Find the inputs, all of which must be available."""
+        graph, extent, inline_bytes = self._graph, self._graph.versions.extent, 0
+        for version in plan.needed:
             inline_bytes += self._locate(
                 version,
                 extent[version] if version > 0 else graph.blobs.extent[-version],
                 plan,
                 inline_bytes < _MAX_INLINE_BYTES,
             )
-        return plan
 
     def _locate(self, version: int, extent: int, plan: Plan, may_inline: bool) -> int:
         """Tell the worker where an input is. Return the bytes that this adds inline."""

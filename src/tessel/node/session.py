@@ -9,7 +9,9 @@ from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
+from tessel.node.bundles import Bundles
 from tessel.node.cores import Booking, Cores, Tenant
+from tessel.node.feeds import Feeds
 from tessel.node.job import JobData
 from tessel.node.writer import Later, PackWriter
 from tessel.store.parts import remove_files
@@ -17,7 +19,7 @@ from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
 from tessel.wire.framing import Address, Message
 from tessel.wire.nodes import Cause, Extent, Ran, Returned, Usage
-from tessel.wire.work import Corrupt, Define, Finished, Full, Kind, Work
+from tessel.wire.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Work
 
 _SMALL_PART_BYTES = 256 * 1024
 _QUIET_TICKS = 20
@@ -35,6 +37,7 @@ class Workers(Protocol):
 
     def define(self, definition: Define) -> None: ...
     def start(self, unit: int, kind: Kind, work: Work) -> None: ...
+    def feed(self, unit: int, feed: Feed) -> None: ...
     def kill(self, unit: int) -> None: ...
     def close(self) -> None: ...
 
@@ -56,6 +59,8 @@ class Session:
         self._later = later
         self._tenant = Tenant(attach.user, self._start)
         self._workers = make_workers(self)
+        self.feeds = Feeds(attach, address, network, self._workers.feed)
+        self._bundles = Bundles(line.send, self._store, later)
         self._kinds: dict[int, Kind] = {}
         self._bookings: dict[int, Booking] = {}
         self._writer: PackWriter | None = None
@@ -67,13 +72,15 @@ class Session:
     def on_message(self, message: wire.FromMaster) -> None:
         match message:
             case wire.Run():
-                self._book(message)
+                for run in self._bundles.unpack(message):
+                    self._book(run)
             case wire.Free():
                 self.data.free(message)
             case wire.Cancel(unit):
-                if unit in self._bookings:
-                    self._abandon(unit)
-                    self._cores.fill()
+                for booked in self._bundles.cancel(unit):
+                    if booked in self._bookings:
+                        self._abandon(booked)
+                self._cores.fill()
             case wire.Recall(cores, widest):
                 self._give_back(cores, widest)
             case Define(number, kind):
@@ -109,15 +116,21 @@ class Session:
             self._cores.fill()
         match news:
             case Finished():
-                self._store(unit, news, booking.run.urgent)
+                if not self._bundles.hold(unit, news):
+                    self._store(unit, news, booking.run.urgent)
             case Corrupt(index):
                 extent = booking.run.inputs[index].extent
                 self.data.shelf.doubt(extent)
-                self.line.send(Returned(unit, Cause.NO_INPUT, missing=extent))
+                self._return(Returned(unit, Cause.NO_INPUT, missing=extent))
             case Full(reason):
-                self.line.send(Returned(unit, Cause.FULL, reason))
+                self._return(Returned(unit, Cause.FULL, reason))
             case Returned():
-                self.line.send(news)
+                self._return(news)
+
+    def on_feed(self, unit: int, feed: Feed) -> None:
+        crew = self._bookings[unit].run.crew
+        assert crew is not None
+        self.feeds.send(crew, feed)
 
     def report(self, room: int) -> None:
         share = self._cores.share(self._tenant) if self._tenant.claim else 0
@@ -132,6 +145,7 @@ class Session:
     def end(self) -> None:
         for unit in list(self._bookings):
             self._release(unit)
+        self._bundles.close()
         self._workers.close()
         self._cores.tenants.remove(self._tenant)
         self._cores.fill()
@@ -140,6 +154,8 @@ class Session:
         kind, cores = self._kinds[run.kind], self._cores
         booking = Booking(run, min(kind.cores, cores.cores), min(kind.memory, cores.memory))
         self._bookings[run.unit] = booking
+        if run.crew:
+            self.feeds.booked(run.unit)
         self.data.transfers.gather(run.inputs, partial(self._gathered, booking))
 
     def _gathered(self, booking: Booking, missing: list[Extent]) -> None:
@@ -151,15 +167,19 @@ class Session:
         unit, transfers = booking.run.unit, self.data.transfers
         self._release(unit)
         if transfers.write_error:
-            self.line.send(Returned(unit, Cause.FULL, str(transfers.write_error)))
+            self._return(Returned(unit, Cause.FULL, str(transfers.write_error)))
             transfers.write_error = None
         else:
-            self.line.send(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
+            self._return(Returned(unit, Cause.NO_INPUT, missing=missing[0]))
 
     def _start(self, booking: Booking) -> None:
         run, locate = booking.run, self.data.transfers.locate
         work = Work(run.body, [locate(want.extent) for want in run.inputs])
         self._workers.start(run.unit, self._kinds[run.kind], work)
+        if run.crew:
+            self.feeds.started(run.unit)
+            give_up = partial(self.feeds.deliver, [run.unit], Feed([], GIVE_UP, b""))
+            self._later(run.crew.patience, give_up)
 
     def _store(self, unit: int, finished: Finished, urgent: bool) -> None:
         assert self._writer, "the master opens a pack before it sends work"
@@ -171,11 +191,15 @@ class Session:
             if unit in self._bookings:
                 self._abandon(unit)
                 self._cores.fill()
-            self.line.send(Returned(unit, Cause.FULL, str(error)))
+            self._return(Returned(unit, Cause.FULL, str(error)))
             return
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
+        self._writer.commit(urgent=urgent)  # First: the partner's sync is the longer path.
         self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
-        self._writer.commit(urgent=urgent)
+
+    def _return(self, news: Returned) -> None:
+        self._bundles.detach(news.unit)
+        self.line.send(news)
 
     def _seal(self) -> None:
         if self._writer:
@@ -189,7 +213,7 @@ class Session:
                 break
             cores -= booking.cores
             self._release(booking.run.unit)
-            self.line.send(Returned(booking.run.unit, Cause.RECALLED))
+            self._return(Returned(booking.run.unit, Cause.RECALLED))
         self._cores.fill()
 
     def _abandon(self, unit: int) -> None:
@@ -198,6 +222,7 @@ class Session:
         self._release(unit)
 
     def _release(self, unit: int) -> None:
+        self.feeds.ended(unit)
         self._cores.release(self._tenant, self._bookings.pop(unit))
 
 

@@ -69,12 +69,23 @@ class Seal(Message):
     """Seal the pack that outputs go to. No more work follows before the next Open."""
 
 
+class Crew(Record):
+    """What a node needs to know of a unit that is a lane."""
+
+    first: int  #: The unit that is lane 0. The others follow it.
+    mates: dict[int, Address]  #: The nodes of the lanes that this one deals with.
+    patience: float  #: How long after its start it may go on waiting for them.
+
+
 class Run(Message):
     unit: int
     kind: int  #: Whose claims and limits apply.
     inputs: list[Want]
     body: bytes
     urgent: bool  #: Somebody may be waiting for it to be done.
+    crew: Crew | None = None
+    #: For a bundle: each piece's calls, by place in the body. Their numbers follow the unit's.
+    pieces: list[list[int]] = msgspec.field(default_factory=list)
 
 
 class Cancel(Message):
@@ -141,6 +152,16 @@ class Keep(Message):
     writer: Address
 
 
+class Relay(Message):
+    """A Feed on its way to lanes on another node. It is not answered."""
+
+    job: str
+    epoch: int
+    units: list[int]
+    version: int
+    data: bytes
+
+
 class Reply(Message):
     """Answers a Read with the chunk, or a Keep with no bytes. None means that it failed."""
 
@@ -149,7 +170,7 @@ class Reply(Message):
 
 
 FromMaster = Define | Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
-ToNode = Attach | Ping | FromMaster | Read | Keep
+ToNode = Attach | Ping | FromMaster | Read | Keep | Relay
 
 
 class Attached(Message):
@@ -170,6 +191,15 @@ class Ran(Message):
     pack: int
     extents: list[Extent]  #: One for each part.
     small: bytes | None  #: The first part, if it is short, for the master to pass on.
+
+
+class Split(Message):
+    """Some of a bundle's pieces are now one unit of their own. News of it follows."""
+
+    bundle: int
+    unit: int
+    tickets: list[int]
+    pieces: int
 
 
 class Cause(Enum):
@@ -229,5 +259,16 @@ class Stderr(Message):
 
 
 FromNode = (
-    Attached | Unfit | Ran | Returned | Stored | Stranded | Sealed | Held | Usage | Pong | Stderr
+    Attached
+    | Unfit
+    | Split
+    | Ran
+    | Returned
+    | Stored
+    | Stranded
+    | Sealed
+    | Held
+    | Usage
+    | Pong
+    | Stderr
 )
