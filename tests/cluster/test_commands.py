@@ -260,6 +260,11 @@ def test_bad_input_is_named_and_makes_nothing(tmp_path, words, complaint):
     assert not list(tmp_path.iterdir())
 
 
+def test_a_data_folder_that_cannot_be_made_is_named(tmp_path):
+    words = "up", "--cluster", tmp_path / "c", "--data", __file__
+    assert "cannot make the data folder" in refusal(*words)
+
+
 def test_up_does_not_overwrite_other_files(tmp_path):
     (tmp_path / "key").write_text("mine")
     assert "already has a 'key'" in refusal("up", "--cluster", tmp_path)

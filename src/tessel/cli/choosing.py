@@ -7,7 +7,6 @@ from collections.abc import Callable
 
 from tessel.cli.survey import SHORT_ID, JobState
 from tessel.wire.cluster import ClusterError
-from tessel.wire.wording import harmless
 
 JOB_HELP = "its name, its script (such as study.py), or the start of its id"
 _SHORTEST_ID = 4  # So that a script's argument, typed without quotes, is not taken for an id.
@@ -38,7 +37,7 @@ def only_one(text: str, found: list[JobState]) -> JobState:
     if not found:
         raise ClusterError(f"no unfinished job matches {text!r}; see `tessel jobs`")
     if len(found) > 1:
-        lines = [f"\n  {job.id[:SHORT_ID]}  {harmless(job.name)}" for job in found[:_MOST_LISTED]]
+        lines = [f"\n  {job.id[:SHORT_ID]}  {job.short_name}" for job in found[:_MOST_LISTED]]
         raise ClusterError(f"{len(found)} jobs match {text!r}; name one by its id:{''.join(lines)}")
     return found[0]
 

@@ -61,7 +61,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
         journal.forget(f"{job.name} {job.cluster}", job.id)  # Its copies of overwritten inputs.
         size = format_size(job.stored_bytes)
-        print(f"Discarded {job.id[:SHORT_ID]} ({size}): {harmless(job.name)}")
+        print(f"Discarded {job.id[:SHORT_ID]} ({size}): {job.short_name}")
     if not chosen:
         print("You have no stopped jobs.")
 

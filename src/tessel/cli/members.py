@@ -44,8 +44,11 @@ def serve(
     # A member of a large cluster has more connections than the usual soft limit of 1,024.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    for folder in data_dir.parent, data_dir:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    try:
+        for folder in data_dir.parent, data_dir:
+            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise ClusterError(f"cannot make the data folder {data_dir}: {error.strerror}") from None
     plan = replace(plan, host=plan.host or own_address(_other_hosts(settings)))
     if isinstance(plan, HeadPlan):
         run_head(cluster, plan, data_dir)

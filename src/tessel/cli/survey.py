@@ -15,8 +15,10 @@ from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.head_client import HeadClient
 from tessel.wire.insight import Insight
+from tessel.wire.wording import harmless
 
 SHORT_ID = 8  #: How much of a job's id people see.
+_SHORT_NAME = 200
 _ANSWER_SECONDS = 3.0
 
 
@@ -64,6 +66,12 @@ class JobState(msgspec.Struct):
     running: int = 0
     failed: int = 0
     insight: Insight | None = None
+
+    @property
+    def short_name(self) -> str:
+        """For the terminal. A name holds the script's arguments, which can be a thousand files."""
+        rest = "..." if self.name[_SHORT_NAME:] else ""
+        return harmless(self.name[:_SHORT_NAME] + rest)
 
 
 class ClusterState(msgspec.Struct):

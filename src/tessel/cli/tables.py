@@ -70,7 +70,7 @@ def _job_row(job: JobState) -> list[object]:
     if job.state != "running":
         figures = [None] * 3
     stored = format_size(job.stored_bytes)
-    return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, job.name]
+    return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, job.short_name]
 
 
 def _show(headings: list[str], rows: Iterable[list[object]]) -> None:

@@ -31,7 +31,7 @@ def why(job: str, directory: Path | None, json: bool) -> None:
 
 
 def _explain(job: JobState) -> str:
-    lines = [f"{job.id[:SHORT_ID]}  {harmless(job.name)}"]
+    lines = [f"{job.id[:SHORT_ID]}  {job.short_name}"]
     if (insight := job.insight) is None:
         lines += [
             f"The job is {job.state}: its script is not running. The same command resumes it."
