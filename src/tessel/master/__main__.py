@@ -1,6 +1,7 @@
 """The master as a process: a child of the script, which ends when the script does."""
 
 import asyncio
+import contextlib
 import gc
 import getpass
 import resource
@@ -47,6 +48,7 @@ class MasterProcess:
         self._early: list[script.ToMaster] = []
         self._advancing = self._stopped = False
         self._departures = 0  # The heads' count, when we last made sure of the nodes.
+        self._heard_at = 0.0
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, sock: socket.socket) -> None:
@@ -56,6 +58,7 @@ class MasterProcess:
             self._script = connection
             connection.on_message, connection.on_close = self._on_script, gone.set
 
+        self._script_socket = sock.dup()
         await adopt(sock, script.ToMaster, opened)
         for number in signal.SIGTERM, signal.SIGHUP:
             self._loop.add_signal_handler(number, gone.set)
@@ -87,9 +90,17 @@ class MasterProcess:
             self._stderr.write(message.data)
         else:
             self._event(Master.on_node, host, message)
+        if self._master and self._master.now > self._heard_at + _TICK_SECONDS:
+            self._hear_script()
 
     def on_lost(self, host: Host) -> None:
         self._event(Master.on_lost, host)
+
+    def _hear_script(self) -> None:
+        """Among hundreds of nodes, the script's turn comes too seldom to keep the window deep."""
+        self._heard_at = time.monotonic()
+        with contextlib.suppress(OSError):  # Nothing to read, or an end that the loop will report.
+            self._script.data_received(self._script_socket.recv(2**20, socket.MSG_DONTWAIT))
 
     def _on_script(self, message: script.ToMaster) -> None:
         if isinstance(message, script.Start):
