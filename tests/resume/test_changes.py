@@ -74,7 +74,7 @@ def test_other_arguments_give_their_own_answer(job):
 
 
 HIDDEN_INPUTS = """
-    import enum, functools, os
+    import csv, enum, functools, os
     from control import pause
     from tessel import *
 
@@ -123,13 +123,20 @@ HIDDEN_INPUTS = """
 
     @task
     def scenario():
-        return os.environ["SCENARIO"]
+        return os.environ["SCENARIO"], csv.get_dialect("own").lineterminator, settings()
 
+    @functools.cache
+    def settings():
+        return {}
+
+    settings()["name"] = "entry-1"
+    csv.register_dialect("own", lineterminator="library-1")
     os.environ["SCENARIO"] = "environment-1"
     print(sync([run(make(), Scheme.UPWIND, "inputs"), scenario()]))
     pause()
 """
-HIDING_PLACES = "enum attribute property decorator closure cached docstring environment"
+HIDING_PLACES = """enum attribute property decorator closure cached docstring environment entry
+    library"""
 
 
 @pytest.mark.parametrize("place", [*HIDING_PLACES.split(), "lazy.py", "inputs/a.txt"])

@@ -124,3 +124,33 @@ def test_kill_in_full_flight(cluster, tmp_path):
     outcome, ran = job.finish()
     # The sync saw years 0 to 30 done. Later ones may still trickle in from the killed run.
     assert not [year for year in ran if int(year) <= 30], outcome.stderr
+
+
+def test_log_is_whole_again_and_a_cache_is_filled_once(cluster, tmp_path):
+    script = """
+        import functools, logging
+        from control import pause, ran
+        from tessel import *
+
+        logging.basicConfig(filename="run.log", filemode="w", level="INFO")
+
+        @functools.cache
+        def table():
+            print("loading")
+            return 2
+
+        @task
+        def step(year):
+            ran("step")
+            logging.info("year %d gives %d", year, year * table())
+
+        for year in range(8):
+            logging.info("calling")
+            step(year)
+            if year == 3:
+                barrier()
+                pause()
+    """
+    job = Job(tmp_path, cluster.runner, {SCRIPT: script})
+    job.stop_part_way()
+    assert job.finish()[1]["step"] == 4

@@ -7,6 +7,7 @@ use of it shows. Nothing stops the run, so one run finds every fault.
 
 import functools
 import os
+import re
 import sys
 from collections.abc import Callable
 from types import FrameType
@@ -231,17 +232,20 @@ class Checker(Sequential):
             frame = frame.f_back
         if frame is not None:
             fault = f"tessel: {frame.f_code.co_filename}, line {frame.f_lineno}: {problem}"
-            if fault not in self._faults:
-                self._faults.add(fault)
+            kind = fault.removesuffix(problem) + re.sub(r"/\S+", "", problem)  # For any path.
+            if kind not in self._faults:
+                self._faults.add(kind)
                 print(fault, file=sys.stderr)
 
 
 def _watch_process() -> Callable[[], None]:
-    before = _process_state()
+    before, modules = _process_state(), len(sys.modules)
 
     def check() -> None:
         now = _process_state()
-        if changed := sorted(key for key in before | now if before.get(key) != now.get(key)):
+        # What a library does as it is imported, it does in each worker too.
+        watched = before | now if len(sys.modules) == modules else ["the directory"]
+        if changed := sorted(key for key in watched if before.get(key) != now.get(key)):
             raise TaskMisuse(
                 f"it leaves {', '.join(changed)} changed, which the script and other tasks would"
                 " never see. Undo the change in the task, or make it in the script"

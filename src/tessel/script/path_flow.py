@@ -35,7 +35,9 @@ _DERIVING = words("""dirname splitext with_name with_stem with_suffix glob rglob
 _ASKING = words("exists lexists isfile is_file isdir is_dir")
 #: What these do after such a question, they may as well do to nothing.
 _PREPARING = words("remove unlink rmtree mkdir makedirs")
-_HARMLESS = _CONVERTING | _DERIVING - {"replace"} | _ASKING | words("mkdir makedirs basename len")
+_HARMLESS = (
+    _CONVERTING | _DERIVING - {"replace"} | _ASKING | words("mkdir makedirs basename len relpath")
+)
 _HARMLESS |= words("print debug info warning error isinstance endswith startswith")
 _READING = words("read_text read_bytes load loadtxt genfromtxt fromfile getsize read_csv")
 _READING |= words("open_dataset open_dataarray load_dataset")

@@ -5,7 +5,8 @@ which is too late for text that has been cut, compared, padded, hashed or drawn.
 call to `tessel.values.spellings`, and does nothing to a value that is not a private path:
 
     p.split(a), p[1:], p.parts     both(p).split(a), both(p)[1:], both(p).parts
-    p == a, f"{p:9}", title(p)     scripts(p) == scripts(a), f"{scripts(p):9}", title(scripts(p))
+    p == a, title(p)               scripts(p) == scripts(a), taking_text(title)(p)
+    f"{p:9}", "%9s" % p            f"{field(p, '9')}", percent("%9s", p)
     table[p], p in table           table[key(p, table)], key(p, table) in table
     dataset.source = p             dataset.source = stored(p, dataset)
 """
@@ -14,21 +15,14 @@ import ast
 import re
 from typing import Any
 
-from tessel.script.path_flow import Holds, Names, by_name, follow, holds, verb, words
+from tessel.script.path_flow import Holds, Names, by_name, follow, holds, verb
 from tessel.script.rewrite import root_name, through
-from tessel.values.spellings import NAME, PATH_MEMBERS, TEXT_METHODS
+from tessel.values.spellings import NAME, PATH_MEMBERS, TEXT_FUNCTIONS, TEXT_KEYWORDS, TEXT_METHODS
 
 _DECLARED = re.compile(r"(Read|Write)(File|Dir)\b")
 #: A helper may be in another file than its task, so its parameters' names have to tell.
 _NAMED = re.compile(r"path|file|fname|folder|dir$|directory")
 _PADDED = re.compile(r"%(\(\w+\))?[-.\d]+[sr]|{[^{}]*:[^{}]*\d}")
-#: Functions that take no path but as text.
-_OF_TEXT = words("""len hash crc32 adler32 md5 sha1 sha256 sha512 blake2b
-    match fullmatch search findall finditer fnmatch
-    title suptitle set_title xlabel set_xlabel ylabel set_ylabel text figtext annotate legend
-    setncattr setncatts assign_attrs dump dumps""")
-_OF_TEXT_BY_KEYWORD = words("savez savez_compressed")
-_TEXT_KEYWORDS = words("attrs metadata label title")
 
 
 def rewrite(tree: ast.Module, *, may_be_compiled: bool) -> None:
@@ -49,14 +43,15 @@ def rewrite(tree: ast.Module, *, may_be_compiled: bool) -> None:
                 found[node] = found.get(node, {}) | names
     for function, names in found.items():
         function.body = [_Rewriter(names).visit(statement) for statement in function.body]
+    ast.fix_missing_locations(tree)
 
 
 def _call(function: str, node: ast.expr, *more: ast.expr) -> ast.expr:
     return through(function, node, *more, module=NAME)
 
 
-def _is_text(node: ast.expr, pattern: re.Pattern[str]) -> bool:
-    return isinstance(node, ast.Constant) and bool(pattern.search(str(node.value)))
+def _is_padding(node: ast.expr) -> bool:
+    return isinstance(node, ast.Constant) and bool(_PADDED.search(str(node.value)))
 
 
 def _is_metadata(node: ast.expr) -> bool:
@@ -71,9 +66,6 @@ class _Rewriter(ast.NodeTransformer):
 
     def _has_path(self, *nodes: ast.AST | None) -> bool:
         return any(holds(node, self._names) for node in nodes)
-
-    def _scripts(self, node: ast.expr) -> Any:
-        return _call("scripts", self.visit(node)) if self._has_path(node) else self.visit(node)
 
     def _key(self, node: ast.expr, table: ast.expr) -> Any:
         """`table` is evaluated twice, so it must be a dotted name."""
@@ -110,14 +102,19 @@ class _Rewriter(ast.NodeTransformer):
         return node
 
     def visit_FormattedValue(self, node: ast.FormattedValue) -> ast.AST:
-        node.value = self._scripts(node.value) if node.format_spec else self.visit(node.value)
+        is_padded = self._has_path(node.value)
+        self.generic_visit(node)
+        if is_padded and node.format_spec:
+            conversion = ast.Constant(node.conversion)
+            node.value = _call("field", node.value, node.format_spec, conversion)
+            node.format_spec, node.conversion = None, -1
         return node
 
     def visit_BinOp(self, node: ast.BinOp) -> ast.AST:
-        if not (isinstance(node.op, ast.Mod) and _is_text(node.left, _PADDED)):
-            return self.generic_visit(node)
-        node.right = self._scripts(node.right)
-        return node
+        is_padded = isinstance(node.op, ast.Mod) and _is_padding(node.left)
+        is_padded = is_padded and self._has_path(node.right)
+        self.generic_visit(node)
+        return _call("percent", node.left, node.right) if is_padded else node
 
     def visit_Assign(self, node: ast.Assign) -> ast.AST:
         is_stored = self._has_path(node.value)
@@ -130,18 +127,17 @@ class _Rewriter(ast.NodeTransformer):
 
     def visit_Call(self, node: ast.Call) -> ast.AST:
         name, owner = verb(node.func), getattr(node.func, "value", node.func)
-        takes_text = name in _OF_TEXT or _is_metadata(node.func) or _is_text(owner, _PADDED)
-        node.func = self.visit(node.func)
-        for index, argument in enumerate(node.args):
-            if name == "get" and not index:
-                node.args[0] = self._key(argument, owner)
-            elif takes_text and not isinstance(argument, ast.Starred):
-                is_target = name == "dump" and index  # `joblib.dump` takes a file's path second.
-                node.args[index] = self.visit(argument) if is_target else self._scripts(argument)
-            else:
-                node.args[index] = self.visit(argument)
-        for keyword in node.keywords:
-            is_text = takes_text or name in _OF_TEXT_BY_KEYWORD or keyword.arg in _TEXT_KEYWORDS
-            is_text = is_text and keyword.arg not in ("file", "filename")
-            keyword.value = self._scripts(keyword.value) if is_text else self.visit(keyword.value)
+        keywords = {keyword.arg for keyword in node.keywords}
+        if not self._has_path(*node.args, *(keyword.value for keyword in node.keywords)):
+            return self.generic_visit(node)
+        key = self._key(node.args.pop(0), owner) if name == "get" and node.args else None
+        self.generic_visit(node)
+        if key is not None:
+            node.args.insert(0, key)
+        elif _is_padding(owner):
+            node.func = _call("padding", node.func)
+        elif _is_metadata(node.func):
+            node.func = _call("all_text", node.func)
+        elif name in TEXT_FUNCTIONS or keywords & TEXT_KEYWORDS:
+            node.func = _call("taking_text", node.func)
         return node

@@ -8,6 +8,7 @@ on every run (Numba's functions).
 
 import array
 import collections
+import ctypes
 import functools
 import importlib
 import io
@@ -23,7 +24,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from tessel.values import caches
+from tessel.values import caches, foreign
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -146,6 +147,12 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
         return _refuse_file
     if issubclass(cls, np.ndarray):
         return _reduce_object_array
+    if issubclass(cls, np.dtype):
+        return _reduce_dtype
+    if issubclass(cls, ctypes.CDLL):
+        return foreign.reduce_library
+    if issubclass(cls, foreign.Function):
+        return foreign.reduce_function
     if issubclass(cls, pathlib.PurePath):
         return _reduce_path
     if issubclass(cls, tuple) and _is_librarys_row(cls):
@@ -297,6 +304,13 @@ def _fill_object_array(value: np.ndarray, state: tuple[list[Any], dict[str, Any]
     flat = np.fromiter(items, object) if plain.dtype == object else np.array(items, plain.dtype)
     plain[...] = flat.reshape(plain.shape)
     set_attributes(value, state[1])
+
+
+def _reduce_dtype(dtype: np.dtype) -> Reduction:
+    # Its state has its own table of fields, which must not pass for part of a written array.
+    maker, arguments, *states = _reduce_as_pickle_does(dtype)
+    copies = (tuple(dict(p) if type(p) is dict else p for p in state) for state in states)
+    return maker, arguments, *copies
 
 
 def _reduce_path(path: pathlib.PurePath) -> Reduction:

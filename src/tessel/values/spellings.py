@@ -7,8 +7,9 @@ import builtins
 import functools
 import operator
 import os
+import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import PurePath
 from typing import Any
 
@@ -17,6 +18,30 @@ NAME = "__tessel_spellings__"
 TEXT_METHODS = frozenset(name for name in dir(str) if name[0] != "_") - {"encode", "join", "format"}
 TEXT_METHODS -= {"find", "rfind", "index", "rindex"}
 PATH_MEMBERS = frozenset({"parts", "relative_to", "is_relative_to", "match", "full_match"})
+_HASHES = "md5 sha1 sha256 sha512 blake2b"
+_LABELS = (
+    "title suptitle xlabel ylabel set_title set_xlabel set_ylabel text figtext annotate legend"
+)
+#: By package: the functions that open none of their arguments. The others may take `TEXT_KEYWORDS`.
+_OF_TEXT = {
+    "builtins": "len hash",
+    "re": "match fullmatch search findall finditer",
+    "fnmatch": "fnmatch",
+    "posixpath": "relpath",
+    "zlib": "crc32 adler32",
+    "_hashlib": _HASHES,
+    "_blake2": _HASHES,
+    "_pickle": "dump dumps",
+    "zipfile": "ZipInfo",
+    "tarfile": "TarInfo",
+    "matplotlib": _LABELS,
+    "netCDF4": "setncattr setncatts",
+    "xarray": "assign_attrs",
+    "numpy": "savez savez_compressed",  # Not their first.
+    "pandas": "",
+}
+TEXT_FUNCTIONS = frozenset(" ".join(_OF_TEXT.values()).split())
+TEXT_KEYWORDS = frozenset({"attrs", "metadata", "label", "title", "arcname"})
 _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 
 #: In a worker: replaces each private path in some text, or returns the very same text.
@@ -49,6 +74,62 @@ def key(path: Any, table: Any) -> Any:
 def stored(value: Any, owner: Any) -> Any:
     """An attribute of an open dataset goes into its file. Any other may yet be opened."""
     return scripts(value) if type(owner).__module__.startswith(_FILE_FORMATS) else value
+
+
+def all_text(function: Callable[..., Any], files: int = 0) -> Callable[..., Any]:
+    """`files` is how many of the first arguments are to stay as they are."""
+    return lambda *args, **kwargs: function(
+        *args[:files], *scripts(args[files:]), **scripts(kwargs)
+    )
+
+
+def taking_text(function: Any) -> Any:
+    """Go by what the function is, and not by its name: the user's own `md5` opens its argument."""
+    owner = getattr(function, "__self__", None)
+    package = (getattr(function, "__module__", None) or type(owner).__module__).partition(".")[0]
+    name = getattr(function, "__name__", "").removeprefix("openssl_")
+    if package not in _OF_TEXT:
+        return function
+
+    def call(*args: Any, **kwargs: Any) -> Any:
+        # With no folder to start from, a relative path is one to open.
+        if name in _OF_TEXT[package].split() and (name != "relpath" or args[1:] or kwargs):
+            return all_text(function, package == "numpy")(*args, **kwargs)
+        return function(
+            *args, **kwargs | {k: scripts(kwargs[k]) for k in TEXT_KEYWORDS & {*kwargs}}
+        )
+
+    return call
+
+
+def padding(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Pad paths as the script's would be. They stay private, since a program may be given them."""
+
+    def pad(*args: Any, **kwargs: Any) -> Any:
+        text = all_text(function)(*args, **kwargs)
+        private = {restore(path): path for path in _private_texts((args, kwargs))}
+        spellings = "|".join(map(re.escape, sorted(filter(None, private), key=len, reverse=True)))
+        is_padded = spellings and type(text) is str
+        return re.sub(spellings, lambda found: private[found[0]], text) if is_padded else text
+
+    return pad
+
+
+def field(value: Any, layout: str, conversion: int) -> Any:
+    convert: Any = {ord("s"): str, ord("r"): repr, ord("a"): ascii}.get(conversion, lambda x: x)
+    return padding(format)(convert(value), layout)
+
+
+def percent(layout: Any, values: Any) -> Any:
+    return padding(layout.__mod__)(values)
+
+
+def _private_texts(value: Any) -> Iterator[str]:
+    if type(value) in (list, tuple, dict):
+        for item in value.values() if type(value) is dict else value:
+            yield from _private_texts(item)
+    elif isinstance(value, str | PurePath) and scripts(value) is not value:
+        yield str(value)
 
 
 def both(value: Any) -> Any:

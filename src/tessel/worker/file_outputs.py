@@ -4,6 +4,7 @@ import builtins
 import gc
 import io
 import os
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +14,7 @@ from typing import Any
 from tessel.values.tree import Buffer, Packed
 
 _HEADER_BYTES = 256 * 1024
+_GZIP = b"\x1f\x8b"
 
 
 class OpenFiles:
@@ -87,7 +89,7 @@ def pack_output(
     for name, mode, _ in changed:
         place = Path(path + name)
         content = os.readlink(os.fsencode(place)) if S_ISLNK(mode) else place.read_bytes()
-        if b"\0" in content:
+        if b"\0" in content or content.startswith(_GZIP):
             raise ValueError(
                 f"the task wrote one of its path arguments into {place}, a binary file, but a "
                 "task's paths are private; write only the path's name, or pass the path again as "
@@ -104,6 +106,11 @@ def pack_output(
 
 def _mentions(content: Buffer, marker: bytes) -> bool:
     """Whether a file holds a private path. Of a large binary file, only the ends are read."""
+    if content[:2] == _GZIP:
+        with suppress(zlib.error):
+            return marker in zlib.decompressobj(31).decompress(
+                content[:_HEADER_BYTES], _HEADER_BYTES
+            )
     if isinstance(content, bytes):
         return marker in content
     head = bytes(content[:_HEADER_BYTES])
