@@ -53,7 +53,7 @@ class Unit:
     stage: Stage = Stage.SENT
     blockers: int = 0  #: Units that it read from, and that are not yet in a ledger batch.
     dependents: list["Unit"] = field(default_factory=list)
-    #: If it is a lane: all that commit or are squashed with it. They share this list.
+    #: If it is a lane: all that it is tied to, which commit or are squashed as one, and share this.
     crew: list["Unit"] = field(default_factory=list)
     failed: bool = False  #: Its last task did.
     cut: bool = False
@@ -62,6 +62,14 @@ class Unit:
     extents: list[Extent] = field(default_factory=list)
     stored: list[Stored] = field(default_factory=list)
     mirroring: bool = False  #: Its node is still sending its extents to the partner.
+
+    def join(self, other: "Unit") -> None:
+        """Tie two lanes, and so all that they are tied to."""
+        fewer, more = sorted((self.crew, other.crew), key=len)
+        if fewer is not more:
+            more += fewer
+            for lane in fewer:
+                lane.crew = more
 
 
 @dataclass

@@ -70,8 +70,9 @@ class Crews:
         self._pace = self._plain = _Pace(0.0)  # The one being measured, and the one to beat.
         self._plain_speed = 0.0  # In busy cores.
         self._next: _Crew | None = None
-        self._running: _Crew | None = None
-        self._lanes: list[Unit] = []  # Of the running one.
+        self._last: _Crew | None = None  # Sent, unless plain units have taken over since.
+        self._lanes: list[Unit] = []  # Of that one, until they have all returned.
+        self._wanted_count = 0  # The graph must reach this size before it can have a successor.
         self._try_at, self._pause = 0.0, _MEASURE_SECONDS
         self._accuracy = 1.0  # The last crew's speed over what was expected of it.
         self._streak, self._longest_streak = 0, 1  # Crews in a row, in a close race.
@@ -87,31 +88,31 @@ class Crews:
         """Return the load up to which plain units take no core that the next crew needs."""
         crew = self._next
         if crew is None:
-            return self._placement.cores if self._running else math.inf  # None waits for a lane.
+            return self._placement.cores if self._lanes else math.inf  # None waits for a lane.
         awaited = sum([unit.cores for unit in self._units.values() if unit.tasks[0] in crew.after])
         return self._placement.cores - len(crew.plans) + awaited
 
     def advance(self, now: float, *, allowed: bool) -> list[Plan]:
         """Return the lanes of a crew to send now, if any. `sent` or `disband` must follow."""
+        if self._last and not (allowed and self._still_pays(self._last, now)):
+            self.disband(now)
         if self._next is None and allowed and self._is_time(now):
             self._draw_up(now)
         crew = self._next
         if crew is None:
-            if self._running and not allowed:
-                self.disband(now)
             return []
         waiting = any(unit.tasks[0] in crew.after for unit in self._units.values())
         if waiting and now < crew.overdue_at and allowed:
             return []
-        if waiting or not allowed or not self._has_paid(now) or not self._can_start(crew):
+        if waiting or not allowed or not self._can_start(crew):
             self.disband(now)
             return []
         return crew.plans
 
     def sent(self, lanes: list[Unit], now: float) -> None:
         assert self._next is not None
-        self._running, self._next, self._lanes = self._next, None, lanes[:]
-        self._running.sent_at = now
+        self._last, self._next, self._lanes = self._next, None, lanes
+        self._last.sent_at, self._wanted_count = now, 0
 
     def disband(self, now: float) -> None:
         """Go back to plain units, for longer each time."""
@@ -119,16 +120,17 @@ class Crews:
             for task in plan.tasks:
                 if self._graph.tasks.state[task] == SENT:
                     self._graph.requeue(task)
-        self._next = self._running = None
+        self._next = self._last = None
         self._lanes = []
         self._pace, self._try_at = _Pace(now), now + self._pause
         self._pause = min(2 * self._pause, _LONGEST_PAUSE_SECONDS)
 
     def _is_time(self, now: float) -> bool:
-        if crew := self._running:
+        if crew := self._last:
             # Late enough for the script to have refilled the window, and for the lanes to be off.
             halfway = now > crew.sent_at + crew.seconds / 2
-            return halfway or any(lane.number not in self._units for lane in self._lanes)
+            off = self._lanes and all(lane.number in self._units for lane in self._lanes)
+            return self._graph.count >= self._wanted_count and (halfway or not off)
         pace, cores = self._pace, self._placement.cores
         unit_seconds = pace.seconds / (pace.units or 1)
         short = unit_seconds < max(_SHORT_SECONDS, cores * MASTER_SECONDS_A_UNIT)
@@ -159,8 +161,9 @@ class Crews:
         after = [
             unit
             for unit in self._units.values()
-            if unit.crew
-            or (unit.cores == (unit.pieces or 1) and unit.seconds < budget / _LANE_OVER_UNIT)
+            if (unit.crew or unit.seconds < budget / _LANE_OVER_UNIT)
+            and unit.cores == (unit.pieces or 1)
+            and now < unit.sent_at + patience(unit.seconds)
         ]
         # Tasks that no crew can take must not starve while crews follow each other.
         others = sum(compress(graph.unfinished, map(math.isinf, seconds)))
@@ -177,8 +180,11 @@ class Crews:
             or tasks > _TASKS_A_COUPLING * layout.couplings
             or self._accuracy * layout.work < _GAIN * self._plain_speed * max(layout.ends)
         ):
-            self._accuracy += (1 - self._accuracy) / 16  # The tasks may have changed.
-            self.disband(now)
+            if self._last:  # The script may be syncing, and about to submit more of the same.
+                self._wanted_count = graph.count + int(self._least_tasks(len(self._last.plans)))
+            else:
+                self._accuracy += (1 - self._accuracy) / 16  # The tasks may have changed.
+                self.disband(now)
             return
         overdue_at = now + patience(max([unit.seconds for unit in after], default=0.0))
         plans = self._describe(layout)
@@ -206,11 +212,17 @@ class Crews:
             lane.passing = [v for v in lane.readers if references[v] == reads[v]]
         return plans
 
-    def _has_paid(self, now: float) -> bool:
-        """Whether the crew that has just returned, if any, is known to beat plain units."""
-        crew = self._running
-        if crew is None:
-            return True
+    def _still_pays(self, crew: _Crew, now: float) -> bool:
+        if not self._lanes:
+            return bool(self._next) or self._pace.units < _LANE_OVER_UNIT * len(crew.plans)
+        if any(lane.number in self._units for lane in self._lanes):
+            return now < crew.sent_at + 2 * patience(crew.seconds)
+        paid = self._has_paid(crew, now)
+        self._lanes, self._pace = [], _Pace(now)
+        return paid
+
+    def _has_paid(self, crew: _Crew, now: float) -> bool:
+        """Whether the crew that has just returned is known to beat plain units."""
         work = crew.work * sum(len(lane.tasks) for lane in self._lanes) / crew.tasks
         speed = work / max(now - crew.sent_at, FEED_SECONDS)
         self._accuracy = min(1.0, speed * crew.seconds / crew.work)

@@ -208,11 +208,13 @@ class Dispatcher:
             if host not in idle or any(sizes[e] > _CHEAP_TO_MOVE_BYTES for e in plan.fetched):
                 host = self._choose(plan, idle)
             crew.append(self._book(plan, host, now))
-            crew[-1].crew = crew
+            crew[-1].crew = [crew[-1]]
         addresses = [unit.host.member.address for unit in crew if unit.host]
         for plan, unit in zip(plans, crew, strict=True):
             lane = plan.body.lane
             assert lane is not None
+            for source in lane.sources:
+                unit.join(crew[source])
             mates = {n: addresses[n] for n in chain(lane.sources, *lane.readers.values())}
             self._send(plan, unit, urgent, Crew(crew[0].number, mates, plan.body.seconds))
         self._crews.sent(crew, now)

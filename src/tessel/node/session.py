@@ -69,6 +69,10 @@ class Session:
         self._quiet_ticks = 0
         cores.tenants.append(self._tenant)
 
+    @property
+    def is_claimed(self) -> bool:
+        return self._tenant.claim > 0
+
     def on_message(self, message: wire.FromMaster) -> None:
         match message:
             case wire.Run():

@@ -27,6 +27,7 @@ from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Work
 
 _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS = 0.1
+_WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
@@ -62,6 +63,7 @@ class WorkerPool:
         self._control: socket.socket | None = None
         self._tasks: set[asyncio.Task[object]] = set()
         self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
+        self._warming = self._loop.call_later(_WARM_SECONDS, self._warm)
 
     def define(self, definition: Define) -> None:
         self._definitions.append(definition)
@@ -92,9 +94,16 @@ class WorkerPool:
 
     def close(self) -> None:
         self._sweep.cancel()
+        self._warming.cancel()
         for worker in [*self._workers.values(), *self._by_unit.values()]:
             self._forget(worker)
         self._close_control()
+
+    def _warm(self) -> None:
+        """Load the job's imports, which can take seconds, before its work spreads to this node."""
+        if self._session.is_claimed and not self._control:
+            with contextlib.suppress(OSError):  # The first unit will meet it again, and report it.
+                self._start_template()
 
     def _fork(self) -> _Worker:
         control = self._control or self._start_template()

@@ -47,6 +47,8 @@ class Peers:
         message.request = next(self._requests)
         peer.answers[message.request] = answer
         peer.send(message)
+        if peer.connection and isinstance(message, Keep):
+            peer.connection.flush()  # A round is a batch already, and a sync may be waiting for it.
 
     def tell(self, address: Address, message: Relay) -> None:
         if not (peer := self._peer(address)).failed:
