@@ -260,6 +260,16 @@ def test_bad_input_is_named_and_makes_nothing(tmp_path, words, complaint):
     assert not list(tmp_path.iterdir())
 
 
+def test_scripts_with_thousands_of_arguments_run_as_separate_jobs(tmp_path):
+    (tmp_path / "study.py").write_text(KEEP_AND_FAIL)
+    env = {"TESSEL_HOME": str(tmp_path / "home")}
+    for last in "a", "b", "a":
+        with Command([TESSEL, "run", tmp_path / "study.py", *range(3000), last], env=env) as run:
+            assert run.wait() == 1
+            assert run.stderr.endswith("KeyError\n")
+    assert len(json.loads(tessel("jobs", "--json", env=env))) == 2
+
+
 def test_a_data_folder_that_cannot_be_made_is_named(tmp_path):
     words = "up", "--cluster", tmp_path / "c", "--data", __file__
     assert "cannot make the data folder" in refusal(*words)

@@ -11,6 +11,8 @@ from tessel.script.options import RunOptions
 if TYPE_CHECKING:
     from tessel.script.session import Session
 
+_NAME_START = 1000  # What is kept of a job's name if it is too long.
+
 
 def fix_hash_seed() -> None:
     """Start the interpreter again, unless its hash seed is fixed already.
@@ -27,7 +29,7 @@ def fix_hash_seed() -> None:
 
 def start_session(options: RunOptions) -> "Session":
     started = time.perf_counter()
-    job = options.job or shlex.join([os.path.realpath(options.script), *options.arguments])
+    job = _job_name(options)
     embedded = None
     if options.cluster is None:
         from tessel.launch.embedded import Embedded
@@ -42,6 +44,19 @@ def start_session(options: RunOptions) -> "Session":
     from tessel.script.session import Session
 
     return Session(options, job, embedded, started)
+
+
+def _job_name(options: RunOptions) -> str:
+    name = options.job or shlex.join([os.path.realpath(options.script), *options.arguments])
+    if len(name) > _NAME_START:  # As for `study.py data/*.nc`. Others are spared the imports.
+        import getpass
+        import hashlib
+
+        from tessel.wire.heads import MAX_NAME_CHARACTERS
+
+        if len(name) + len(getpass.getuser()) > MAX_NAME_CHARACTERS:
+            return f"{name[:_NAME_START]} ... {hashlib.sha256(os.fsencode(name)).hexdigest()[:32]}"
+    return name
 
 
 def options_from_environment(
