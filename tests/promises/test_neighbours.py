@@ -1,6 +1,9 @@
 """One job's use of the disks does not stop another job."""
 
+import json
+
 from tests.promises.test_limits import cramped  # noqa: F401
+from tests.support.commands import tessel
 from tests.support.scripts import write_files
 
 HOG = """
@@ -31,10 +34,14 @@ MODEST = """
 """
 
 
-def test_a_job_that_fills_the_disks_does_not_stop_another(cramped, tmp_path):  # noqa: F811
+def test_a_job_that_fills_the_disks_does_not_stop_another(cramped, testbed, tmp_path):  # noqa: F811
+    def are_full():
+        nodes = json.loads(tessel("status", "--cluster", testbed.cluster, "--json"))["nodes"]
+        return sum(node["stored_bytes"] > 47e6 for node in nodes) >= 2  # Of 50.3e6 each.
+
     write_files(tmp_path / "hog", {"script.py": HOG})
     write_files(tmp_path / "modest", {"script.py": MODEST})
-    hog = cramped.run(tmp_path / "hog")
-    assert hog.status == 1 and "disks are full" in hog.stderr, str(hog)
-    modest = cramped.run(tmp_path / "modest")
+    with cramped.start(tmp_path / "hog") as hog:
+        hog.wait_for(are_full, "full disks")
+        modest = cramped.run(tmp_path / "modest")
     assert modest.stdout == "[97, 98]\n", str(modest)

@@ -23,8 +23,8 @@ class Room:
         """Return the room of a job that stores this much."""
         if self._is_large(stored_bytes):
             return self.common
-        own = self.reserve // _OWN_PARTS
-        return max(self.common, min(own - stored_bytes, self.free - own))
+        own = self.reserve // _OWN_PARTS - stored_bytes
+        return max(self.common, min(own, self.free // 2))
 
     def refuses(self, stored_bytes: int) -> bool:
         last = min(self.reserve, stored_bytes) // _LAST_PARTS
