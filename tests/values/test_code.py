@@ -32,7 +32,7 @@ from tessel.values.calls import Packer
 class Link:
     drop = submit = lambda *_: 0
     def define(self, kind): print(kind.digest)
-Packer(Link(), lambda value: None).task(run).submit(0, (1,))
+Packer(Link(), lambda value: None, lambda *_: None).task(run).submit(0, (1,))
 """
 
 
@@ -73,14 +73,8 @@ def test_real_edits_change_the_digest(original, old, new):
     assert digest(SCRIPT.replace(old, new)) != original
 
 
-@pytest.mark.parametrize(
-    ("position", "claim", "message"),
-    [
-        (1, "CPython 3.0.1", "runs on CPython 3.0.1, but"),
-        (2, {"numpy": "0.9"}, "has numpy 0.9, but"),
-    ],
-)
-def test_node_with_other_software_is_refused(position, claim, message):
+def prepare_node(position, claim):
+    """Get a node ready for a script that differs from this process in one part of its setup."""
     payload = list(marshal.loads(make_setup().payload))
     payload[position] = claim
     source = """if 1:
@@ -89,8 +83,25 @@ def test_node_with_other_software_is_refused(position, claim, message):
         from tessel.worker.executor import prepare
         prepare(Setup({}, sys.stdin.buffer.read()))
     """
-    node = subprocess.run(
+    return subprocess.run(
         [sys.executable, "-c", source], input=marshal.dumps(tuple(payload)), capture_output=True
     )
+
+
+@pytest.mark.parametrize(
+    ("position", "claim", "message"),
+    [
+        (1, "CPython 3.0.1", "runs on CPython 3.0.1, but"),
+        (2, {"numpy": "0.9"}, "has numpy 0.9, but"),
+    ],
+)
+def test_node_with_other_software_is_refused(position, claim, message):
+    node = prepare_node(position, claim)
     assert node.returncode != 0
     assert message in node.stderr.decode()
+
+
+def test_node_with_another_processor_warns():
+    node = prepare_node(6, ["sve3"])
+    assert node.returncode == 0
+    assert "sve3" in node.stderr.decode()

@@ -28,7 +28,7 @@ def owner_of(array: Any) -> Any:
             base = array.obj
         else:  # Such as the helper behind `as_strided`, or a Cython memory view.
             base = getattr(array, "base", None) if type(array) is cls else None
-        if base is None:
+        if base is None or base is array:  # Cython's own array is its own base.
             return array
         array = base
 

@@ -31,6 +31,7 @@ if TYPE_CHECKING:
     from tessel.script.files import Files
     from tessel.script.waits import Waiter
 
+__tessel__ = None  # What the user's generators yield to this module need not be synced.
 _waiter: "Waiter | None" = None
 _files: "Files | None" = None
 
@@ -44,9 +45,9 @@ _PLUMBING += [random.Random.shuffle, random.Random.sample, random.Random.choices
 _PLUMBING += [itertools.chain, itertools.product, itertools.islice, itertools.zip_longest]
 _PLUMBING += [itertools.pairwise, itertools.combinations, itertools.repeat, itertools.cycle]
 # These ask a single number for its value, which a future answers. Loops call them most.
-_PLUMBING += [abs, float, round, math.sqrt, math.exp, math.log, math.sin, math.cos, math.floor]
+_PLUMBING += [abs, float, round, math.sqrt, math.exp, math.sin, math.cos, math.floor]
 _PASSES = frozenset(map(id, _PLUMBING))
-#: These look at their first argument, and at nothing inside it.
+#: These look at their first two arguments, and at nothing inside them.
 _SHALLOW = frozenset(map(id, (isinstance, hasattr, getattr, setattr, callable, id)))
 _SHALLOW_RELEASING = frozenset(map(id, (type, vars, super)))
 _EVALUATORS = frozenset(map(id, (eval, exec)))
@@ -201,6 +202,13 @@ def finish(result: Any) -> Any:
     return result if type(result) is _PreparedCall else _repeat(result).__next__
 
 
+def sorting(function: Any) -> Any:
+    """Stand in for `callee` where the function is named `sort`, and may give items to a key."""
+    if type(function) is not _BUILTIN or not isinstance(items := function.__self__, list):
+        return callee(function)
+    return lambda *args, **kwargs: _prepare(type(items).sort, items, *args, **kwargs)
+
+
 def decorator(function: Any) -> Any:
     if _package_of(function) in ("xarray", "pandas"):  # It may register an accessor.
         hooks.state_changed()
@@ -210,7 +218,7 @@ def decorator(function: Any) -> Any:
 
 
 def returned(item: Any) -> Any:
-    """Sync what a function returns if it goes to a library, or to Python itself."""
+    """Sync what a function returns or yields if it goes to a library, or to Python itself."""
     if type(item) in _MAY_HOLD_FUTURES:
         frame = sys._getframe(1)
         is_callback = frame.f_back is not None and NAME not in frame.f_back.f_globals
@@ -325,9 +333,9 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
     key = id(function)
     values = (*args, *kwargs.values()) if kwargs else args
     if key in _SHALLOW and args:
+        args = (*map(known, args[:2]), *args[2:])
         if function is setattr and len(args) > 1:
             patches.note(args[0], args[1])
-        args = (known(args[0]), *args[1:])
     elif key in _SHALLOW_RELEASING:
         args = tuple(map(value, args))
     elif key in _EVALUATORS and args and not kwargs and (code := _gated_text(function, args)):
@@ -380,11 +388,15 @@ def _wrap(function: Any, item: Any) -> Any:
         return loader.restore(item) if _package_of(function) == "numba" else item
     # A generator with a name of its own may be a coroutine, whose identity matters.
     if cls in _ITERATORS or (
-        cls is types.GeneratorType and (item.__name__ == "<genexpr>" or type(function) is _BUILTIN)
+        cls is types.GeneratorType and (item.__name__ == "<genexpr>" or _is_compiled(function))
     ):
         exhausts = id(function) in _EXHAUSTING or getattr(function, "__name__", "") == "join"
         return _looking_ahead(item) if exhausts else map(deep, item)
     return item
+
+
+def _is_compiled(function: Any) -> bool:
+    return type(function) is _BUILTIN or _package_of(function) in ("builtins", "itertools")
 
 
 def _looking_ahead(items: Iterator[Any]) -> Iterator[Any]:

@@ -39,6 +39,10 @@ _CHUNK_BYTES = 2**20
 _MAX_QUEUED = 200_000
 
 
+def _encode_into(due: bytearray, text: str, stream: Any) -> None:
+    due.extend(text.encode(stream.encoding, stream.errors))
+
+
 def _raise_mark() -> None:
     """Stands in the queue where a failure was raised."""
 
@@ -355,6 +359,9 @@ class Output:
                 self._replay(partial(self.listeners[piece[0]], *piece[1:]), due)
             elif position % 2 and self._stream is not None:
                 self._write_text(piece.decode(errors="surrogateescape"), due)
+            elif position % 2 and (base := self._base) and base.encoding != "utf-8":
+                text = piece.decode(errors="surrogateescape")
+                self._replay(partial(_encode_into, due, text, base), due)
             else:
                 due += piece
 
@@ -365,7 +372,7 @@ class Output:
         def write(text: str) -> Any:
             if not self.is_replaying():
                 return type(base).write(base, text)
-            due.extend(text.encode(base.encoding, base.errors))
+            _encode_into(due, text, base)
             return len(text)
 
         self._replayer = threading.get_ident()

@@ -63,6 +63,8 @@ def holds(node: ast.AST | None, names: Names) -> Holds:
     match node:
         case ast.Name(name):
             return names.get(name, Holds.NOTHING)
+        case ast.Attribute(ast.Name("self"), name):
+            return names.get(f"self.{name}", Holds.NOTHING)
         case ast.Call(ast.Attribute(ast.Attribute(attr="path"), "join"), [first, *_]) if most(
             first
         ):

@@ -38,6 +38,9 @@ def rewrite(tree: ast.Module, *, may_be_compiled: bool) -> None:
             if (item.annotation and _DECLARED.search(ast.unparse(item.annotation)))
             or (_NAMED.search(item.arg) and not may_be_compiled)
         }
+        kept = (node for node in ast.walk(function) if isinstance(node, ast.Attribute))
+        named = (node.attr for node in kept if root_name(node) == "self" and not may_be_compiled)
+        given |= {f"self.{name}": Holds.PATH for name in named if _NAMED.search(name)}
         for node, names in follow(function, given, helpers, seen) if given else ():
             if isinstance(node, ast.FunctionDef):
                 found[node] = found.get(node, {}) | names

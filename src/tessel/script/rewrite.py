@@ -48,8 +48,9 @@ _NEVER_FUTURES = (
 _UNTOUCHED = {"annotation", "returns", "pattern", "type_params"}
 _MAKE_LISTS = {"list", "tuple", "sorted", "len"}
 _EFFECTS = ast.Call | ast.NamedExpr | ast.Await | ast.Yield | ast.YieldFrom
-#: Functions of these names may be given code as text.
-_CALLEES = {"compile": "compiling"} | dict.fromkeys(("query", "eval", "evaluate"), "querying")
+#: Functions of these names get at more than their arguments.
+_CALLEES = {"compile": "compiling", "sort": "sorting"}
+_CALLEES |= dict.fromkeys(("query", "eval", "evaluate"), "querying")
 _DISPLAYS = ast.List | ast.ListComp | ast.Tuple
 _ORDERINGS = ast.Eq | ast.NotEq | ast.Lt | ast.LtE | ast.Gt | ast.GtE
 _CHANGING_METHODS = {"update", "setdefault", "pop", "append", "extend", "insert", "add", "remove"}
@@ -277,9 +278,26 @@ class Rewriter(ast.NodeTransformer):
         node.value = node.value and _gated_result(node.value)
         return node
 
+    def visit_Yield(self, node: ast.Yield) -> ast.AST:
+        self.generic_visit(node)
+        node.value = node.value and _gated_result(node.value)
+        return node
+
     def visit_Lambda(self, node: ast.Lambda) -> ast.AST:
         self.generic_visit(node)
         node.body = _gated_result(node.body)
+        return node
+
+    def visit_ClassDef(self, node: ast.ClassDef) -> ast.AST:
+        self.generic_visit(node)
+        node.bases = [_gated("known", base) for base in node.bases]
+        for keyword in node.keywords:
+            keyword.value = _gated("known", keyword.value)
+        return node
+
+    def visit_ExceptHandler(self, node: ast.ExceptHandler) -> ast.AST:
+        self.generic_visit(node)
+        node.type = node.type and _gated("known", node.type)
         return node
 
     def visit_Match(self, node: ast.Match) -> ast.AST:
@@ -290,6 +308,7 @@ class Rewriter(ast.NodeTransformer):
     def visit_Raise(self, node: ast.Raise) -> ast.AST:
         self.generic_visit(node)
         node.exc = node.exc and _gated("value", node.exc)
+        node.cause = node.cause and _gated("value", node.cause)
         return node
 
 

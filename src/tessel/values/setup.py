@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import importlib.util
+import itertools
 import marshal
 import os
 import platform
@@ -18,12 +19,14 @@ from tessel.values.modules import add_library_folders, is_user_file, is_user_mod
 from tessel.values.nodes import MARSHAL_VERSION
 from tessel.wire.work import Setup
 
-_FORMAT = 1
+_FORMAT = 2
 #: Variables that describe a machine or an allocation, and so stay as the node has them.
 _NODES_OWN = re.compile(
     r"(SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
     r"|PYTHONHOME"
 )
+#: Those by which math libraries choose their routines.
+_FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
 
 _script_versions: dict[str, str] = {}
@@ -39,6 +42,7 @@ def make_setup() -> Setup:
         sorted(set(_libraries())),
         library_folders(),
         inherited,
+        _processor(),
     )
     environment = dict.fromkeys(origin.THREAD_VARIABLES, "1")
     environment["PYTHONHASHSEED"] = os.environ.get("PYTHONHASHSEED", "0")
@@ -50,9 +54,15 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited = payload
+    python, versions, libraries, folders, inherited, processor = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
+    if differences := sorted(set(processor) ^ set(_processor())):
+        print(
+            f"tessel: the processors of {platform.node()} and of the script's machine differ in"
+            f" {', '.join(differences)}, so floats may differ in their last digits",
+            file=sys.stderr,
+        )
     own = {k: v for k, v in os.environ.items() if _NODES_OWN.fullmatch(k)}
     os.environ.clear()
     os.environ.update(inherited | own | setup.environment)
@@ -94,6 +104,11 @@ def require_same_packages() -> None:
 
 def _python() -> str:
     return f"{platform.python_implementation()} {platform.python_version()}"
+
+
+def _processor() -> list[str]:
+    with open("/proc/cpuinfo", encoding="utf-8") as file:
+        return _FEATURES.findall("".join(itertools.takewhile(str.strip, file)))
 
 
 def _normal(package: str) -> str:

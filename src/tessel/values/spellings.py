@@ -28,6 +28,7 @@ _OF_TEXT = {
     "re": "match fullmatch search findall finditer",
     "fnmatch": "fnmatch",
     "posixpath": "relpath",
+    "random": "Random seed",
     "zlib": "crc32 adler32",
     "_hashlib": _HASHES,
     "_blake2": _HASHES,
