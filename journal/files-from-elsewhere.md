@@ -24,3 +24,9 @@ recovery was already tested. Receipts remain for what needs content: a copied fo
 
 **Large originals** stay on the user's file system alone. The stash is on the same one as the file, so
 whatever loses the stash loses the updated file too, and the user has to supply the input again either way.
+
+**When.** To overlap the master's start with the script's imports, recovery from elsewhere first waited
+for the first call or the first file that Python opened. Compiled code that read an input before that saw
+the last run's update: another wrong answer. It now happens as Tessel is imported, unless the job must be
+new. Six runs of a one-task script on a running cluster took 0.84 to 1.08 s, against 0.92 to 1.51 s before,
+on a loaded machine.

@@ -113,3 +113,16 @@ def test_a_placeholder_in_a_folder_that_a_task_reads_is_put_back(shared, cluster
     shutil.rmtree(tmp_path / "home")
     resumed = cluster.runner.run(shared, env=env)
     assert (resumed.status, resumed.stdout) == (0, "first \n"), str(resumed)
+
+
+def test_compiled_code_that_reads_an_input_first_finds_the_original(cluster, tmp_path):
+    first = """    import ctypes
+    libc, text = ctypes.CDLL(None), ctypes.create_string_buffer(99)
+    libc.read(libc.open(b"notes" + b".txt", 0), text, 99)
+    print(text.value, flush=True)
+    moment = """
+    work = tmp_path / "work"
+    write_files(work, {"script.py": UPDATING.replace("    moment = ", first), "notes.txt": "first"})
+    for home, moment in ("one", "published"), ("two", ""):
+        outcome = cluster.runner.run(work, env={"TESSEL_HOME": str(tmp_path / home)}, stdin=moment)
+    assert (outcome.status, outcome.stdout) == (0, "b'first'\n"), str(outcome)

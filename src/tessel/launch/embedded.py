@@ -26,7 +26,8 @@ class Embedded:
         self._lock = _lock_folder(self.path, job)
         (self.path / "name").write_bytes(os.fsencode(job))
         cluster = Cluster(self.path)
-        if cluster.exists():
+        self.is_new = not cluster.exists()
+        if not self.is_new:
             cluster.settings()  # Refuses another format.
         cluster.save(settings)
         cluster.withdraw_address(HEAD)

@@ -56,7 +56,10 @@ class Session(engine.Engine):
         self._sites = Sites(link)
         self._failures = Failures(self._sites, self._on_raise)
         raise_error = self._failures.raise_error
-        self._files: Files = Files(link, f"{job} {cluster}", gate.value, raise_error)
+        may_resume = not options.fresh and not (embedded and embedded.is_new)
+        self._files: Files = Files(
+            link, f"{job} {cluster}", gate.value, raise_error, may_resume=may_resume
+        )
         self._output, self._draws = Output(link), Draws()
         self._waiter: Waiter | None = None
         self._built.set()

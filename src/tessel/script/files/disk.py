@@ -7,7 +7,6 @@ cannot overwrite its successor's files.
 
 import ctypes
 import os
-import sys
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -47,7 +46,8 @@ _REPLACED, _READ_BY_SCRIPT, _READ_BY_TASK = range(3)
 class Disk:
     """The user's file system, as one run of one job changes it."""
 
-    def __init__(self, link: Link, name: str) -> None:
+    def __init__(self, link: Link, name: str, *, may_resume: bool) -> None:
+        """Undo what earlier runs did. That waits for the master, unless there can be none."""
         self._link = link
         self._home = home_of(name)
         self.umask = os.umask(0o077)
@@ -64,14 +64,9 @@ class Disk:
         self._unsynced: set[str] = set()
         self._devices: dict[int, str] = {}
         self._receipts = Receipts(link)
-        self._restored = False
         self._trail = Trail(link, self._receipts.directory)
-        if exists(self._home):
-            job = link.ready().job_id
-            with locked(self._home):
-                link.fence()
-                self._recovery.from_home(job)
-            self.restore_without_journal()
+        if may_resume or exists(self._home):
+            self._recover()
 
     @cached_property
     def journal(self) -> Journal:
@@ -82,43 +77,8 @@ class Disk:
         return journal
 
     @cached_property
-    def _recovery(self) -> Recovery:
-        return Recovery(self.journal, self._trail, self.made_earlier, self.parents_made_earlier)
-
-    @cached_property
     def _leases(self) -> Leases:
         return Leases(self._link, self.journal)
-
-    def restore_without_journal(self, reading: str | None = None) -> None:
-        """Undo what runs elsewhere did, before the first call or the script's first look at a file.
-
-        This waits for the master, so reads that are only part of starting up do not count.
-        """
-        if self._restored or (reading and not self._is_data(reading)):
-            return
-        self._restored = True
-        runs = self._trail.earlier()
-        if not runs and not self._receipts.exist():
-            return
-        stop_earlier_runs(runs)
-        recovery = self._recovery
-        with self.publishing(), recovery.from_elsewhere(self._receipts.directory):
-            originals = self._receipts.overwritten(recovery.settled, recovery.ours)
-            read = [path for path in {*originals, *recovery.ours} if self._was_seen(path)]
-            for path, original in originals.items():
-                self.publish(path, [("", original)], guarded=False)
-                self._first_use.pop(hash(path), None)
-            self.flush()
-            self._receipts.clear()
-        if read:
-            raise RuntimeError(
-                f"the script read {read[0]} as an earlier run of this job had left it. Its "
-                "original is now back: run the same command again"
-            )
-
-    def _is_data(self, path: str) -> bool:
-        is_code = path.endswith(".py") or "/__pycache__/" in path or path.startswith(sys.prefix)
-        return path.startswith(self._receipts.directory) and not is_code
 
     def saw_read(self, path: str, *, by_task: bool) -> None:
         if self._first_use.setdefault(key := hash(path), _READ_BY_SCRIPT) and by_task:
@@ -127,7 +87,6 @@ class Disk:
 
     def saw_look(self, path: str) -> None:
         """The script has asked about a path itself, or (with a final slash) listed a folder."""
-        self.restore_without_journal(path)
         self._looks.update(map(hash, (path, *parents(path))))
 
     def saw_write(self, path: str) -> None:
@@ -258,6 +217,25 @@ class Disk:
             journal.close(delete=finished or not journal.needed())
             if os.listdir(self._home) == ["lock"]:
                 tree.remove(self._home)
+
+    def _recover(self) -> None:
+        """This comes before the script's next line, since compiled code may read files unseen."""
+        job, runs = self._link.ready().job_id, self._trail.earlier()
+        if not (runs or self._receipts.exist() or exists(self._home)):
+            return
+        stop_earlier_runs(runs)
+        recovery = Recovery(self.journal, self._trail, self.made_earlier, self.parents_made_earlier)
+        with locked(self._home):
+            self._link.fence()
+            recovery.from_home(job)
+        if runs or self._receipts.exist():
+            with self.publishing(), recovery.from_elsewhere(self._receipts.directory):
+                originals = self._receipts.overwritten(recovery.settled, recovery.ours)
+                for path, original in originals.items():
+                    self.publish(path, [("", original)], guarded=False)
+                self.flush()
+                self._receipts.clear()
+            self._first_use.clear()
 
     def _use(self, path: str) -> int:
         """Return how the content at `path` was first used, alone or as part of a folder."""

@@ -38,6 +38,8 @@ class Files:
         name: str,
         resolve: Callable[[object], object],
         fail: Callable[[Report], None],
+        *,
+        may_resume: bool,
     ) -> None:
         """Undo what an earlier run of the job `name` overwrote, and start watching the script.
 
@@ -58,7 +60,7 @@ class Files:
         names = Names(table.covers)
         self._snapshots = snapshots = Snapshots(link, discard)
         with unwatched:
-            self._disk = disk = Disk(link, name)
+            self._disk = disk = Disk(link, name, may_resume=may_resume)
             self._publisher = publisher = Publisher(link, table, names, snapshots, disk, fail)
         self._scratch = scratch = Scratch(link, table, disk)
         self._history = history = History(link, table, disk, publisher.caught)
@@ -209,8 +211,6 @@ class Files:
         if self._checked:
             return
         self._checked = True
-        with unwatched:
-            self._disk.restore_without_journal()
         while self._freed:
             number = self._freed.pop()
             self._scratch.on_disk.discard(number)

@@ -157,7 +157,6 @@ class Watcher:
     def _open(self, path: object, flags: int) -> None:
         if name := self._look(ITSELF, path):
             if not flags & os.O_TRUNC and not name.real.startswith(self._scratch.root):
-                self._disk.restore_without_journal(name.real)
                 self._disk.saw_read(name.real, by_task=False)
             if flags & _WRITING:
                 self._changing(name.real, leaving=False)
