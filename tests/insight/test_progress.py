@@ -65,6 +65,19 @@ def test_a_batch_log_gets_plain_lines_failures_as_they_happen_and_a_summary(tmp_
     )
 
 
+def test_an_interrupted_run_says_how_to_resume_and_the_next_counts_its_tasks(tmp_path):
+    write_files(tmp_path, {"script.py": ONE_HELD + "    tessel.barrier()\n"})
+    with EMBEDDED.start(tmp_path) as running:
+        running.wait_for(lambda: "3/4 done" in running.stderr, "a line of progress")
+        running.interrupt()
+        stderr = running.finish().stderr
+    assert "the same command resumes the job" in stderr
+    assert "threading.py" not in stderr
+    (tmp_path / "release").touch()
+    report = EMBEDDED.run(tmp_path).report
+    assert (report["skipped"], report["executed"]) == (3, 1)
+
+
 def test_a_full_window_is_shown(tmp_path):
     write_files(tmp_path, {"script.py": SCRIPT + "    [held(os.getcwd()) for _ in range(999)]\n"})
     with EMBEDDED.start(tmp_path, options=["--window", "10kB"]) as running:

@@ -54,7 +54,7 @@ class Progress:
         link.on_snapshot = self._on_snapshot
         threading.Thread(target=self._watch, name="tessel-progress", daemon=True).start()
 
-    def close(self, finished: bool = True) -> None:
+    def close(self, finished: bool) -> None:
         """Give the terminal back, and sum the run up if anything was shown of it."""
         with self._lock:
             self._closed.set()

@@ -122,7 +122,7 @@ class Session(engine.Engine):
             self._files.explain(error)
         finished = finished or not self.is_resumable
         with contextlib.ExitStack() as cleanup:
-            cleanup.callback(self._progress.close)
+            cleanup.callback(lambda: self._progress.close(finished))
             if self._waiter is not None:
                 cleanup.callback(self._waiter.objects.close)
             if embedded := self._embedded:
@@ -249,11 +249,12 @@ class Session(engine.Engine):
         engine.current = engine.Engine()
 
     def _figures(self, summary: Summary) -> dict[str, float]:
-        # The master cannot tell Tessel's own tasks from the user's, so they are shared out.
+        # A summary counts Tessel's own tasks with the user's, and a snapshot leaves them out.
         caller = self._waiter.caller if self._waiter else None
         helpers, done = caller.helper_tasks if caller else 0, summary.executed + summary.skipped
         helpers_done = round(helpers * min(1, done / max(1, self._link.submitted)))
-        helpers_skipped = round(helpers_done * summary.skipped / max(1, done))
+        latest = self._progress.latest
+        helpers_skipped = min(helpers_done, summary.skipped - (latest.skipped if latest else 0))
         own_peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
         return {
             "submitted": self._link.submitted - helpers,
@@ -261,7 +262,7 @@ class Session(engine.Engine):
             "skipped": summary.skipped - helpers_skipped,
             "helper_tasks": helpers,
             "seconds": time.perf_counter() - self._started,
-            "submit_seconds": caller.last_call - caller.first_call if caller else 0.0,
+            "submit_seconds": max(0.0, caller.last_call - caller.first_call) if caller else 0.0,
             "task_seconds": summary.task_seconds,
             "master_peak_bytes": summary.master_peak_bytes + own_peak,
             "stored_peak_bytes": summary.stored_peak_bytes,

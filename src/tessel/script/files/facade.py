@@ -112,7 +112,9 @@ class Files:
         if isinstance(path, str | bytes):
             with unwatched:
                 real = os.path.realpath(os.path.dirname(path := os.fsdecode(path)))
-            if self._table.covers(os.path.join(real, os.path.basename(path))):
+                has_folder = os.path.isdir(real) or self._table.covers(real)
+            # With no folder, it is the write itself that failed.
+            if has_folder and self._table.covers(os.path.join(real, os.path.basename(path))):
                 error.add_note(
                     f"A task writes {path}, so it is on the cluster and not on disk. A task that "
                     "reads it must take it as a ReadFile, and load what it returns from it (in "
