@@ -13,7 +13,7 @@ from tests.cluster.get_etcd import get_etcd
 from tests.promises.drives import FILE_SYSTEMS, Drives
 from tests.promises.faults import FAULTS
 from tests.promises.history import History, read_events
-from tests.promises.jobs import Load
+from tests.promises.jobs import WINDOWS, Load
 from tests.promises.judge import judge
 from tests.promises.ledgers import Heads, note_holdings
 from tests.promises.network import Loopback, PrivateNetwork, can_isolate
@@ -37,6 +37,7 @@ def parse():
     add("--longest", type=float, default=12, help="seconds that a fault may last")
     add("--users", type=int, default=3, help="jobs at a time")
     add("--calls", type=int, default=1500, help="task calls in a job")
+    add("--rings", action="store_true", help="jobs that are mostly short, coupled tasks")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
     add("--slots", type=int, default=2, help="of each node")
@@ -54,6 +55,8 @@ def run_load(given, history, cluster, testbed=None):
     work = given.work or given.folder / "work"
     machine = {"prefix": testbed.script_prefix, "drives": testbed.drives} if testbed else {}
     load = Load(cluster.absolute(), work, history, given.seed, given.calls, **machine)
+    if given.rings:
+        load.fixed = {"rings": 30, "window": WINDOWS[-1]}
     names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
     faults = draw_faults(names, given.faults, given.seed)
     with contextlib.closing(load):

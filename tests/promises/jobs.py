@@ -52,7 +52,7 @@ class Run:
             places = {"folder": str(job.folder), "home": str(job.tessel_home)}
             job.history.note("started", job=job.name, run=number, **places)
             self.process = subprocess.Popen(
-                [*words, "mixed.py", str(job.plan["seed"]), str(job.plan["calls"])],
+                [*words, "mixed.py", *(str(job.plan[key]) for key in ("seed", "calls", "rings"))],
                 cwd=job.folder,
                 env=os.environ | ONE_THREAD | env,
                 stdin=subprocess.PIPE,
@@ -202,6 +202,7 @@ class Load:
         self.cluster, self.folder, self.history = cluster, Path(folder).absolute(), history
         self.prefix, self.keep, self.heads = prefix, keep, Heads(cluster)
         self.drives = drives  #: If given, each job's files are on a drive of their own.
+        self.fixed = {}  #: What every job's plan is to have.
         self._seed, self._calls = seed, calls
         self._jobs, self._threads = [], []
         self._ending = threading.Event()
@@ -239,14 +240,16 @@ class Load:
     def plan(self, **changes):
         name = f"job{self._seed}.{next(self._numbers)}"
         draw = random.Random(name)
-        return {
+        drawn = {
             "job": name,
             "seed": draw.randrange(10**9),
             "calls": self._calls,
             "window": draw.choice(WINDOWS),
             "nonces": draw.choice(["random"] * 4 + ["fixed"]),
+            "rings": draw.choice([0, 0, 0.2, 2]),
             "every_copy_lost": False,
-        } | changes
+        }
+        return drawn | self.fixed | changes
 
     def _use(self):
         while self._unfinished or not self._ending.is_set():

@@ -1,4 +1,4 @@
-"""An ordinary script that uses every mode on objects and files: `mixed.py SEED CALLS`.
+"""An ordinary script that uses every mode on objects and files: `mixed.py SEED CALLS RINGS`.
 
 It waits for a line of input before it ends, so that the ledger can be read while it still exists.
 """
@@ -169,7 +169,7 @@ class Program:
         """Short tasks that each read their neighbours' last results, as in a halo exchange."""
         width, seconds = self.random.randint(3, 8), self.random.choice([0.001, 0.002, 0.005])
         size, cells = self.random.choice([100, 3_000, 40_000]), [self.take()] * width
-        for _ in range(self.random.randint(10, 50)):
+        for _ in range(self.random.choice([10, 20, 40, 150])):
             around = [(cells[at - 2], cells[at - 1], cells[at]) for at in range(width)]
             cells = [exchange(self.call(), seconds, size, *three) for three in around]
         self.keep(self.combine(cells))
@@ -227,10 +227,10 @@ class Program:
                 except ValueError as error:
                     self.show("refused", error.args[0])
 
-    def run(self, calls):
+    def run(self, calls, rings):
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
         moves += [self.files, self.scratch, self.supply, self.look, self.ring]
-        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, self.random.choice([0, 0, 0.3, 3])]
+        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, rings]
         while self.calls < calls:
             moves[self.random.choices(range(len(moves)), weights)[0]]()
         tessel.barrier()
@@ -239,6 +239,6 @@ class Program:
         self.show("totals", f"{self.total['sum']!r} {self.seen} {unpack(self.buffer)}")
 
 
-Program(int(sys.argv[1])).run(int(sys.argv[2]))
+Program(int(sys.argv[1])).run(int(sys.argv[2]), float(sys.argv[3]))
 note("gate")
 sys.stdin.readline()
