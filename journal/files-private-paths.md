@@ -36,8 +36,21 @@ files and may leave them. Replacing the folder would delete a user's files, and 
 those that the task meant to remove. So a folder that exists on disk acts as `ReadWriteDir`. Between
 tasks the writes stay independent, and a comparison of the names in each version reports a gap.
 
-**Not carried: modification times.** They would be part of each call's fingerprint, so `touch` or a
-fresh checkout would discard finished work.
+**A `WriteFile` that the task looks at.** "Nothing is there" and "the sequential result" conflict for
+`if not out.exists(): ...`. The result wins: if the code, or a helper that gets the path, asks for the
+file or begins by reading or appending, the mode becomes `ReadWriteFile`. A wrong guess costs only
+parallelism. Watching `stat` in the worker was the other option, but libraries look before they write,
+and it could only give an error. `--check` still reports the declaration.
+
+**Modification times** would be part of each call's fingerprint, so `touch` or a fresh checkout would
+discard finished work. They go only to a task whose code asks for one.
+
+**Paths as text.** `path.split(".")[0]` was "" for every relative path, and `plt.title(path)` drew the
+private one. A subclass of `str` breaks "the same type", and cannot know whether its text is about to
+be opened. So the task's code is rewritten where a path meets such an operation. Most are done on both
+spellings, and the private result is kept if it maps back to the true one, so `out[:-4]` can still be
+opened. My first version gave the script's spelling to `json.dump`, to padded fields and to anything
+named `md5`. That would have broken a namelist for an executable, and the user's own checksum helper.
 
 **Scratch.** A path's versions are freed when its objects die. Two idioms defeat a plain finalizer:
 `Path(path)`, which copies pathlib's fields without calling any method, and a task that returns its

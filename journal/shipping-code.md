@@ -35,11 +35,37 @@ them; otherwise editing a diagnostic's class would run the whole model again.
 - A class's `__module__` may name a module that is not loaded (`numpy.rec`) or that calls itself
   something else (`_io`). Both were taken for the user's, and arrived broken.
 
+## What an import does besides define things
+
+A module that sets a pandas option or opens a log changes state that no scan of the user's code finds.
+
+| Option | Verdict |
+| --- | --- |
+| Import the modules on workers after all | Runs lines twice, and misses all that the script sets later. |
+| Record calls whose names look like setters, and replay them | A guess by name repeats side effects, cannot undo a `with` block, and never sees a call above the import of Tessel. |
+| Compare a library's globals before and after such a call | The same blind spot, and its caches would enter fingerprints. |
+| **Read known tables, and send what differs from the defaults** | Chosen. It does not matter who changed them or when, and an unchanged library adds nothing to a fingerprint. The list is finite. |
+
+None of the others was built. Log handlers cannot travel, since each worker would open the file for
+itself. So records go the other way, among what the task prints, and the script's own records wait in
+the same queue. Closing a handler has to wait there too: `logging.shutdown` holds the handler's lock,
+so waiting for tasks inside it would deadlock.
+
+## Caches
+
+`@lru_cache def get_settings()`, changed by the script, is a common way to keep a global, and tasks
+silently got the defaults. Entries are now a place like any other. An empty cache has no place, and
+only the size of its dict is guarded, so a cache that only tasks fill costs a call nothing. Only the
+first 256 entries travel, or a script that adds one for each call would take quadratic time.
+
+What tasks fill is reported, so that "loading" is printed once and not once for each worker. Two fills
+that disagree are an error only if a global that the function reads differs too: a cached temporary
+folder or `np.empty` buffer differs between workers in a correct script.
+
 ## Not solved
 
-The entries of a `functools.cache` do not travel. If a script relies on an entry that is stale,
-because a global changed after it was made, a task computes the fresh value. Refusing whenever such
-a global changes would also refuse correct scripts.
+A cache whose keys are objects that compare by identity, as a method's `self`, starts empty in a task.
+Sending those would tie each call to every other member of an ensemble.
 
 Each new class makes the tasks with inputs scan again, so the cost grows with the square of the
 number of classes. A loop that defines 200 dataclasses and passes them with futures takes 8.9 s.

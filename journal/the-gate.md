@@ -41,3 +41,10 @@ Waiting at every call under any `try` is always right, but one `try` around `mai
 serial. Never waiting turns `try: f(x) except ValueError` into an error. So a call waits only if no
 loop lies between it and the `try`, and otherwise an unseen exception ends the run and says how to
 catch it.
+
+## Code as text
+
+`exec` and `eval` get gated code, with the original of each function in it kept for workers. `compile`
+returns plain code, which a script may store, and its text is remembered until `exec` meets it. Text
+that runs in a namespace of its own is left alone, since the gate's name would show there: its
+arguments are synced, and its calls wait.

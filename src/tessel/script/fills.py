@@ -1,15 +1,14 @@
-"""Tasks that fill one entry of a `functools.cache`, each in its own worker.
+"""Tasks, and the script, that fill one entry of a `functools.cache`, each in its own process.
 
 Line by line only the first would run the function. So what the others print is hidden, and it is an
 error if they find another result because a global has changed since.
 """
 
 import collections
-import functools
 from typing import Any
 
 from tessel.script.output import Output
-from tessel.values import caches
+from tessel.values import hooks
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
 
@@ -23,7 +22,7 @@ class Fills:
         self._entries: dict[str, dict[str, Any]] = collections.defaultdict(dict)
         self._repeated: list[bool] = []  # For each fill that has begun.
         output.notices |= {"filling": self._begin, "filled": self._end, "cleared": self._forget}
-        caches.on_clear = lambda key: output.in_turn(functools.partial(self._forget, key))
+        hooks.tell = output.tell
 
     def _begin(self, cache: str, arguments: str) -> None:
         self._repeated.append(arguments in self._entries[cache])
@@ -39,7 +38,7 @@ class Fills:
         limit = function.cache_parameters()["maxsize"]
         if len(entries) > (_MAX_REMEMBERED if limit is None else limit):
             del entries[next(iter(entries))]
-        if first[0] != digests[0] and first[1] != digests[1]:
+        if None not in (*first, *digests) and first[0] != digests[0] and first[1] != digests[1]:
             self._output.object_to(
                 TaskMisuse(
                     f"an earlier task filled the cache of {function.__name__}, and a global that it"

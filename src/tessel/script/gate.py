@@ -79,6 +79,9 @@ _CONVERSIONS = frozenset(
         "str",
     )
 ) | {"__array__", "__fspath__"}
+_CACHING = {
+    maker.__code__ for maker in (functools.cache, functools.lru_cache, functools.lru_cache())
+}
 _LOOK_AHEAD = 65536
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
 #: Arguments whose futures, or rewritten code, only turn up later.
@@ -214,6 +217,10 @@ def decorator(function: Any) -> Any:
         hooks.state_changed()
     if _package_of(function) == "numba":
         return lambda decorated: function(loader.restore(decorated))
+    if type(function) is _FUNCTION and function.__code__ in _CACHING:
+        from tessel.values import caches
+
+        return _partial(caches.decorate, function)
     return function
 
 

@@ -94,6 +94,17 @@ class _Finder:
 def gate_imports() -> None:
     finders: list[Any] = sys.meta_path
     finders.insert(finders.index(importlib.machinery.PathFinder), _Finder())
+    importlib.machinery.SourceFileLoader.create_module = _gate_loader  # type: ignore[method-assign,assignment]
+
+
+def _gate_loader(loader: Any, spec: importlib.machinery.ModuleSpec) -> types.ModuleType | None:
+    """A module that is loaded from its path, as by `spec_from_file_location`, meets no finder."""
+    is_plain = type(loader) is importlib.machinery.SourceFileLoader
+    if not is_plain or not sources.is_users(str(loader.path)):
+        return None
+    loader.__class__, module = _Loader, types.ModuleType(spec.name)
+    add_gate(vars(module))
+    return module
 
 
 def users_modules() -> list[types.ModuleType]:

@@ -33,7 +33,11 @@ class Logs:
     def _take_record(self, name: str, number: int, fields: dict[str, Any]) -> None:
         # A resumed script may no longer have the handler.
         if (handler := logs.handlers.get((name, number))) is not None:
-            _handle(handler, logging.makeLogRecord(fields))
+            self._handle(handler, logging.makeLogRecord(fields))
+
+    def _handle(self, handler: logging.Handler, record: logging.LogRecord) -> None:
+        if not self._output.is_muted:
+            type(handler).handle(handler, record)
 
     def _adopt(self, handler: logging.Handler) -> None:
         in_turn = self._output.in_turn
@@ -44,7 +48,9 @@ class Logs:
         def handle(record: logging.LogRecord) -> bool:
             if has_memory:
                 self._output.drain()
-            in_turn(functools.partial(_handle, handler, record if has_memory else _frozen(record)))
+            in_turn(
+                functools.partial(self._handle, handler, record if has_memory else _frozen(record))
+            )
             return True
 
         vars(handler).update(handle=handle, close=functools.partial(in_turn, handler.close))
@@ -89,7 +95,3 @@ def _frozen(record: logging.LogRecord) -> logging.LogRecord:
     except Exception:
         return record  # The handler will report it.
     return frozen
-
-
-def _handle(handler: logging.Handler, record: logging.LogRecord) -> None:
-    type(handler).handle(handler, record)

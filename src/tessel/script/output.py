@@ -85,7 +85,7 @@ class Output:
         #: By the name of an event. Listeners are part of the output, and notices only hear of it.
         self.listeners: dict[str, Callable[..., None]] = {}
         self.notices: dict[str, Callable[..., None]] = {}
-        self.is_muted = False  #: While it is, tasks' output is dropped.
+        self.is_muted = False  #: While it is, output is dropped.
         self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
         self._site = 0  # Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
@@ -134,6 +134,12 @@ class Output:
                     self._queue.append((self._link.next_ticket, action))
                     return
         action()
+
+    def tell(self, name: str, *arguments: Any) -> None:
+        """Give notice of an event of the script's own, in its turn."""
+        if not (self._closed or self.is_replaying()) and os.getpid() == self._process:
+            self.before_call()  # Only what goes through the spool can be muted.
+            self.in_turn(partial(self.notices[name], *arguments))
 
     def is_replaying(self) -> bool:
         return self._replayer == threading.get_ident()
@@ -201,7 +207,7 @@ class Output:
     def write_in_turn(self, stream: Any, text: str) -> None:
         with self._lock:
             if self._is_due() or self.is_replaying() or stream is not self._stream:
-                stream.write(text)
+                stream.write("" if self.is_muted and stream is self._stream else text)
                 return
         self._enqueue(text)
 
@@ -344,7 +350,7 @@ class Output:
         if isinstance(item, int):
             self._copy(item, due)
         elif isinstance(item, str):
-            self._write_text(item, due)
+            self._write_text("" if self.is_muted else item, due)
         else:
             self._replay(item, due)
 
@@ -402,7 +408,7 @@ class Output:
         while self._copied < end:
             data = os.pread(self._spool, min(end - self._copied, _CHUNK_BYTES), self._copied)
             self._copied = self._copied + len(data) if data else end
-            due += data
+            due += b"" if self.is_muted else data
             if len(due) >= _CHUNK_BYTES:
                 self._write(due)
 

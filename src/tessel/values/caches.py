@@ -2,8 +2,8 @@
 
 What the script has put into a cache is a place of its own (see `definitions`), so it travels with
 each call. What tasks put in stays in their worker, and each worker fills its own. Line by line only
-the first would have, so a worker tells of its fills, and the script hides what the later ones print
-and checks that they agree (see `tessel.script.fills`).
+the first would have, so each process tells of its fills, and the script hides what the later ones
+print and checks that they agree (see `tessel.script.fills`).
 """
 
 import contextlib
@@ -20,23 +20,20 @@ from collections.abc import Callable, Iterator
 from pathlib import PurePath
 from typing import Any
 
-import numpy as np
-
 from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 
+__tessel__ = None  # A cached function may return futures through this module.
 Cache: Any = functools._lru_cache_wrapper
 PLACE = "entries"
 #: Any more would slow each call. A cache that large is a table of a pure function's results.
 _MAX_ENTRIES = 256
-_MAX_FILLS_TOLD = 16  #: By one task.
-_CONSTANTS = (PurePath, enum.Enum, np.generic, datetime.date, datetime.timedelta, range, type)
-
-#: In the script: told that a cache has been emptied, by its key.
-on_clear: Callable[[str], None] = lambda key: None  # noqa: E731
+_MAX_FILLS_TOLD = 32  #: Of one cache.
+_INNER = "__tessel_inner__"
+_CONSTANTS = (PurePath, enum.Enum, datetime.date, datetime.timedelta, range, type)
 
 
 def _make_probe() -> object:
@@ -65,85 +62,42 @@ def _parts(cache: Any) -> tuple[dict[Any, Any], dict[Any, Any]]:
 _KEYWORDS = _make_probe()
 
 
-class _Original:
-    """A cache in the script."""
+class _Watched:
+    """A cache whose function is a `partial`, which can be aimed elsewhere. That adds no frame."""
 
-    def __init__(self, cache: Any) -> None:
+    def __init__(self, cache: Any, inner: Any) -> None:
         self.table: dict[str, Any] = {}
-        self._cache, self._misses = cache, 0
-        self._sent: list[Any] = []
+        self.cache, self._inner, self._function = cache, inner, cache.__wrapped__
+        # With a frame at each level, a recursion would overflow sooner than it does line by line.
+        code = getattr(self._function, "__code__", None)
+        can_watch = code is not None and code.co_name not in summarize(code).words
+        is_task = hasattr(self._function, "__tessel_function__")
+        self._usual = self._fill if can_watch and not is_task else self._function
+        if inner is not None:
+            self._aim(self._usual)
         cache.cache_clear = self._clear
 
-    def _clear(self) -> None:
-        Cache.cache_clear(self._cache)
-        self._misses = -1
-        on_clear(catalog.keys.get(id(self._cache), ""))
-
-    def refresh(self) -> None:
-        """Keep the place's value the same object for as long as the entries are the same."""
-        misses = self._cache.cache_info().misses
-        if misses == self._misses:
-            return
-        self._misses, (keys, results) = misses, _parts(self._cache)
-        pairs = [(key, results[key]) for key in itertools.islice(keys, _MAX_ENTRIES)]
-        flat = list(itertools.chain.from_iterable(pairs))
-        if len(flat) == len(self._sent) and all(map(operator.is_, flat, self._sent)):
-            return
-        self._sent, typed = flat, self._cache.cache_parameters()["typed"]
-        entries = [(*_arguments(key, typed), result) for key, result in pairs]
-        simple = [entry for entry in entries if _is_atomic(entry)]
-        others = [e for e in entries if not _is_atomic(e) and _is_constant(e[:2])]
-        self.table.clear()
-        if keys:
-            self.table[PLACE] = [marshal.dumps(simple, MARSHAL_VERSION), *others]
-
-
-class _Copy:
-    """A cache in a worker. Its function is a `partial`, which can be aimed elsewhere."""
-
-    def __init__(self, function: Any, size: int | None, typed: bool) -> None:
-        self.table: dict[str, Any] = {}
-        self._function = function
-        # A frame at each level would make a recursion overflow sooner than in the script.
-        code = getattr(function, "__code__", None)
-        is_watched = code is not None and code.co_name not in summarize(code).words
-        self._usual = self._fill if is_watched else function
-        self._inner = functools.partial(self._usual)
-        self.cache: Any = functools.lru_cache(size, typed)(self._inner)
-        functools.update_wrapper(self.cache, function).cache_clear = self._clear  # type: ignore[attr-defined]
-
-    def load(self, entries: Any) -> None:
-        Cache.cache_clear(self.cache)
-        if type(entries) is not list:  # There are none, or they cannot travel.
-            return
-        try:
-            for args, keywords, result in (*marshal.loads(entries[0]), *entries[1:]):
-                self._aim(functools.partial(_give, result))
-                self.cache(*args, **dict(keywords))
-        finally:
-            self._aim(self._usual)
-
     def _aim(self, function: Callable[..., Any]) -> None:
-        self._inner.__setstate__((function, (), {}, None))  # type: ignore[attr-defined]
+        self._inner.__setstate__((function, (), {}, None))
 
     def _clear(self) -> None:
         Cache.cache_clear(self.cache)
         hooks.tell("cleared", catalog.keys.get(id(self.cache), ""))
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
-        global _fills_told
         key, arguments = catalog.keys.get(id(self.cache)), (args, tuple(kwargs.items()))
-        if key is None or _fills_told >= _MAX_FILLS_TOLD or not _is_constant(arguments):
+        is_large = self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
+        if key is None or is_large or not _is_constant(arguments):
             return self._function(*args, **kwargs)
-        _fills_told += 1
         digests = None
         hooks.tell("filling", key, repr(arguments))
         try:
             result = self._function(*args, **kwargs)
-            digests = _digest(result), _digest(list(self._settings()))
+            digests = _digest(result), _digest(tuple(self._settings()))
         finally:
             hooks.tell("filled", key, repr(arguments), digests)
-        _streams.extend((self, stream, _digest(stream)) for stream in _streams_in(result))
+        if hooks.in_worker:
+            _streams.extend((self.cache, stream, _digest(stream)) for stream in _streams_in(result))
         return result
 
     def _settings(self) -> Iterator[Any]:
@@ -157,17 +111,70 @@ class _Copy:
                 yield value
 
 
+class _Original(_Watched):
+    """A cache in the script, once a task has reached it."""
+
+    def __init__(self, cache: Any) -> None:
+        super().__init__(cache, vars(cache).get(_INNER))
+        self._misses = 0
+        self._sent: list[Any] = []
+
+    def _clear(self) -> None:
+        super()._clear()
+        self._misses = -1
+
+    def refresh(self) -> None:
+        """Keep the place's value the same object for as long as the entries are the same."""
+        misses = self.cache.cache_info().misses
+        if misses == self._misses:
+            return
+        self._misses, (keys, results) = misses, _parts(self.cache)
+        pairs = [(key, results[key]) for key in itertools.islice(keys, _MAX_ENTRIES)]
+        flat = list(itertools.chain.from_iterable(pairs))
+        if len(flat) == len(self._sent) and all(map(operator.is_, flat, self._sent)):
+            return
+        self._sent, typed = flat, self.cache.cache_parameters()["typed"]
+        entries = [(*_arguments(key, typed), result) for key, result in pairs]
+        simple = [entry for entry in entries if _is_atomic(entry)]
+        others = [e for e in entries if not _is_atomic(e) and _is_constant(e[:2])]
+        self.table.clear()
+        if keys:
+            self.table[PLACE] = [marshal.dumps(simple, MARSHAL_VERSION), *others]
+
+
+class _Copy(_Watched):
+    """A cache in a worker."""
+
+    def load(self, entries: Any) -> None:
+        Cache.cache_clear(self.cache)
+        if type(entries) is not list:  # There are none, or they cannot travel.
+            return
+        try:
+            for args, keywords, result in (*marshal.loads(entries[0]), *entries[1:]):
+                self._aim(functools.partial(_give, result))
+                self.cache(*args, **dict(keywords))
+        finally:
+            self._aim(self._usual)
+
+
 _known: dict[int, Any] = {}  # By the cache's id.
-_streams: list[tuple[_Copy, Any, int | None]] = []
-_fills_told = 0
+_streams: list[tuple[Any, Any, int | None]] = []  # With the cache and digest of each.
+
+
+def decorate(decorator: Callable[[Any], Any], function: Any) -> Any:
+    """Apply `functools.cache` or its like, so that the cache can be watched."""
+    if not callable(function):
+        return decorator(function)
+    cache = functools.update_wrapper(decorator(inner := functools.partial(function)), function)
+    vars(cache)[_INNER] = inner
+    return cache
 
 
 def build(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
-    if not hooks.in_worker:
-        return functools.lru_cache(size, typed)(function)
-    copy = _Copy(function, size, typed)
-    _known[id(copy.cache)] = copy
-    return copy.cache
+    cache = decorate(functools.lru_cache(size, typed), function)
+    if hooks.in_worker:
+        _known[id(cache)] = _Copy(cache, vars(cache)[_INNER])
+    return cache
 
 
 def table(cache: Any) -> dict[str, Any]:
@@ -191,15 +198,12 @@ def load(cache: Any, entries: Any) -> None:
 
 def end_task() -> None:
     """Raise if the task drew from a generator that lives only in this worker's cache."""
-    global _fills_told
-    _fills_told = 0
-    drawn = [copy for copy, stream, digest in _streams if _digest(stream) != digest]
+    drawn = [cache for cache, stream, digest in _streams if _digest(stream) != digest]
     if drawn:
-        for copy, _, _ in _streams:
-            Cache.cache_clear(copy.cache)
-        _streams.clear()
+        while _streams:
+            Cache.cache_clear(_streams.pop()[0])
         raise TaskMisuse(
-            f"the task draws from a random generator that the cache of {drawn[0].cache.__name__}"
+            f"the task draws from a random generator that the cache of {drawn[0].__name__}"
             " keeps, and tasks that run at once cannot share one stream. Pass each task a seed,"
             " and use numpy.random.default_rng(seed) in it"
         )
@@ -227,6 +231,8 @@ def _is_atomic(value: Any) -> bool:
 def _is_constant(value: Any) -> bool:
     """Say whether a copy of this would be the same key."""
     cls: Any = type(value)
+    if cls.__module__ == "numpy":
+        return cls.__hash__ is not None  # A scalar or a dtype.
     if issubclass(cls, tuple | frozenset):
         return all(map(_is_constant, value))
     is_frozen = getattr(getattr(cls, "__dataclass_params__", None), "frozen", False)
@@ -246,8 +252,9 @@ def _streams_in(value: Any) -> list[Any]:
 
 
 def _digest(value: Any) -> int | None:
+    """In the script, anything but a constant might hold a future, and is not looked into."""
     from tessel.values import codec  # Not earlier: it imports this module.
 
     with contextlib.suppress(Exception):  # A cache may well keep an open file.
-        return codec.fingerprint(value)
+        return codec.fingerprint(value) if hooks.in_worker or _is_constant(value) else None
     return None

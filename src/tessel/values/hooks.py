@@ -25,7 +25,7 @@ kept_references: Callable[[int], int] = lambda key: 0  # noqa: E731
 #: Says whether an object is a future or is trapped, so that looking at it would wait.
 is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
-#: In a worker: puts an event, a name and then atoms, among what the running task prints.
+#: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
 
 #: Told that the script is changing something in the state of its process.
