@@ -13,6 +13,7 @@ import pytest
 from tests.programs.rich import RichProgram
 from tests.programs.sharing import sharing_program
 from tests.programs.simple import SimpleProgram
+from tests.programs.views import views_program
 from tests.support.cases import lines_named
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
 
@@ -31,8 +32,9 @@ def test_random_program_matches_the_oracle(program, seed, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_shared_objects_give_the_right_answer_or_an_error(seed, cluster, tmp_path):
-    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: sharing_program(seed)})
+@pytest.mark.parametrize("program", [sharing_program, views_program])
+def test_shared_objects_give_the_right_answer_or_an_error(program, seed, cluster, tmp_path):
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: program(seed)})
     assert expected.status == 0, f"Broken program: {expected}"
     if actual.status != 0 and "TaskMisuse" in actual.stderr:
         assert SCRIPT in dict(lines_named(actual.stderr)), str(actual)

@@ -56,7 +56,7 @@ def refer(value):
 )
 def test_flat_calls_have_the_general_bytes(function, args, kwargs, paths, written, is_flat):
     link = Link()
-    task = Packer(link, refer).task(function)
+    task = Packer(link, refer, lambda *_: None).task(function)
     given = dict(enumerate(args)) | kwargs
     marked = given | {key: Slot(index) for index, key in enumerate(paths)}
     files = (b"description", [11], 1) if paths else None

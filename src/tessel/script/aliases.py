@@ -21,19 +21,23 @@ import numpy as np
 from tessel.script import native
 from tessel.script.copies import CALL, DROP, OVERWRITE, SYNC, Copies
 from tessel.script.future import Future
-from tessel.script.kept import Keeper, Kept
+from tessel.script.kept import TICK, Keeper, Kept
 from tessel.script.link import Link
+from tessel.script.memory import Region, is_array
 from tessel.script.objects import Objects
 from tessel.script.sites import Sites
 from tessel.values import codec, hooks
 from tessel.values.errors import TaskMisuse
 from tessel.values.members import decoded_identities
-from tessel.values.outlines import Allowance
+from tessel.values.outlines import Allowance, is_small
 from tessel.values.report import Review, Window
 from tessel.values.windows import through
 
 #: The share of the script's time for optional samples: at first, and once anything is shared.
 _SHARE_IN_CASE, _SHARE_IN_NEED = 0.02, 0.25
+_SECONDS_FOR_A_SITE = 0.005
+#: Once anything is shared, this many objects are sampled whatever the allowance, if small.
+_FEW = 32
 _LONG_LOG = 8192
 _NO_CHECKSUMS: dict[int, int] = {}
 
@@ -44,11 +48,14 @@ class Aliases:
         self._copies = Copies()
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
-        self._allowance = Allowance(_SHARE_IN_CASE)
+        #: Large objects have their own, so that they cannot use up that of the small ones.
+        self._for_small, self._for_large = Allowance(_SHARE_IN_CASE), Allowance(_SHARE_IN_CASE)
+        self._sites_seen = 0
         self._ticket = 0  # Of the last call.
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self._read: set[int] = set()
         self._written: set[int] = set()
+        self._time = 0.0
         self._last_synced = 0
         self._heals = False
         link.on_dropped, objects.aliases = self._note_dropped, self
@@ -67,8 +74,13 @@ class Aliases:
     ) -> None:  # fmt: skip
         """See `tessel.values.calls.Note`."""
         keeper, self._ticket = self._keeper, ticket
+        if writes:
+            keeper.last_writer = ticket
+        if site >= self._sites_seen:  # A mistake nearly always shows in a line's first rounds.
+            self._sites_seen = site + 1
+            self._for_small.top_up(_SECONDS_FOR_A_SITE)
         if keeper.by_id:
-            self._look_around(ticket, in_full=bool(inputs or writes))
+            self._look_around(ticket, in_full=bool(inputs or writes or self._heals))
         tokens = {}
         for number, item in objects.items():
             # A written object that no call has read has no copies.
@@ -91,6 +103,10 @@ class Aliases:
             with self._copies.lock:
                 self._copies.log.compress()
 
+    def note_trapped(self, array: object) -> None:
+        if (kept := self._keeper.by_id.get(id(array))) is not None:
+            self._keeper.trapped.add(kept)
+
     def note_overwrite(self, version: int) -> None:
         """The last call writes over the memory of this version, and does not carry on from it."""
         self._log((OVERWRITE, self._ticket, version))
@@ -105,13 +121,14 @@ class Aliases:
         """Do as `codec.decode`, for a version that the script syncs."""
         if not self.is_involved(version, data):
             return codec.decode(data, into)
-        keeper, now = self._keeper, self._link.next_ticket - 1
-        self._last_synced = max(self._last_synced, version if version <= now else 0)
-        self._heals |= codec.is_shared(data)
+        keeper = self._keeper
+        if version < self._link.next_ticket:  # A `put` is above.
+            self._last_synced = max(self._last_synced, version)
         healed: list[int] = []
-        group, objects = codec.load(data, into, self._stand_ins(version, healed))
+        group, objects = codec.load(data, into, self._stand_ins(version, data, into, healed))
+        now = self._now()
         if keeper.by_id:
-            self._look_around(now + 1, in_full=False)
+            self._look_around(now, in_full=False)
         # A bare array's stand-in may be trapped, and so not look like one.
         tagged = {codec.WHOLE: group[0]} if codec.WHOLE in healed else None
         tagged = tagged or decoded_identities(group, objects)
@@ -123,7 +140,7 @@ class Aliases:
 
     def releasing(self) -> AbstractContextManager[None]:
         """Return a context in which to bring written objects up to date."""
-        return self._keeper.releasing(self._link.next_ticket - 1)
+        return self._keeper.releasing(self._now())
 
     def after_sync(self) -> None:
         if self._heals:
@@ -133,14 +150,16 @@ class Aliases:
     def check(self) -> None:
         """Raise if a stale copy has been used. Every task must have settled."""
         self.sweep()
-        self._sample_all(self._link.next_ticket - 1)
+        now = self._now()
+        for kept in self._keeper.sampled():
+            self._keeper.sample(kept, now)
         self._advance()
         self._raise_fault()
 
-    def sweep(self, time: int = 0) -> None:
+    def sweep(self, time: float = 0) -> None:
         reached, copied = self._advance(), self._copies.in_script
         self._keeper.sweep(
-            time or self._link.next_ticket - 1,
+            time or self._now(),
             lambda kept: kept.lent + 1 >= reached or kept.token in copied,
         )
 
@@ -148,7 +167,7 @@ class Aliases:
         """Give up every reference to an array that is about to be resized."""
         if (kept := self._keeper.by_id.get(id(instance))) is not None:
             self._keeper.absorb_views(kept)
-            self._keeper.hand_over(kept, self._link.next_ticket, is_changed=True)
+            self._keeper.hand_over(kept, self._now(), is_changed=True)
         if type(instance) is np.ndarray:
             gc.collect(1)
 
@@ -157,35 +176,56 @@ class Aliases:
         self._written.difference_update(versions)
         self._log((DROP, 0, versions))
 
+    def _now(self) -> float:
+        """Return a time after the last call and all earlier times, and before the next call."""
+        self._time = max(self._time, self._link.next_ticket - 1) + TICK
+        return self._time
+
     def _advance(self) -> float:
         with self._copies.lock:
             return self._copies.advance(self._link.settled)
 
-    def _look_around(self, ticket: int, *, in_full: bool) -> None:
-        """Note what has become of the script's objects before the call with this ticket."""
-        keeper = self._keeper
-        keeper.sweep_young(ticket - 1)
-        if in_full and self._allowance.is_left():
+    def _look_around(self, now: float, *, in_full: bool) -> None:
+        """Note what has become of the script's objects before a call or a sync."""
+        keeper, before = self._keeper, now - TICK / 2
+        keeper.sweep_young(before)
+        is_shared, small, large = self._copies.has_shared, self._for_small, self._for_large
+        if not (in_full and (small.is_left() or (is_shared and len(keeper.by_id) <= _FEW))):
+            if len(keeper.by_id) > keeper.sweep_at:
+                self.sweep(before)
+            return
+        small.share = large.share = _SHARE_IN_NEED if is_shared else _SHARE_IN_CASE
+        began = time.perf_counter()
+        self.sweep(before)
+        costly = []
+        for kept in keeper.sampled():
+            if _is_cheap(kept.instance):
+                keeper.sample(kept, now)
+            else:
+                costly.append(kept)
+        small.spend(began)
+        if costly and large.is_left():
             began = time.perf_counter()
-            self.sweep(ticket - 1)
-            self._sample_all(ticket)
-            self._allowance.share = _SHARE_IN_NEED if self._copies.has_shared else _SHARE_IN_CASE
-            self._allowance.spend(began)
-        elif len(keeper.by_id) > keeper.sweep_at:
-            self.sweep(ticket - 1)
+            for kept in costly:
+                keeper.sample(kept, now)
+            large.spend(began)
 
-    def _sample_all(self, time: int) -> None:
-        for kept in list(self._keeper.by_id.values()):
-            if kept.outline is not None:
-                self._keeper.sample(kept, time)
-
-    def _stand_ins(self, version: int, used: list[int]) -> codec.StandIns:
+    def _stand_ins(
+        self, version: int, data: codec.Buffer, into: Sequence[Any], used: list[int]
+    ) -> codec.StandIns:
         """Return ways to the script's own objects. `used` gets the tags of those that work."""
-        if not self._heals:
+        if not (self._heals or codec.is_shared(data)):
             return {}
         # What is healed shows in later calls, so it must not depend on when reports arrive.
         self._link.wait(self._last_synced)
         self._advance()
+        with self._copies.lock:
+            self._heals |= self._copies.has_copies(version)
+            sources = set() if into else self._copies.sources(version, self._last_synced)
+        # A written object is the script's own too, once it is up to date.
+        if sources := sources & self._written:
+            for instance in self._objects.written_as(sources):
+                self._objects.release(instance)
         with self._copies.lock:
             heirs = list(self._copies.heirs(version))
         found: codec.StandIns = {}
@@ -220,3 +260,9 @@ class Aliases:
         for site in dict.fromkeys(sites):
             error.add_note(f"The task {site.name} was called here:\n{site}")
         raise error
+
+
+def _is_cheap(instance: object) -> bool:
+    if type(instance) not in native.real_types:
+        return is_small(instance)
+    return not is_array(instance) or is_small(Region(instance).window)

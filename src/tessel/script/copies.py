@@ -8,22 +8,26 @@ by a sync, or by the script, which is taken to use all that it can name.
 Only workers can see sharing, and they report it long after the script has gone on. So the script
 logs what it does, and this module goes through the log in program order as the reports come in
 (see `tessel.worker.sharing`). It deals in numbers alone. An object in a version is its *tag*, one
-in the script is its *token* (see `tessel.script.kept`), and times are tickets. Where the time of a
+in the script is its *token* (see `tessel.script.kept`), and times are tickets, with fractions
+for what happens between calls. Where the time of a
 change is not known exactly it is the earliest possible one, so doubt ends in an error.
 """
 
 import collections
+import itertools
 import marshal
 import threading
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
+from tessel.values import arrays
 from tessel.values.codec import WHOLE
 from tessel.values.report import Review, Run, View, Window
+from tessel.values.windows import Extent, may_overlap, phantom, within
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, OVERWRITE, DROP = range(7)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, DROP = range(8)
 _CHUNK = 4096
 
 
@@ -34,44 +38,86 @@ class Cause(NamedTuple):
     parameter: str
 
 
-class Form:
-    """Which object a copy is: the original, or one of the views of its memory."""
-
-    __slots__ = ("window",)
-
-    def __init__(self, window: Window | None = None) -> None:
-        self.window = window  #: Where it lies in the original, if that is known.
-
-
-ORIGINAL = Form()
-
-
 class Original:
-    """One object, or piece of memory, of the line-by-line run."""
+    """One object, or array's memory, of the line-by-line run."""
 
-    __slots__ = ("cause", "changer", "heirs", "last_user", "named", "used", "used_by_another")
+    __slots__ = ("cause", "home", "neighbours", "views", "whole")
 
     def __init__(self, cause: Cause) -> None:
-        self.cause = cause
-        self.changer: Copy | None = None  #: If there is one, every other copy is stale.
-        self.named = 0  #: How many of the copies are in the script.
-        self.heirs: dict[Form, int] = {}  #: The tokens of those, which a sync can use instead.
-        self.last_user: Copy | None = None
-        self.used = self.used_by_another = 0  #: When it, and when any other, was last used.
+        self.cause, self.whole = cause, Form(self, None)
+        self.home = Copy(cause)  #: The one that the first copy was made from.
+        self.views: dict[View, Form] = {}
+        self.neighbours: tuple[Original, ...] = ()  #: Other views of the script's that overlap it.
+
+    def overlapping(self, form: "Form") -> Iterator["Form"]:
+        yield self.whole
+        yield from filter(form.may_overlap, self.views.values())
+        for neighbour in self.neighbours:
+            yield from (neighbour.whole, *neighbour.views.values())
 
 
 class Copy:
-    __slots__ = ("cause", "original", "tokens")
+    """One home of an original. The views that lie in it see each other's changes."""
 
-    def __init__(self, original: Original, cause: Cause) -> None:
-        self.original, self.cause = original, cause
-        self.tokens = 0  #: How many of the script's objects show it.
+    __slots__ = ("cause", "ticket", "version")
 
-    def note_use(self, time: int) -> None:
-        original = self.original
-        if original.last_user is not self:
-            original.last_user, original.used_by_another = self, original.used
-        original.used = max(original.used, time)
+    def __init__(self, cause: Cause) -> None:
+        self.cause = cause
+        self.version = self.ticket = 0  #: The last version that it was in, and that one's call.
+
+
+class Form:
+    """An original itself, or one view of it, and what has become of its copies."""
+
+    __slots__ = (
+        *(
+            "changer",
+            "heir",
+            "last_user",
+            "layout",
+            "leaver",
+            "memory",
+            "named",
+            "original",
+            "used",
+        ),
+        *("used_by_another", "view"),
+    )
+
+    def __init__(self, original: Original, view: View) -> None:
+        self.original, self.view = original, view
+        self.layout = view and view[:2]  #: That of the copy from which the view was taken.
+        self.memory = phantom(view[2:]) if view else None
+        self.changer: Copy | None = None  #: If there is one, every other copy is stale.
+        self.leaver: Copy | None = None  #: It changed this very form, and is an original now.
+        self.named: dict[int, Copy] = {}  #: The copies in the script, by token.
+        self.heir = 0  #: The token of one that a sync can use in place of a copy.
+        self.last_user: Copy | None = None
+        self.used = self.used_by_another = 0.0  #: When it, and when any other, was last used.
+
+    def may_overlap(self, other: "Form") -> bool:
+        if self.memory is None or other.memory is None or self.layout != other.layout:
+            return True
+        return may_overlap(self.memory, other.memory)
+
+    def seen_through(self, view: View) -> "Form":
+        if view is None:
+            return self
+        if self.view is not None:
+            view = within(self.view, view) if self.view and view else ()
+        views = self.original.views
+        return views.get(view) or views.setdefault(view, Form(self.original, view))
+
+    def note_use(self, copy: Copy, time: float) -> None:
+        if self.last_user is not copy:
+            self.last_user, self.used_by_another = copy, self.used
+        self.used = max(self.used, time)
+
+    def rival(self, copy: Copy, since: float) -> Copy | None:
+        """Return a copy that would have shown a change to this one, and may have been used."""
+        if (self.used_by_another if self.last_user is copy else self.used) >= since:
+            return self.last_user
+        return next((other for other in self.named.values() if other is not copy), None)
 
 
 #: What one object is a copy of. It is several things only if it overlaps several arrays.
@@ -113,7 +159,7 @@ class Copies:
         self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
-            *(self._gone, self._merged, self._overwritten, self._dropped),
+            *(self._gone, self._merged, self._adjoined, self._overwritten, self._dropped),
         ]
 
     def advance(self, settled: int) -> float:
@@ -129,18 +175,26 @@ class Copies:
     def heirs(self, version: int) -> Iterator[tuple[int, int, Window | None]]:
         """Yield a tag, and the token of that very object or of an array with it in this window."""
         for tag, place in self._in_versions.get(version, {}).items():
-            for copy, form in _current(place):
-                heirs = copy.original.heirs
-                if form in heirs:
-                    yield tag, heirs[form], None
-                if form.window is not None and ORIGINAL in heirs:
-                    yield tag, heirs[ORIGINAL], form.window
+            for _, form in _current(place):
+                if form.view != ():
+                    yield tag, form.heir, None
+                if form.view:
+                    yield tag, form.original.whole.heir, form.view
+
+    def sources(self, version: int, last: int) -> set[int]:
+        """Return the versions, made up to ticket `last`, that this one's copies came from."""
+        forms = [form for place in self._in_versions.get(version, {}).values() for _, form in place]
+        homes = [form.original.home for form in forms if not form.original.whole.named]
+        return {home.version for home in homes if home.ticket <= last} - {version}
+
+    def has_copies(self, version: int) -> bool:
+        return bool(self._in_versions.get(version))
 
     def expect_sync(self, version: int, tokens: Tokens) -> None:
         """Let later syncs use these objects, though the log has yet to reach this one."""
         self._synced[version] = tokens
         for tag, place in self._in_versions.get(version, {}).items():
-            self._name_heirs(version, tag, place)
+            self._name_heirs(place, version, tag)
 
     def _call(
         self, ticket: int, site: int, inputs: list[int], writes: Any, first: int, tokens: Tokens
@@ -156,8 +210,8 @@ class Copies:
                 if old in versions:
                     self._overwritten(ticket, old)
                     versions[new] = versions.pop(old)
-                    for tag, place in versions[new].items() if new in self._synced else ():
-                        self._name_heirs(new, tag, place)
+                    for tag, place in versions[new].items():
+                        self._arrive(place, ticket, new, tag)
         for review in self.reviews.pop(ticket, ()):
             self.has_shared |= bool(review.shares)
             if self.has_shared:
@@ -185,72 +239,80 @@ class Copies:
         for where in review.replaced:
             self._in_versions.pop(ticket + where, None)
         made: dict[tuple[Copy, int], Copy] = {}
-        for place, version, to, tag, view in moves:
-            if version:
-                made |= {(copy, to): copy for copy, _ in place}
-            self._derive(place, to, tag, view, made, None)
+        for place, _, to, tag, view in moves:
+            made |= {(copy, to): copy for copy, _ in place}
+            self._derive(place, ticket, to, tag, view, made, None)
         made.clear()
         for table, key, version, to, tag, view in origins(review.shares):
             if not (place := _current(table.get(key, []))):
-                place = table[key] = [(Copy(Original(cause), cause), ORIGINAL)]
+                original = Original(cause)
+                place = table[key] = [(original.home, original.whole)]
+                original.whole.note_use(original.home, ticket)
                 if version:
-                    place[0][0].note_use(ticket)
-                    self._name_heirs(version, key, place)
+                    self._arrive(place, ticket, version, key)
                 else:
-                    self._show(place[0][0], ORIGINAL, key)
-            self._derive(place, to, tag, view, made, cause)
+                    original.whole.named[key], original.whole.heir = original.home, key
+            self._derive(place, ticket, to, tag, view, made, cause)
 
     def _derive(
-        self, place: Place, version: int, tag: int, view: View,
+        self, place: Place, ticket: int, version: int, tag: int, view: View,
         made: dict[tuple[Copy, int], Copy], cause: Cause | None,
     ) -> None:  # fmt: skip
         """Enter an object that came from `place`. Views of one copy stay one, by way of `made`."""
         for source, form in _current(place):
             target = self._in_versions.setdefault(version, {}).setdefault(tag, [])
-            if view is not None:
-                form = Form(view if view and form is ORIGINAL else None)
-            if (copy := made.get((source, version))) is None:
-                copy = made[source, version] = Copy(source.original, cause or source.cause)
-            if not any(other.original is copy.original for other, _ in target):
-                target.append((copy, form))
-                self._name_heirs(version, tag, target)
+            if not any(other.original is form.original for _, other in target):
+                copy = made.setdefault((source, version), Copy(cause or source.cause))
+                target.append((copy, form.seen_through(view)))
+                self._arrive(target, ticket, version, tag)
 
-    def _name_heirs(self, version: int, tag: int, place: Place) -> None:
-        if token := self._synced.get(version, {}).get(tag):
-            for copy, form in place:
-                copy.original.heirs[form] = token
+    def _arrive(self, place: Place, ticket: int, version: int, tag: int) -> None:
+        for copy, _ in place:
+            copy.version, copy.ticket = version, ticket
+        self._name_heirs(place, version, tag)
 
-    def _sync(self, time: int, version: int, tokens: Tokens, healed: list[int]) -> None:
+    def _name_heirs(self, place: Place, version: int, tag: int) -> None:
+        if version in self._synced and (token := self._synced[version].get(tag)):
+            for _, form in _current(place):
+                form.heir = token
+
+    def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int]) -> None:
         """`healed` has the tags for which the script's own objects stood in."""
         self._synced.pop(version, None)
-        made: dict[Copy, Copy] = {}
         places = self._in_versions.get(version, {})
         for tag in places.keys() - healed:
             self._use(places[tag], time)
-            for source, form in _current(places[tag]) if tag in tokens else ():
-                copy = made.setdefault(source, Copy(source.original, source.cause))
+            for copy, form in _current(places[tag]) if tag in tokens else ():
                 self.in_script.setdefault(tokens[tag], []).append((copy, form))
-                self._show(copy, form, tokens[tag])
+                form.named[tokens[tag]], form.heir = copy, tokens[tag]
 
-    def _show(self, copy: Copy, form: Form, token: int) -> None:
-        copy.original.named += not copy.tokens
-        copy.tokens += 1
-        copy.original.heirs[form] = token
-
-    def _script_changed(self, since: int, token: int) -> None:
+    def _script_changed(self, since: float, token: int) -> None:
         self._change(self.in_script.get(token, []), since)
 
-    def _gone(self, time: int, token: int) -> None:
-        for copy, _ in self.in_script.pop(token, ()):
-            copy.note_use(time)
-            copy.tokens -= 1
-            copy.original.named -= not copy.tokens
+    def _gone(self, time: float, token: int) -> None:
+        for copy, form in self.in_script.pop(token, ()):
+            form.note_use(copy, time)
+            form.named.pop(token, None)
 
-    def _merged(self, _: int, view: int, base: int) -> None:
-        if place := self.in_script.pop(view, None):
-            self.in_script.setdefault(base, []).extend((copy, Form()) for copy, _ in place)
+    def _merged(self, time: float, view: int, base: int) -> None:
+        for copy, form in _current(self.in_script.pop(view, [])):
+            form.named.pop(view, None)
+            unknown = form.seen_through(())
+            unknown.named[base] = copy
+            self.in_script.setdefault(base, []).append((copy, unknown))
 
-    def _overwritten(self, time: int, version: int) -> None:
+    def _adjoined(self, time: float, extents: dict[int, Extent]) -> None:
+        """These views of one array are going, and after that nothing would tell that they meet."""
+        places = [_current(self.in_script.get(token, [])) for token in extents]
+        shared = [(place, phantom(e)) for place, e in zip(places, extents.values()) if place]  # noqa: B905
+        for part in arrays.overlapping([memory for _, memory in shared]):
+            for (near, ours), (far, theirs) in itertools.permutations(
+                map(shared.__getitem__, part), 2
+            ):
+                for _, form in near if may_overlap(ours, theirs) else ():
+                    form.original.neighbours += tuple(other.original for _, other in far)
+
+    def _overwritten(self, time: float, version: int) -> None:
         """No worker looks at what a task does to a version that is one array."""
         self._change(self._in_versions.get(version, {}).pop(WHOLE, []), time)
 
@@ -258,25 +320,27 @@ class Copies:
         for version in versions if self._in_versions else ():
             self._in_versions.pop(version, None)
 
-    def _use(self, place: Place, time: int) -> None:
-        for copy, _ in place:
-            if (changer := copy.original.changer) is None:
-                copy.note_use(time)
-            elif changer is not copy:
-                self._refuse(copy, changer)
+    def _use(self, place: Place, time: float) -> None:
+        for copy, form in place:
+            if form.changer is None or form.changer is copy:
+                form.note_use(copy, time)
+            else:
+                self._refuse(form, copy, form.changer)
 
-    def _change(self, place: Place, since: int) -> None:
-        for copy, _ in _current(place):
-            original, user = copy.original, copy.original.last_user
-            used = original.used_by_another if user is copy else original.used
-            if original.changer or original.named > bool(copy.tokens) or used >= since:
-                self._refuse(copy, original.changer or user or copy)
-            original.changer = copy
+    def _change(self, place: Place, since: float) -> None:
+        for copy, form in _current(place):
+            if form.changer not in (None, copy):
+                self._refuse(form, copy, form.changer)
+            for other in form.original.overlapping(form):
+                if (rival := other.rival(copy, since)) is not None:
+                    self._refuse(form, copy, rival)
+                # If two copies have each changed a part of it, then none is right.
+                other.changer = copy if other.changer in (None, copy) else Copy(copy.cause)
+            form.leaver = copy
 
-    def _refuse(self, copy: Copy, other: Copy) -> None:
-        self.fault = self.fault or (copy.original.cause, other.cause, copy.cause)
+    def _refuse(self, form: Form, copy: Copy, other: Copy) -> None:
+        self.fault = self.fault or (form.original.cause, other.cause, copy.cause)
 
 
 def _current(place: Place) -> Place:
-    """Leave out a copy that has been changed: it is an original of its own now."""
-    return [(copy, form) for copy, form in place if copy.original.changer is not copy]
+    return [(copy, form) for copy, form in place if form.leaver is not copy]

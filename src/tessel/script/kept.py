@@ -5,6 +5,7 @@ one, and is *sampled*: its outline is compared with the last. Its reference coun
 Tessel has it. An array's memory lives on in its base and its views, so those go together.
 """
 
+import array
 import collections
 import contextlib
 import itertools
@@ -15,22 +16,41 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
-from tessel.script.copies import CHANGE, GONE, MERGE
+from tessel.script.census import owner_of
+from tessel.script.copies import ADJOIN, CHANGE, GONE, MERGE
 from tessel.script.memory import Region, is_array, is_covered, layout_of
 from tessel.script.objects import Objects
 from tessel.values.outlines import array_outline, outline
+from tessel.values.windows import Extent
 
+#: The time from one thing that the script does between two calls to the next.
+TICK = 2**-22
 _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 
 
 class Kept:
-    __slots__ = ("base", "instance", "key", "lent", "outline", "sampled", "token", "views")
+    __slots__ = (
+        "base",
+        "instance",
+        "is_over_a_buffer",
+        "key",
+        "lent",
+        "outline",
+        "sampled",
+        "saw_write",
+        "token",
+        "views",
+    )
 
     def __init__(self, instance: object, token: int) -> None:
         self.instance, self.token = instance, token
         self.outline: int | None = None  #: None if it is kept only as the base of a view.
-        self.sampled = 0  #: It had that outline at the call with this ticket.
-        self.lent = 0  #: When a copy of it may last have been made.
+        self.sampled = 0.0  #: It had that outline at this time.
+        self.saw_write = (
+            False  #: That is a call which writes something, which could be this by another name.
+        )
+        self.lent = 0.0  #: When a copy of it may last have been made.
+        self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.base: Kept | None = None
         self.views: dict[object, Kept] | None = None
         self.key: object = None  #: Its own among the views of its base.
@@ -44,29 +64,35 @@ class Keeper:
         self.young: collections.deque[list[Kept]] = collections.deque([[]])
         self.sweep_at = _FIRST_SWEEP
         self._objects, self._log = objects, log
-        self._pending: set[Kept] = set()  # Arrays that were last sampled with writes pending.
+        self.trapped: set[Kept] = set()  #: Arrays that tasks may be writing by another name.
+        self.last_writer = 0  #: The ticket of the last call that wrote anything.
         self._tokens = itertools.count(1)
 
-    def lend(self, instance: object, time: int, checksum: int | None = None) -> Kept:
+    def lend(self, instance: object, time: float, checksum: int | None = None) -> Kept:
         """Keep an object, and sample it. `checksum` is that of an array's contents, if known."""
         kept = self.by_id.get(id(instance)) or self._add(instance)
         kept.lent = time
         self.sample(kept, time, checksum)
         return kept
 
-    def sample(self, kept: Kept, time: int, checksum: int | None = None) -> None:
+    def sample(self, kept: Kept, time: float, checksum: int | None = None) -> None:
         instance: Any = kept.instance
-        if type(instance) in native.real_types:
-            found = self._outline_of_trapped(kept)
+        if is_trapped := type(instance) in native.real_types:
+            self.trapped.add(kept)
+            found = self._outline_of_trapped(instance)
         elif checksum is None:
             found = outline(instance)
         else:
             found = array_outline(instance.shape, instance.dtype, checksum)
         if found != kept.outline:
             if kept.outline is not None:
-                self._log((CHANGE, kept.sampled + 1, kept.token))
+                since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
+                self._log((CHANGE, since, kept.token))
             kept.outline = found
-        kept.sampled = time
+        kept.sampled, kept.saw_write = time, time == self.last_writer
+
+    def sampled(self) -> list[Kept]:
+        return [kept for kept in self.by_id.values() if kept.outline is not None]
 
     def absorb_views(self, kept: Kept) -> None:
         """Let an array that a task is about to write answer for its views."""
@@ -76,7 +102,7 @@ class Keeper:
                 self._log((MERGE, kept.sampled, view.token, kept.token))
             self._remove(view)
 
-    def hand_over(self, kept: Kept, ticket: int, *, is_changed: bool) -> None:
+    def hand_over(self, kept: Kept, ticket: float, *, is_changed: bool) -> None:
         """A task writes this object, so its version has the script's copy now."""
         if is_changed:
             self._log((CHANGE, ticket, kept.token))
@@ -84,12 +110,12 @@ class Keeper:
         self._remove(kept)
 
     @contextlib.contextmanager
-    def releasing(self, time: int) -> Iterator[None]:
+    def releasing(self, time: float) -> Iterator[None]:
         """Bringing an array up to date is no change."""
-        pending, self._pending = self._pending, set()
+        pending, self.trapped = self.trapped, set()
         for kept in pending:
             self.sample(kept, time)
-        pending, self._pending = self._pending, set()
+        pending, self.trapped = self.trapped, set()
         try:
             yield
         finally:
@@ -105,7 +131,7 @@ class Keeper:
         views = (kept.views or {}).values()
         return 1 + sum(not any(map(self._is_named, _family(view))) for view in views)
 
-    def sweep_young(self, time: int) -> None:
+    def sweep_young(self, time: float) -> None:
         young = self.young
         for batch in young:
             self._bury_unnamed(batch, time)
@@ -114,7 +140,7 @@ class Keeper:
         while len(young) > _YOUNG_CALLS or (len(young) > 1 and not young[0]):
             young.popleft()
 
-    def sweep(self, time: int, matters: Callable[[Kept], bool]) -> None:
+    def sweep(self, time: float, matters: Callable[[Kept], bool]) -> None:
         """Let go of what no copy is known or suspected of, and of what the script has dropped."""
         for kept in reversed(list(self.by_id.values())):  # Views come before their bases.
             if not kept.views and not matters(kept):
@@ -135,43 +161,50 @@ class Keeper:
             base.views = base.views or {}
             if (twin := base.views.setdefault(kept.key, kept)) is not kept:
                 return twin
+        elif is_array(instance):
+            kept.is_over_a_buffer = type(owner_of(instance)) in (bytearray, array.array)
         self.by_id[id(instance)] = self.by_token[kept.token] = kept
         self.young[-1].append(kept)
         return kept
 
     def _remove(self, kept: Kept) -> None:
         del self.by_id[id(kept.instance)], self.by_token[kept.token]
-        self._pending.discard(kept)
+        self.trapped.discard(kept)
         if kept.base is not None and kept.base.views is not None:
             del kept.base.views[kept.key]
         kept.instance = kept.base = kept.key = None
 
-    def _bury_unnamed(self, candidates: Iterable[Kept], time: int) -> None:
+    def _bury_unnamed(self, candidates: Iterable[Kept], time: float) -> None:
         for kept in candidates:
             root = kept
             while root.base is not None:
                 root = root.base
             if root.instance is None or any(map(self._is_named, _family(root))):
                 continue
-            for member in reversed(list(_family(root))):
-                if member.outline is not None:
-                    self.sample(member, time)
-                    self._log((GONE, time, member.token))
+            family = list(_family(root))
+            lent = [member for member in family if member.outline is not None]
+            for member in lent:
+                self.sample(member, time)
+            if len(lent) > 1:
+                self._log((ADJOIN, time, {m.token: _extent(m.instance) for m in lent}))
+            for member in lent:
+                self._log((GONE, time, member.token))
+            for member in reversed(family):
                 self._remove(member)
 
     def _is_named(self, kept: Kept) -> bool:
+        if kept.is_over_a_buffer and sys.getrefcount(owner_of(kept.instance)) > 2:
+            return True
         own = 2 + len(kept.views or ())  # With that of the call which counts them.
         return sys.getrefcount(kept.instance) > own + self._objects.references_to(id(kept.instance))
 
-    def _outline_of_trapped(self, kept: Kept) -> int:
+    def _outline_of_trapped(self, array: object) -> int:
         """An array that tasks are writing, by this name or another, changes with each of them."""
-        array = kept.instance
         block = self._objects.held[id(array)].block
         if block is None:
             return 0
         region = Region(array)
         if pending := block.overlapping(region):
-            self._pending.add(kept)
             rest = 0 if is_covered(region, pending) else outline(region.window)
             return hash((rest, *((part.cell.version, len(part.cell.logs)) for part in pending)))
         if (mark := block.unchanged.get(region.layout)) is not None:
@@ -183,6 +216,11 @@ def _family(kept: Kept) -> Iterator[Kept]:
     yield kept
     for view in (kept.views or {}).values():
         yield from _family(view)
+
+
+def _extent(array: object) -> Extent:
+    address, shape, strides, dtype = layout_of(array)
+    return address, shape, strides, f"|V{dtype.itemsize}"
 
 
 def _base_of(array: object) -> object:

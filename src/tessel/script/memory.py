@@ -63,6 +63,7 @@ class Region:
 
     __slots__ = (
         "_window",
+        "anchor",
         "block",
         "cell",
         "high",
@@ -86,7 +87,12 @@ class Region:
         self.layout = layout = layout_of(array)
         self.is_plain = native.real_type(array) is np.ndarray and not layout.dtype.hasobject
         self.writeable = native.is_writeable(array)
-        self.owner = id(owner_of(array))
+        while is_array(base := native.array_base(array)):
+            array = base
+        self.anchor, self.owner = (
+            id(array),
+            id(owner_of(array)),
+        )  #: The outermost array, and beyond.
         self.low, self.high = layout.bounds() if all(layout.shape) else (0, 0)
         self.period, self.start, self.width = 0, self.low, self.high - self.low
         self._window: Array | None = None
@@ -192,6 +198,11 @@ class Block:
             del self._by_period[region.period]
         if self._by_layout.get(region.layout) is region:
             del self._by_layout[region.layout]
+
+    def view(self, region: Region) -> Array | None:
+        """Return a new array for a region, unless the script has no array around it."""
+        held = self.trapped.get(region.anchor)
+        return None if held is None else region.view_of(held.instance)
 
     def exactly(self, layout: Layout) -> Cell | None:
         """Return the cell whose version is, as it stands, the ordinary array with this layout."""

@@ -106,6 +106,7 @@ class Objects:
             if id(view) not in block.trapped and is_array(view):
                 held = block.trapped[id(view)] = self._hold(view)
                 held.block = block
+                self.aliases.note_trapped(view)
         return block
 
     def peek(self, instance: object, name: str | None, look: Callable[[Any], Any]) -> Any:
@@ -149,6 +150,13 @@ class Objects:
                 unvisited += new
         return sorted(cells, key=lambda cell: cell.regions[0].stamp if cell.regions else 0)
 
+    def written_as(self, versions: set[int]) -> list[object]:
+        """Return an object of each cell that is at one of these versions."""
+        found = {
+            h.cell: h.instance for h in self.held.values() if h.cell and h.cell.version in versions
+        }
+        return list(found.values())
+
     def all_cells(self) -> list[Cell]:
         self.sweep()
         return self.cells_behind([held.instance for held in self.held.values()])
@@ -160,7 +168,7 @@ class Objects:
         blocks = {region.block for region in cell.regions}
         if cell.is_plain and into[0] is None and self.aliases.is_involved(cell.version, data):
             # The script has the memory though not the array, and may change it under a copy.
-            into[0] = cell.regions[0].view_of(cell.regions[0].block.owner)
+            into[0] = cell.regions[0].block.view(cell.regions[0])
         # Decoding may look at the base of a view, which must not set off its trap.
         owners = [(block.owner, type(block.owner)) for block in blocks]
         for instance in *into, *(block.owner for block in blocks):

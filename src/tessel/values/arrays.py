@@ -8,7 +8,7 @@ memory instead keep their exact strides over one common block.
 
 import functools
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -89,6 +89,15 @@ def empty_like(shape: tuple[int, ...], dtype: np.dtype, strides: Strides) -> np.
     if 0 in shape:
         return np.empty(shape, dtype)
     return _allocate(shape, dtype, *_lay_out(shape, strides, dtype.itemsize, gaps=True))
+
+
+def bases(objects: Iterable[Any]) -> list[np.ndarray]:
+    """Return the arrays that any of these objects are views of. A new view refers to one."""
+    found = []
+    for item in objects:
+        while issubclass(type(item), np.ndarray) and isinstance(item := item.base, np.ndarray):
+            found.append(item)
+    return found
 
 
 def content_hash(array: np.ndarray) -> int:

@@ -22,6 +22,7 @@ from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 
 _all_atoms = ATOMS.issuperset
 _BURST_SECONDS = 0.1
+_SMALL_BYTES, _SMALL_ITEMS = 32 * 1024, 256
 
 
 def outline(value: Any) -> int:
@@ -43,6 +44,16 @@ def outline(value: Any) -> int:
 
 def array_outline(shape: tuple[int, ...], dtype: np.dtype, content_hash: int) -> int:
     return hash((shape, dtype, content_hash))
+
+
+def is_small(value: Any) -> bool:
+    """Say whether an outline is sure to take only a few microseconds."""
+    cls = type(value)
+    if issubclass(cls, np.ndarray):
+        return bool(_as_plain(value).nbytes <= _SMALL_BYTES)
+    if issubclass(cls, dict | list | set):
+        return len(value) <= _SMALL_ITEMS
+    return _is_open(cls)
 
 
 def _as_plain(array: Any) -> Any:
@@ -95,6 +106,9 @@ class Allowance:
 
     def is_left(self) -> bool:
         return time.perf_counter() >= self._ready_at
+
+    def top_up(self, seconds: float) -> None:
+        self._ready_at = min(self._ready_at, time.perf_counter() - seconds / self.share)
 
     def spend(self, began: float) -> None:
         """Count the time since `began`, which is by `time.perf_counter`."""

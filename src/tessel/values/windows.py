@@ -1,15 +1,39 @@
-"""Naming a view by where it lies in an array, so that another process can find it in its copy."""
+"""Naming a view by where it lies in an array, so that another process can find it in its copy.
 
+A copy keeps its layout only if it has no gaps. Otherwise a view is carried over by its indices.
+"""
+
+import operator
+import types
 from typing import Any
 
 import numpy as np
+from numpy.lib.stride_tricks import as_strided
 
 from tessel.values.report import View, Window
 
+Numbers = tuple[int, ...]
+#: An address or offset, and a shape, strides and dtype.
+Extent = tuple[int, Numbers, Numbers, str]
+_OVERLAP_EFFORT: Any = 10**5
+_ORIGIN = 2**40  # Any address will do, if no offset makes it null.
+
+
+def phantom(extent: Extent) -> np.ndarray:
+    """Return an array that only says where memory lies. It must never be read."""
+    start, shape, strides, dtype = extent
+    interface: dict[str, Any] = {"version": 3, "shape": shape, "strides": strides}
+    interface |= {"data": (_ORIGIN + start, True), "typestr": dtype}
+    return np.asarray(types.SimpleNamespace(__array_interface__=interface))
+
+
+def may_overlap(first: np.ndarray, second: np.ndarray) -> bool:
+    return bool(np.may_share_memory(first, second, _OVERLAP_EFFORT))
+
 
 def window_of(view: Any, array: Any) -> View:
-    """Return () unless `view` is a plain view that lies inside a contiguous array."""
-    if not (type(view) is np.ndarray and _is_contiguous(array) and view.dtype.kind in "biufc"):
+    """Return () unless `view` is a plain view that lies inside a plain array."""
+    if not (_is_plain(view) and _is_plain(array)):
         return ()
     offset = view.ctypes.data - array.ctypes.data
     window = array.shape, array.strides, offset, view.shape, view.strides, view.dtype.str
@@ -17,17 +41,70 @@ def window_of(view: Any, array: Any) -> View:
 
 
 def through(array: Any, window: Window, *, writeable: bool = True) -> np.ndarray | None:
-    """Return None if the array is not laid out as the one that the window was taken from."""
+    """Return the view of an array at a window that was taken from a copy of it, if there is one."""
     outer_shape, outer_strides, offset, shape, strides, dtype = window
-    if not _is_contiguous(array) or (array.shape, array.strides) != (outer_shape, outer_strides):
+    if not _is_plain(array) or array.shape != outer_shape:
         return None
-    try:
-        view = np.ndarray(shape, dtype, array.ravel("K").view(np.uint8), offset, strides)
-    except (TypeError, ValueError):
+    if array.flags.forc and array.strides == outer_strides:
+        try:
+            view = np.ndarray(shape, dtype, array.ravel("K").view(np.uint8), offset, strides)
+        except (TypeError, ValueError):
+            return None
+    elif dtype == array.dtype.str and (found := _by_index(window)) is not None:
+        first, steps = found
+        corner = array[(*(slice(at, at + 1) for at in first), ...)]
+        view = as_strided(corner, shape, [_dot(step, array.strides) for step in steps])
+    else:
         return None
-    view.flags.writeable &= writeable
+    if not writeable:
+        view.flags.writeable = False
     return view
 
 
-def _is_contiguous(array: Any) -> bool:
-    return type(array) is np.ndarray and array.flags.forc and not array.dtype.hasobject
+def within(outer: Window, inner: Window) -> View:
+    """Return the window, in the array of `outer`, of a view that was taken from that window."""
+    *array, offset, shape, strides, dtype = outer
+    if (inner[0], inner[5]) != (shape, dtype) or (found := _by_index(inner)) is None:
+        return ()
+    first, steps = found
+    inner_strides = tuple(_dot(step, strides) for step in steps)
+    return *array, offset + _dot(first, strides), inner[3], inner_strides, dtype  # type: ignore[return-value]
+
+
+def _by_index(window: Window) -> tuple[Numbers, list[Numbers]] | None:
+    """Return the index of a view's first item, and how that moves along each of the view's axes."""
+    outer_shape, outer_strides, offset, shape, strides, _ = window
+    places = [
+        offset,
+        *(offset + stride * (length > 1) for length, stride in zip(shape, strides, strict=True)),
+    ]
+    first, *others = [_index(place, outer_shape, outer_strides) for place in places]
+    if first is None or None in others:
+        return None
+    steps = [tuple(map(operator.sub, other or (), first)) for other in others]
+    for axis, length in enumerate(outer_shape):
+        reach = [step[axis] * (count - 1) for step, count in zip(steps, shape, strict=True)]
+        lowest, highest = sum(r for r in reach if r < 0), sum(r for r in reach if r > 0)
+        if not 0 <= first[axis] + lowest <= first[axis] + highest < length:
+            return None
+    return first, steps
+
+
+def _index(offset: int, shape: Numbers, strides: Numbers) -> Numbers | None:
+    index = [0] * len(shape)
+    offset -= sum(s * (n - 1) for s, n in zip(strides, shape, strict=True) if s < 0)
+    for axis in sorted(range(len(shape)), key=lambda axis: -abs(strides[axis])):
+        if shape[axis] > 1 and strides[axis]:
+            count, offset = divmod(offset, abs(strides[axis]))
+            index[axis] = count if strides[axis] > 0 else shape[axis] - 1 - count
+    return None if offset else tuple(index)
+
+
+def _dot(index: Numbers, strides: Numbers) -> int:
+    return sum(map(operator.mul, index, strides))
+
+
+def _is_plain(array: Any) -> bool:
+    if type(array) is not np.ndarray:
+        return False
+    return array.dtype.kind in "biufcmM" and not array.dtype.metadata and array.size > 0

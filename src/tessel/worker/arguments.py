@@ -9,7 +9,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import codec, definitions, places
+from tessel.values import arrays, codec, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
 from tessel.values.errors import TaskMisuse
@@ -101,7 +101,7 @@ class Arguments(Decoder):
             self._before = marshal.dumps(own, MARSHAL_VERSION)
         elif own:
             self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped)
-            own += [block for block in self.blocks or () if type(block) is np.ndarray]
+            own += arrays.bases(own)
         for kept in self._kept.values():
             if type(kept) is Loaded:
                 own += kept.objects

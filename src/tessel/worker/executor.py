@@ -303,10 +303,7 @@ class Executor:
             version = call[1] + 1 + index
             try:
                 if apart or self._has_files or not self._versions.hand_on(version, group):
-                    shared = bool(
-                        matching and group is groups[index] and matching.shared[1 + index]
-                    )
-                    self._store_one(version, group, shared=shared)
+                    self._store_one(version, group, shared=version in self._versions.marked)
             except CannotTravel as error:
                 what = "the result" if index < program.results else "a written argument"
                 raise error.within(f"in task {program.name}, {what}") from None
@@ -315,10 +312,10 @@ class Executor:
     def _store_one(self, version: int, group: list[Any], *, shared: bool) -> None:
         may_hold_path = self._has_files and type(group[0]) in (str, bytes)
         pieces = None if shared or may_hold_path else codec.encode_simple(group)
-        changed = shared
+        changed = False
         if pieces is None:
             encoding = codec.Encoding(group)
-            changed |= self._restore_paths(encoding)
+            changed = self._restore_paths(encoding)
             pieces = encoding.pieces(shared=shared)
         if changed or not self._has_files or not self._versions.hand_on(version, group):
             self._add(version, pieces)

@@ -22,9 +22,9 @@ import numpy as np
 from tessel.values import arrays, codec, recorder
 from tessel.values.members import decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.outlines import Allowance, outline
+from tessel.values.outlines import Allowance, is_small, outline
 from tessel.values.report import Review, Run, View
-from tessel.values.windows import window_of
+from tessel.values.windows import may_overlap, window_of
 from tessel.wire.work import Call
 from tessel.worker.arguments import Arguments
 from tessel.worker.programs import Program
@@ -33,7 +33,6 @@ from tessel.worker.versions import Versions
 _OWN_REFERENCES = 2  # The group's, and that of the call which counts them.
 _REVIEWING_SHARE = 0.02
 _SHORT_TRAIL = 16
-_OVERLAP_EFFORT: Any = 10**5
 
 
 class Source(NamedTuple):
@@ -164,7 +163,7 @@ def _meetings(
     for part in arrays.overlapping(plain) if ours and theirs else ():
         for near in (at for at in part if at < len(ours)):
             for far in (at for at in part if at >= len(ours) and both[at] is not both[near]):
-                if np.may_share_memory(plain[near], plain[far], max_work=_OVERLAP_EFFORT):
+                if may_overlap(plain[near], plain[far]):
                     yield theirs[far - len(ours)], ours[near], window_of(both[near], both[far])
 
 
@@ -193,6 +192,8 @@ class Sharing:
             trail = self._trails.pop(call[4][position], None)
             if write is not None:
                 self._continued.append(where)
+                if call[4][position] in self._versions.marked and not codec.is_bare(group):
+                    self._versions.marked.add(call[1] + where)
             # The script takes any write to a bare array, or to one made from it, for a change.
             if is_written and codec.is_bare(group):
                 is_piece = not (by_value or arguments.is_written(group[0]))
@@ -211,6 +212,7 @@ class Sharing:
         followed, self._followed = self._followed, []
         if recorder.borrowed:
             followed += self._replayed(call)
+            self._versions.marked.add(call[1] + 1)
         mutable = [at for at, group in enumerate(groups, 1) if may_share(group)]
         if program.name == "tessel.identity":  # It makes a snapshot.
             mutable = []
@@ -220,18 +222,25 @@ class Sharing:
         ticket, versions = call[1], self._versions
         live = [at for at in mutable if versions.stays_live(ticket + at)]
         may_wait = self._may_wait and len(mutable) == 1 and mutable == live == self._continued
-        may_wait = may_wait and (not kept or len(followed) > _SHORT_TRAIL)
+        may_wait = (
+            may_wait and not arguments.has_live and (not kept or len(followed) > _SHORT_TRAIL)
+        )
         if may_wait and not self._allowance.is_left():
             return self._pass_over(ticket, live[0], groups[live[0] - 1], followed, arguments, kept)
         began = time.perf_counter()
         matching = Matching(ticket, self._since, followed)
         reads = _reads(arguments) if kept else []
         # Stored bytes say whether they share, so that must not depend on how inputs arrived.
-        if arguments.has_live and any(ticket + at not in versions.unstored for at in mutable):
+        if arguments.has_live:
             inside = mutable_objects([item for group in arguments.live_values() for item in group])
             reads += [Source(item, None, 0) for item in inside]
         if matching.same or reads or len(mutable) > 1:
+            # Written arguments come first, since a result may be a view of one.
+            mutable.sort(key=lambda at: at <= program.results)
             matching.search({at: _contents(groups[at - 1]) for at in mutable}, reads)
+        for at in mutable:
+            if matching.shared[at] and type(groups[at - 1][0]) is not recorder.Handle:
+                versions.marked.add(ticket + at)
         for at in live:
             self._leave_trail(ticket, at, groups[at - 1], matching)
         if may_wait:
@@ -287,9 +296,13 @@ class Sharing:
         arguments: Arguments, kept: bool,
     ) -> Matching:  # fmt: skip
         """Take the one output to hold all that the task kept, and leave the review for later."""
-        matching, joining = Matching(ticket, 0, []), []
+        matching, joining, since = Matching(ticket, 0, []), [], self._since
         while followed and followed[-1].where != where:  # Those from a replay's logs.
             joining.append((followed.pop(), matching.review.moves))
+        if len(followed) <= _SHORT_TRAIL and all(is_small(source.instance) for source in followed):
+            compared = Matching(ticket, since, followed)
+            matching.review.changes.extend(compared.review.changes)
+            followed, since = compared.same, ticket + 1
         risen = arguments.kept_objects() if kept else []
         held = {*map(id, risen), *map(id, mutable_objects(risen))} if kept else set()
         for source in _reads(arguments) if kept else ():
@@ -298,12 +311,13 @@ class Sharing:
                 joined = source._replace(outline=outline(item), since=ticket + 1)
                 joining.append((joined, matching.review.shares))
                 matching.example = item
+                self._versions.marked.add(ticket + where)
         for source, runs in joining:
             self._last_tag -= 1
             _extend(runs, source, where, self._last_tag, None)
             followed.append(source._replace(where=where, tag=self._last_tag))
         if followed:
-            self._trails[ticket + where] = Trail(ticket, group, followed, self._since)
+            self._trails[ticket + where] = Trail(ticket, group, followed, since)
         self._continued = []
         return matching
 

@@ -10,9 +10,7 @@ import marshal
 from collections import Counter
 from typing import Any
 
-import numpy as np
-
-from tessel.values import codec
+from tessel.values import arrays, codec
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
@@ -26,10 +24,19 @@ _ATOM, _ARRAY = codec.ATOM_FORM[0], codec.ARRAY_FORM[0]
 class Loaded:
     """A decoded version that tasks may only read."""
 
-    __slots__ = ("group", "key", "mapped", "numbered", "objects", "snapshot", "version")
+    __slots__ = (
+        "group",
+        "is_marked",
+        "key",
+        "mapped",
+        "numbered",
+        "objects",
+        "snapshot",
+        "version",
+    )
 
     def __init__(self, version: int, key: Any, data: bytes | memoryview) -> None:
-        self.version, self.key = version, key
+        self.version, self.key, self.is_marked = version, key, codec.is_shared(data)
         self.mapped = [Mapped(data)] if _is_mapped(data) else []  # type: ignore[arg-type]
         #: All that a task could keep a reference to. A view refers to its block.
         self.objects: list[Any]
@@ -38,7 +45,7 @@ class Loaded:
         else:
             decoder = codec.GroupDecoder(data)
             self.group, self.numbered = decoder.group, decoder.objects
-            self.objects = decoder.objects + [b for b in decoder.blocks if type(b) is np.ndarray]
+            self.objects = decoder.objects + arrays.bases(decoder.objects)
         self.snapshot = Snapshot(self.group, {}, self.mapped)
 
 
@@ -49,6 +56,8 @@ class Versions:
         self._unit = 0  # A version that is made again may differ, so its key includes this.
         self._live: dict[int, list[Any]] = {}
         self._local: dict[int, bytes] = {}
+        #: The versions, handed on or taken, that say that they share something.
+        self.marked: set[int] = set()
         self._readers: Counter[int] = Counter()
 
     def begin(
@@ -58,6 +67,7 @@ class Versions:
         self._kept_before, self._kept = self._kept, {}
         self._live, self._local = {}, {}
         self._unit += 1
+        self.marked.clear()
         later = itertools.islice(calls, 1, None)
         self._readers = Counter(itertools.chain.from_iterable(call[4] for call in later))
 
@@ -66,8 +76,13 @@ class Versions:
         if version in self._live:
             return self._live.pop(version), None
         if type(loaded := self.claim(self._key(version))) is Loaded:
-            return loaded.group, loaded.numbered
-        return codec.load(self.read(version))
+            found, is_marked = (loaded.group, loaded.numbered), loaded.is_marked
+        else:
+            data = self.read(version)
+            found, is_marked = codec.load(data), codec.is_shared(data)
+        if is_marked:
+            self.marked.add(version)
+        return found
 
     def borrow(self, version: int) -> list[Any] | Loaded:
         """Return a version for the task to read: as a bare group if no change could be noticed."""
@@ -131,7 +146,10 @@ class Versions:
         """Store the unstored outputs that a call which did not run would read."""
         for version, group in self._live.items():
             try:
-                pieces = codec.encode(group)
+                is_marked = version in self.marked
+                pieces = (
+                    codec.Encoding(group).pieces(shared=True) if is_marked else codec.encode(group)
+                )
             except CannotTravel as error:  # The call that reads it will fail with this.
                 pieces = codec.encode([Apply(refuse, str(error.within("another task's output")))])
             self._outputs.add(version, pieces)
