@@ -69,6 +69,26 @@ SCRIPTS = {
             add(total, n)
         assert sync(total) == [0, 1]
     """,
+    "logs-caches-and-generators": """
+        import logging
+        @functools.cache
+        def settings(n):
+            return {"n": n}
+        @task
+        def run(n):
+            logging.warning("party %d", n)
+            meet(settings(n)["n"])
+            return 1
+        def calls():
+            for n in 0, 1:
+                handler = logging.FileHandler(f"{n}.log")
+                logging.root.addHandler(handler)
+                logging.warning("calling %s", settings(n))
+                yield run(n)
+                logging.root.removeHandler(handler)
+                handler.close()
+        assert sum(calls()) == 2
+    """,
     "rows-of-one-array": """
         @task
         def update(row: ReadWrite[np.ndarray], n):

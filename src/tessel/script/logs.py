@@ -47,7 +47,7 @@ class Logs:
 
         def handle(record: logging.LogRecord) -> bool:
             if has_memory:
-                self._output.drain()
+                self._output.drain_past_failure()
             in_turn(
                 functools.partial(self._handle, handler, record if has_memory else _frozen(record))
             )
@@ -64,7 +64,7 @@ class Logs:
     def _listen(self) -> None:
         hooks.listen(dict.fromkeys(_LOOKS, lambda event: self._before_look(event[0], ())))
         hooks.listen(dict.fromkeys(_LISTINGS, self._before_listing))
-        hooks.listen(dict.fromkeys(hooks.SPAWNS, lambda _: self._output.drain()))
+        hooks.listen(dict.fromkeys(hooks.SPAWNS, lambda _: self._output.drain_past_failure()))
         hooks.before_snapshot = lambda path: self._before_look(path, self._folders)
 
     def _before_listing(self, event: tuple[Any, ...]) -> None:
@@ -78,7 +78,7 @@ class Logs:
         path = os.fsdecode(path)
         is_log = _stem(path) in self._stems or bool(folders and os.path.realpath(path) in folders)
         if is_log:
-            self._output.drain()
+            self._output.drain_past_failure()
         return is_log
 
 

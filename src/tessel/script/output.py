@@ -204,6 +204,12 @@ class Output:
             self._link.wait()
             self.catch_up()
 
+    def drain_past_failure(self) -> None:
+        """The same, for a script that has met a failure and is about to look at what it logged."""
+        if self._raised[0] == self._held():
+            self.release(self._raised[0])
+        self.drain()
+
     def write_in_turn(self, stream: Any, text: str) -> None:
         with self._lock:
             if self._is_due() or self.is_replaying() or stream is not self._stream:

@@ -9,9 +9,10 @@ import logging
 import numbers
 import sys
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 from tessel.values import hooks
+from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
 
 #: A handler's class, and how many of that class came before it. A resumed run gives the same.
@@ -24,36 +25,53 @@ on_handler: Callable[[logging.Handler], None] = lambda handler: None  # noqa: E7
 _keys: dict[int, Key] = {}
 _counts: collections.Counter[str] = collections.Counter()
 _configured: list[logging.Logger] = []
-_UNSET: tuple[Any, ...] = logging.NOTSET, True, False, [], []
 
 
-def describe(can_travel: Callable[[Any], bool]) -> tuple[int, dict[str, Any]]:
+class _Setup(NamedTuple):
+    """One logger's. The defaults are a new one's."""
+
+    level: int = logging.NOTSET
+    propagate: bool = True
+    disabled: bool = False
+    filters: tuple[Any, ...] = ()
+    handlers: tuple[Any, ...] = ()
+    cls: type | None = None  #: If it is the user's.
+
+
+def describe(can_travel: Callable[[Any], bool]) -> tuple[Any, ...]:
+    """Return the arguments for `restore`."""
     described = {}
     for name, logger in [("root", logging.root), *logging.root.manager.loggerDict.items()]:
         if isinstance(logger, logging.Logger):
-            filters = list(filter(can_travel, logger.filters))
-            outlets = [_describe_handler(handler, can_travel) for handler in logger.handlers]
-            if (
-                state := (logger.level, logger.propagate, logger.disabled, filters, outlets)
-            ) != _UNSET:
-                described[name] = state
-    return logging.root.manager.disable, described
+            setup = _Setup(
+                logger.level,
+                logger.propagate,
+                logger.disabled,
+                tuple(filter(can_travel, logger.filters)),
+                tuple(_describe_handler(handler, can_travel) for handler in logger.handlers),
+                type(logger) if is_user_class(type(logger)) else None,
+            )
+            if setup != _Setup():
+                described[name] = setup
+    factory = logging.getLogRecordFactory()
+    return described, logging.root.manager.disable, factory if can_travel(factory) else None
 
 
-def restore(threshold: int, described: dict[str, Any]) -> None:
+def restore(described: dict[str, _Setup], threshold: int, factory: Any) -> None:
     while _configured:
-        _configure(_configured.pop(), *_UNSET)
-    for name, state in described.items():
+        _configure(_configured.pop(), _Setup())
+    for name, setup in described.items():
         _configured.append(logging.getLogger(name))
-        _configure(_configured[-1], *state)
-    logging.disable(threshold)
+        _configure(_configured[-1], setup)
+    logging.setLogRecordFactory(factory or logging.LogRecord)
+    logging.disable(threshold)  # It also empties each logger's cache of levels.
 
 
-def _configure(
-    logger: logging.Logger, level: int, propagate: bool, disabled: bool, filters: Any, outlets: Any
-) -> None:
-    logger.level, logger.propagate, logger.disabled = level, propagate, disabled
-    logger.filters, logger.handlers = list(filters), [_build(*outlet) for outlet in outlets]
+def _configure(logger: logging.Logger, setup: _Setup) -> None:
+    logger.level, logger.propagate, logger.disabled = setup[:3]
+    logger.filters = list(setup.filters)
+    logger.handlers = [_build(*handler) for handler in setup.handlers]
+    logger.__class__ = setup.cls or type(logger)
 
 
 def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[Any, int, Any]:

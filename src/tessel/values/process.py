@@ -42,7 +42,7 @@ class Manner(NamedTuple):
     start: str
     arguments: list[str]
     filters: list[Any]
-    loggers: tuple[int, dict[str, Any]]
+    loggers: tuple[Any, ...]
     recursion_limit: int
     umask: int
     libraries: list[str]  #: Importing one may register something that a task needs.

@@ -21,7 +21,8 @@ from tessel.values.modules import is_user_module
 SETTERS = frozenset(
     """setlocale traps set_int_max_str_digits register_dialect register_codec pickle colormaps
     register_adapter register_converter add_representer add_multi_representer add_constructor
-    add_multi_constructor addLevelName captureWarnings handlers propagate disabled""".split()  # noqa: SIM905
+    add_multi_constructor addLevelName captureWarnings setLogRecordFactory
+    handlers propagate disabled""".split()  # noqa: SIM905
 )
 ABSENT: Any = object()
 #: Each process chooses these for itself.

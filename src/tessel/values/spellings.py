@@ -41,7 +41,9 @@ _OF_TEXT = {
     "numpy": "savez savez_compressed",  # Not their first.
     "pandas": "",
 }
-TEXT_FUNCTIONS = frozenset(" ".join(_OF_TEXT.values()).split())
+#: These open their first argument, and name it in the archive as their second says.
+_ARCHIVING = {("zipfile", "write"), ("tarfile", "add")}
+TEXT_FUNCTIONS = frozenset(" ".join([*_OF_TEXT.values(), "write add"]).split())
 TEXT_KEYWORDS = frozenset({"attrs", "metadata", "label", "title", "arcname"})
 _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 
@@ -93,6 +95,11 @@ def taking_text(function: Any) -> Any:
         return function
 
     def call(*args: Any, **kwargs: Any) -> Any:
+        if (package, name) in _ARCHIVING and args:
+            given = args[1] if args[1:] else kwargs.pop("arcname", None)
+            return function(
+                args[0], scripts(args[0] if given is None else given), *args[2:], **kwargs
+            )
         # With no folder to start from, a relative path is one to open.
         if name in _OF_TEXT[package].split() and (name != "relpath" or args[1:] or kwargs):
             return all_text(function, package == "numpy")(*args, **kwargs)
