@@ -47,7 +47,7 @@ contract alone, mostly before any script could run, and compares each run with a
 | A task changes the environment | Left to `--check`. Refusing would stop every task that sets a variable for its own child, and the readers that matter, child processes and compiled code, cannot be seen. |
 | Undeclared neighbours of a file | Still unseen, like any file that a task opens undeclared. |
 
-**Cost.** On an idle 32-core machine a trivial case took 2.1 s of CPU in the script and its master,
+**Cost.** On a busy 32-core machine a trivial case took 2.1 s of CPU in the script and its master,
 and 0.8 s with one OpenBLAS thread: the other threads only spin. The tests now shorten that spin. What
 is left is starting five interpreters for each case: 0.2 s for the oracle, 0.8 s for the script and its
 master, and 0.3 s on each node.

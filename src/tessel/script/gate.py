@@ -8,6 +8,7 @@ function that only prepares the call, and the rewritten code then calls what `fi
 
 import bisect
 import collections
+import contextlib
 import functools
 import heapq
 import itertools
@@ -163,6 +164,8 @@ def _joins(item: Any) -> bool:
 
 
 def patching(owner: Any, name: str) -> Any:
+    if owner is sys and name == "stdout":
+        hooks.before_redirect()
     patches.note(owner, name)
     return owner
 
@@ -343,6 +346,9 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
         args = (*map(known, args[:2]), *args[2:])
         if function is setattr and len(args) > 1:
             patches.note(args[0], args[1])
+    elif function is contextlib.redirect_stdout:
+        hooks.before_redirect()
+        args = tuple(map(known, args))
     elif key in _SHALLOW_RELEASING:
         args = tuple(map(value, args))
     elif key in _EVALUATORS and args and not kwargs and (code := _gated_text(function, args)):

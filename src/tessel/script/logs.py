@@ -15,6 +15,7 @@ from typing import Any
 
 from tessel.script.files import hooks
 from tessel.script.output import Output
+from tessel.values import hooks as value_hooks
 from tessel.values import logs
 
 _LOOKS = ("open", "os.remove", "os.rename", "tessel.stat", "tessel.lstat")
@@ -60,6 +61,8 @@ class Logs:
             path = os.path.realpath(handler.baseFilename)
             self._stems.add(_stem(path))
             self._folders.add(os.path.dirname(path))
+        else:  # It may print, to whatever `sys.stdout` is when its turn comes.
+            value_hooks.before_redirect = self._output.drain
 
     def _listen(self) -> None:
         hooks.listen(dict.fromkeys(_LOOKS, lambda event: self._before_look(event[0], ())))

@@ -6,30 +6,29 @@ tasks settle, their output and the stretches of the spool between them go to the
 When no task is unfinished, descriptor 1 is given back, and printing costs nothing extra.
 
 If `sys.stdout` is some other object at a call (`redirect_stdout`, a notebook), what the task prints
-through `sys.stdout` goes to that object, which a `_Redirect` wraps to keep the script's writes in
+through `sys.stdout` goes to that object, which a `Redirect` wraps to keep the script's writes in
 turn. Each change of stream waits for the tasks that print to the old one.
 
 Other effects take their turn in the same queue: a task's *events*, such as its log records, and the
 script's *actions*. They are *replayed* on whichever thread finds them due.
 """
 
-import io
 import marshal
 import os
 import select
-import signal
 import sys
 import tempfile
 import threading
 import time
-import weakref
 from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from tessel.script import redirect
 from tessel.script.files import hooks
-from tessel.script.link import JobStopped, Link
+from tessel.script.link import Link
+from tessel.script.redirect import Redirect
 
 #: A length of the spool, text for the redirected stream, or an action.
 Item = int | str | Callable[[], object]
@@ -45,37 +44,6 @@ def _encode_into(due: bytearray, text: str, stream: Any) -> None:
 
 def _raise_mark() -> None:
     """Stands in the queue where a failure was raised."""
-
-
-class _Redirect:
-    """Stands in for a `sys.stdout` that is not descriptor 1."""
-
-    def __init__(self, output: "Output", stream: Any) -> None:
-        self._output, self._stream = output, stream
-
-    def write(self, text: str) -> int:
-        if not isinstance(text, str):
-            raise TypeError(f"write() argument must be str, not {type(text).__name__}")
-        self._output.write_in_turn(self._stream, text)
-        return len(text)
-
-    def writelines(self, lines: Any) -> None:
-        for line in lines:
-            self.write(line)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._stream, name)
-
-    def __del__(self) -> None:
-        if hooks.unwatched.depth or isinstance(sys.exception(), KeyboardInterrupt):
-            return
-        try:
-            self._output.drain()
-        except JobStopped:
-            pass  # The next call or sync says so.
-        except KeyboardInterrupt:
-            # A finalizer cannot raise, so Ctrl-C has to come again once this one has returned.
-            threading.Timer(_POLL_SECONDS, os.kill, (os.getpid(), signal.SIGINT)).start()
 
 
 class Output:
@@ -240,7 +208,8 @@ class Output:
             self._write(due)
             self._give_back()
             self._closed = True
-        if type(sys.stdout) is _Redirect:
+        redirect.unguard(self._stream)
+        if type(sys.stdout) is Redirect:
             sys.stdout = sys.stdout._stream
 
     def _idle(self) -> bool:
@@ -262,7 +231,7 @@ class Output:
         if self._spool < 0:
             self._start()
         current: Any = sys.stdout
-        stream = current._stream if type(current) is _Redirect else current
+        stream = current._stream if type(current) is Redirect else current
         if stream is self._base:
             stream = None
         if stream is not self._stream:
@@ -270,18 +239,14 @@ class Output:
             self._flush()
             with self._lock:
                 self._advance()
+                redirect.unguard(self._stream)
                 self._stream = stream
+                redirect.guard(stream, self.drain)
         if stream is None:
             self._divert()
         elif stream is current:
-            sys.stdout = _Redirect(self, stream)
-            if type(stream) is io.StringIO:
-                stream.getvalue = partial(self._finished_text, weakref.ref(stream))  # type: ignore[method-assign]
+            sys.stdout = Redirect(self, stream)
         return stream is None
-
-    def _finished_text(self, stream: Callable[[], Any]) -> str:
-        self.drain()
-        return io.StringIO.getvalue(stream())
 
     def _divert(self) -> None:
         self._flush()
