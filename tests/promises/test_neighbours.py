@@ -45,3 +45,12 @@ def test_a_job_that_fills_the_disks_does_not_stop_another(cramped, testbed, tmp_
         hog.wait_for(are_full, "full disks")
         modest = cramped.run(tmp_path / "modest")
     assert modest.stdout == "[97, 98]\n", str(modest)
+
+
+def test_nor_does_one_that_has_stopped_for_lack_of_room(cramped, tmp_path):  # noqa: F811
+    write_files(tmp_path / "hog", {"script.py": HOG})
+    write_files(tmp_path / "modest", {"script.py": MODEST})
+    hog = cramped.run(tmp_path / "hog")
+    assert hog.status == 1 and "disks are full" in hog.stderr, str(hog)
+    modest = cramped.run(tmp_path / "modest")
+    assert modest.stdout == "[97, 98]\n", str(modest)

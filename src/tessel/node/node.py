@@ -1,5 +1,6 @@
 """A node's decisions, apart from its sockets, files and processes: who may do what to which job."""
 
+import errno
 import logging
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -12,14 +13,13 @@ from tessel.node.job import JobData
 from tessel.node.room import Room
 from tessel.node.session import Line, Session, Workers
 from tessel.store.disk import Disk
+from tessel.store.layout import PAGE_BYTES
 from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
 from tessel.wire.framing import ProtocolError
 from tessel.wire.heads import Member, NodeStatus
 from tessel.wire.nodes import pack_epoch
 from tessel.wire.work import LARGE_BYTES
-
-_LAST_ROOM = "the last of the disk is kept for other jobs"
 
 log = logging.getLogger(__name__)
 
@@ -66,8 +66,6 @@ class Node:
                 del self._sessions[line]
                 session.end()
                 self._discard(session.data.id, line.close)
-            elif isinstance(message, wire.Run) and self._refuses(session.data):
-                line.send(wire.Returned(message.unit, wire.Cause.FULL, _LAST_ROOM))
             else:
                 session.on_message(message)
         elif line in self._caretakers and isinstance(message, wire.Hold):
@@ -96,7 +94,7 @@ class Node:
         for data in self._jobs.values():
             data.transfers.tick(now)
             data.shelf.reclaim()
-        if self._sessions:
+        if self._sessions or self._caretakers:
             self._report(self._sessions.values())
 
     def status(self) -> NodeStatus:
@@ -113,12 +111,14 @@ class Node:
             except OSError as error:
                 log.warning("cannot take job %s: %s", job, error)
                 return None
-            self._jobs[job].transfers.tick(self._now)
+            data = self._jobs[job]
+            data.transfers.tick(self._now)
+            data.shelf.disk.admit = partial(self._admit, data)
         return self._jobs.get(job)
 
     def _serve_peer(self, line: Line, message: wire.Read | wire.Keep) -> None:
         answer, data = partial(_reply, line, message.request), self._data(message.job)
-        if data is None or (isinstance(message, wire.Keep) and self._refuses(data)):
+        if data is None:
             answer(None)
         elif isinstance(message, wire.Read):
             data.transfers.serve(message, answer)
@@ -168,10 +168,11 @@ class Node:
         for session in sessions:
             session.report(self._room.left_for(session.data.shelf.stored_bytes))
 
-    def _refuses(self, data: JobData) -> bool:
-        if self._room.common < self._room.reserve:  # The last tick's figure may be too old.
+    def _admit(self, data: JobData, extent: wire.Extent, size: int) -> None:
+        if self._room.common < self._room.reserve + size:  # The last tick's figure may be too old.
             self._measure_room()
-        return self._room.refuses(data.shelf.stored_bytes)
+        if not self._room.admits(data.shelf.stored_bytes, size, tiny=extent.size < PAGE_BYTES):
+            raise OSError(errno.ENOSPC, "the last of the disk is kept for smaller jobs")
 
     def _measure_room(self) -> None:
         sizes = [data.shelf.stored_bytes for data in self._jobs.values()]

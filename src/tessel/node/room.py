@@ -26,9 +26,10 @@ class Room:
         own = self.reserve // _OWN_PARTS - stored_bytes
         return max(self.common, min(own, self.free // 2))
 
-    def refuses(self, stored_bytes: int) -> bool:
-        last = min(self.reserve, stored_bytes) // _LAST_PARTS
-        return self.free < last and self._is_large(stored_bytes)
+    def admits(self, stored_bytes: int, size: int, *, tiny: bool) -> bool:
+        """Tiny outputs get in for longer, since their tasks may free something."""
+        last = min(self.reserve, stored_bytes) // (_LAST_PARTS * (2 if tiny else 1))
+        return not last or self.free - size >= last or not self._is_large(stored_bytes)
 
     def _is_large(self, stored_bytes: int) -> bool:
         return 2 * stored_bytes >= self.most_stored

@@ -57,6 +57,8 @@ class Disk:
     def __init__(self, folder: Path) -> None:
         folder.mkdir(mode=0o700, exist_ok=True)
         self._folder = str(folder)
+        #: Hears of each extent's bytes before they are written, and may raise OSError.
+        self.admit: Callable[[Extent, int], None] = lambda extent, size: None
         self._named: set[str] = set()  # Logs whose names are known to be durable.
         self._holes = Holes(self.punch)
 
@@ -82,6 +84,7 @@ class Disk:
 
     def write(self, extent: Extent, position: int, data: bytes) -> None:
         pulse()
+        self.admit(extent, len(data))
         self.spare(extent)
         path, offset = self.locate(extent)
         descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
@@ -102,6 +105,7 @@ class Disk:
         done: Callable[[OSError | None], None],
     ) -> None:
         """Write part of a large extent. The file is opened now, so erasing it later is final."""
+        self.admit(extent, sum(map(len, chunks)))
         descriptor = os.open(self.locate(extent)[0], os.O_WRONLY | os.O_CREAT, 0o600)
 
         def work() -> OSError | None:
@@ -118,6 +122,7 @@ class Disk:
     def adopt(self, extent: Extent, path: str) -> None:
         """Take over a file as an extent."""
         if extent.size >= LARGE_BYTES:
+            self.admit(extent, 0)  # It takes its room already.
             os.rename(path, self.locate(extent)[0])
         else:
             self.write(extent, 0, Path(path).read_bytes())
