@@ -1,1 +1,1 @@
-"""Benchmarks for a large cluster that is already running."""
+"""Benchmarks for a large cluster."""

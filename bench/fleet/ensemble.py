@@ -5,6 +5,7 @@ checks its answer against a plain loop, and writes its figures to the file named
 """
 
 import json
+import os
 import sys
 import time
 from pathlib import Path
@@ -16,6 +17,7 @@ from tessel import ReadWrite
 
 PRIME = 2**61 - 1
 CHECKED_FIELDS = 3
+OWED = os.environ.get("FLEET_OWED")
 
 
 def length(member, step, seconds, spread):
@@ -34,7 +36,13 @@ def diffuse(field, sweeps):
 
 def timed_sleep(seconds):
     began = time.time()
-    time.sleep(seconds)
+    if not OWED:
+        time.sleep(seconds)
+        return began, seconds
+    with open(f"{OWED}/{os.getpid()}", "a+") as file:  # See `standins`.
+        file.seek(0)
+        began += sum(map(float, file))
+        print(seconds, file=file)
     return began, seconds
 
 
@@ -45,6 +53,7 @@ def alone(member, seconds):
 
 @tessel.task
 def spin_up(member):
+    timed_sleep(0)
     return {"digest": member, "spans": []}
 
 

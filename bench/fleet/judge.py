@@ -1,5 +1,8 @@
 """Figures from the times at which tasks say they ran."""
 
+import json
+from pathlib import Path
+
 import numpy as np
 
 _RAMP_SECONDS = 10  # A user's share is judged from this long after their first call.
@@ -22,7 +25,8 @@ def judge_one(run, slots):
     }
 
 
-def judge_crowd(users, slots):
+def judge_crowd(out, slots):
+    users = {path.stem: json.loads(path.read_text()) for path in Path(out).glob("*.json")}
     origin = min(int(run["launched"]) for run in users.values())
     span = max(int(run["synced"]) for run in users.values()) - origin + 2
     busy, wanted = np.zeros((2, len(users), span))
@@ -44,6 +48,7 @@ def judge_crowd(users, slots):
     return {
         "users": len(users),
         "tasks": sum(run["tasks"] for run in users.values()),
+        "wall_s": span - 2,
         "contended_s": int(contended.sum()),
         "busy_pct": round(100 * busy.sum(axis=0)[contended].mean() / slots, 1),
         "pct_of_fair_share": sorted(round(100 * share) for share in shares),

@@ -12,6 +12,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 from tessel.node.node import Node
 from tessel.node.room import Room
 from tessel.node.session import Session
@@ -39,7 +41,7 @@ class DataDirectory:
     """`packs-FORMAT/JOB/` holds what must last, and `work/` what running tasks have open."""
 
     def __init__(self, path: Path, store_limit: int) -> None:
-        self._limit = store_limit
+        self.path, self._limit = path, store_limit
         self._packs, self._work = path / f"packs-{STORE_FORMAT}", path / "work"
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock = os.open(path, os.O_RDONLY)
@@ -93,25 +95,33 @@ def run_node(
     store_limit: int = 0,
 ) -> None:
     """Serve until SIGTERM, then end the process."""
-    data_dir = data_dir.absolute()
-    directory = DataDirectory(data_dir, store_limit)
-    credentials = cluster.credentials()
+    directory = DataDirectory(data_dir.absolute(), store_limit)
+    member = Member(name, machine, (host, port), slots, memory)
 
     async def serve() -> None:
-        def opened(connection: Connection) -> None:
-            connection.on_message = partial(node.on_message, connection)
-            connection.on_close = partial(node.on_close, connection)
-
-        _, bound = await listen((host, port), credentials, ToNode, opened)
-        member = Member(name, machine, (host, bound), slots, memory)
-        node = Node(member, directory, Peers(credentials))
-        HeadClient(cluster).join(member, data_dir, node.status, node.on_finished)
-        log.info("node %s has %d slots and listens on %s:%d", name, slots, host, bound)
         stop = asyncio.Event()
         for number in signal.SIGTERM, signal.SIGINT:
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
-        while not stop.is_set():
-            node.tick(time.monotonic())
-            await asyncio.sleep(_TICK_SECONDS)
+        await serve_node(cluster, member, directory, stop)
 
     run_and_exit(serve())
+
+
+async def serve_node(
+    cluster: Cluster, member: Member, directory: DataDirectory, stop: asyncio.Event
+) -> None:
+    """The member's port may be 0, for any free one."""
+
+    def opened(connection: Connection) -> None:
+        connection.on_message = partial(node.on_message, connection)
+        connection.on_close = partial(node.on_close, connection)
+
+    credentials, (host, _) = cluster.credentials(), member.address
+    _, port = await listen(member.address, credentials, ToNode, opened)
+    member = msgspec.structs.replace(member, address=(host, port))
+    node = Node(member, directory, Peers(credentials))
+    HeadClient(cluster).join(member, directory.path, node.status, node.on_finished)
+    log.info("node %s has %d slots and listens on %s:%d", member.name, member.cores, host, port)
+    while not stop.is_set():
+        node.tick(time.monotonic())
+        await asyncio.sleep(_TICK_SECONDS)

@@ -1,0 +1,112 @@
+"""Many nodes in one process, for more slots than one machine has processes.
+
+Nodes, sockets, TLS and stores are real, and so are the tasks and their answers. But the nodes of a
+process share one worker for each job. A task doesn't sleep there: it notes the time that it owes in
+a file, and its node keeps the slot taken, and the outcome back, for that long.
+
+Arguments: the cluster, the folder of those files, a node's slots, and the nodes' names.
+"""
+
+import asyncio
+import sys
+from collections import deque
+from functools import partial
+from pathlib import Path
+
+from tessel.node.main import DataDirectory, serve_node
+from tessel.node.workers import WorkerPool
+from tessel.wire.cluster import Cluster
+from tessel.wire.heads import Member
+from tessel.wire.loop import run_and_exit
+from tessel.wire.work import Finished
+
+CLUSTER, OWED, SLOTS, NAMES = Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]), sys.argv[4:]
+
+
+class SharedWorker:
+    """To its pool, this is the session."""
+
+    is_claimed = False
+
+    def __init__(self, session, folder):
+        self.attach, self.line, self.users = session.attach, session.line, 0
+        self.pool, self.defined = WorkerPool(self, folder), set()
+        self._queue = deque()
+
+    def start(self, workers, unit, kind, work):
+        self._queue.append((workers, unit, kind, work))
+        if len(self._queue) == 1:
+            self.pool.start(0, kind, work)
+
+    def on_worker(self, _, news):
+        workers, unit, _, _ = self._queue[0]
+        delay = 0.0
+        if isinstance(news, Finished):
+            outcome, file = news.outcome, OWED / str(news.outcome.pid)
+            owed, count = file.read_text().split() if file.exists() else [], len(outcome.seconds)
+            file.write_text("".join(f"{seconds}\n" for seconds in owed[count:]))
+            outcome.seconds = [float(seconds) for seconds in owed[:count]]
+            delay = sum(outcome.seconds)
+            outcome.busy_seconds += delay
+            outcome.ended += delay
+            if outcome.continuing:
+                workers.report(unit, news)
+                return
+        else:
+            news.unit = unit
+        asyncio.get_running_loop().call_later(delay, workers.report, unit, news)
+        self._queue.popleft()
+        if self._queue:
+            self.pool.start(0, *self._queue[0][2:])
+
+
+class Workers:
+    shared = {}  # noqa: RUF012 (by run)
+
+    def __init__(self, session, folder):
+        self._session, self._units = session, set()
+        self._run = session.attach.job, session.attach.epoch
+        if self._run not in self.shared:
+            self.shared[self._run] = SharedWorker(session, folder)
+        self._worker = self.shared[self._run]
+        self._worker.users += 1
+
+    def define(self, definition):
+        if definition.number not in self._worker.defined:
+            self._worker.defined.add(definition.number)
+            self._worker.pool.define(definition)
+
+    def start(self, unit, kind, work):
+        self._units.add(unit)
+        self._worker.start(self, unit, kind, work)
+
+    def report(self, unit, news):
+        if unit in self._units:
+            self._session.on_worker(unit, news)
+
+    def feed(self, unit, feed):
+        raise NotImplementedError("the lanes of a crew cannot share a worker")
+
+    def kill(self, unit):
+        self._units.remove(unit)
+
+    def close(self):
+        self._units.clear()
+        self._worker.users -= 1
+        if not self._worker.users:
+            self.shared.pop(self._run).pool.close()
+
+
+async def serve(name):
+    directory = DataDirectory(CLUSTER / "data" / name, 0)
+    directory.make_workers = partial(Workers, folder=directory.path / "work")
+    member = Member(name, name, ("127.0.0.1", 0), SLOTS, SLOTS * 2**32)
+    await asyncio.sleep(hash(name) % 100 / 1000)  # So that they don't all tick together.
+    await serve_node(Cluster(CLUSTER), member, directory, asyncio.Event())
+
+
+async def main():
+    await asyncio.gather(*map(serve, NAMES))
+
+
+run_and_exit(main())
