@@ -97,7 +97,11 @@ class Layout:
                 last, last_lane = arrival, lane
             elif arrival > other and lane != last_lane:
                 other = arrival
-        lane, start = self._choose(savings, last_lane, last, other)
+        if self._sizes and last < math.inf and self._makes_large(task):
+            lane = self._freest()  # Its readers will be tied to the lane, so it must not crowd one.
+            start = max(self.ends[lane], other if lane == last_lane else last)
+        else:
+            lane, start = self._choose(savings, last_lane, last, other)
         seconds = self._seconds[tasks.kind[task]]
         end = start + sum(savings.values()) - savings.get(lane, 0.0) + seconds
         if end > self._budget:
@@ -117,17 +121,25 @@ class Layout:
         self, savings: dict[int, float], last_lane: int, last: float, other: float
     ) -> tuple[int, float]:
         """Return the best lane for a task, and when it could start there."""
-        ends, heap = self.ends, self._by_end
+        ends = self.ends
         if not savings and ends[self._latest] < FEED_SECONDS:
             return self._latest, ends[self._latest]
-        while heap[0][0] != ends[best := heap[0][1]]:
-            heapq.heapreplace(heap, (ends[best], best))
+        best = self._freest()
         start = cost = max(ends[best], last)
         for lane, saving in savings.items():
             possible = max(ends[lane], other if lane == last_lane else last)
             if possible - saving < cost:
                 best, start, cost = lane, possible, possible - saving
         return best, start
+
+    def _freest(self) -> int:
+        ends, heap = self.ends, self._by_end
+        while heap[0][0] != ends[lane := heap[0][1]]:
+            heapq.heapreplace(heap, (ends[lane], lane))
+        return lane
+
+    def _makes_large(self, task: int) -> bool:
+        return any(self._size(task, v) >= LARGE_BYTES for v in self._graph.outputs(task))
 
     def _size(self, task: int, version: int) -> int:
         tasks = self._graph.tasks
