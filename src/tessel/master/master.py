@@ -32,6 +32,8 @@ from tessel.wire.work import Define
 
 STUCK_SECONDS = 60.0
 _LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
+_LAZIEST_SECONDS, _HORIZON_OVER_PAUSE = 0.25, 20
+_FEW_VALUES = 64  # With more to come, a sync gains nothing from one early append.
 _TICK_SECONDS = 0.09
 _MAX_BLOB_BACKLOG_BYTES = 2 * 2**30
 _MIN_CACHE_BYTES = 4 * 2**20
@@ -208,12 +210,9 @@ class Master:
         )
         dispatcher.dispatch(now, urgent=urgent)
         urgent |= not dispatcher.units and not self.graph.ready_count
-        if ledger.pending and not ledger.busy:
-            awaited = urgent or self.graph.tasks.state[dispatcher.ready.awaited] == RAN
-            due = now - self._appended_at >= _LAZY_SECONDS
-            if due or self._awaited_notes or (ledger.batch.units and awaited):
-                self._appended_at = now
-                ledger.flush()
+        if ledger.pending and not ledger.busy and self._should_append(urgent=urgent):
+            self._appended_at = now
+            ledger.flush()
         if answered or urgent or now - self._reported_at >= _LAZY_SECONDS:
             self._report_progress()
         for request in answered:
@@ -223,6 +222,23 @@ class Master:
     def window_used(self) -> float:
         """The fraction of the window that is taken."""
         return (self._taken - self._released()) / self._window
+
+    def _should_append(self, *, urgent: bool) -> bool:
+        """All jobs share the heads, so one that has work in hand appends only now and then."""
+        ready, pause = self.dispatcher.ready, _LAZY_SECONDS
+        if self.graph.ready_count and not urgent:
+            pause = max(pause, min(ready.horizon / _HORIZON_OVER_PAUSE, _LAZIEST_SECONDS))
+        if self._awaited_notes or self.now - self._appended_at >= pause:
+            return True
+        if not self.ledger.batch.units:
+            return False
+        return urgent or (
+            self.graph.tasks.state[ready.awaited] == RAN
+            and any(
+                len(request.fetch.versions) - request.sent - len(request.values) <= _FEW_VALUES
+                for request in self.deliveries.requests
+            )
+        )
 
     def _released(self) -> int:
         backlog = self.graph.blobs.backlog_bytes
