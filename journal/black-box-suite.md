@@ -44,7 +44,7 @@ contract alone, mostly before any script could run, and compares each run with a
 | Modification times | An input has its own, if the task's code asks. Outputs get the time of publishing. |
 | Finalizers | They no longer run for a worker's copies, where one had deleted the script's file. |
 | `StopIteration` out of a sync | It passed as it was, and is back. |
-| A task changes the environment | Left to `--check`. Refusing would stop every task that sets a variable for its own child, and the readers that matter, child processes and compiled code, cannot be seen. |
+| A task changes the environment | An error if the user's code then reads the variable. Refusing every change would stop each task that sets one for its own child. Reads by children and compiled code cannot be seen. |
 | Undeclared neighbours of a file | Still unseen, like any file that a task opens undeclared. |
 
 **Cost.** On a busy 32-core machine a trivial case took 2.1 s of CPU in the script and its master,

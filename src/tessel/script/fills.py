@@ -44,7 +44,8 @@ class Fills:
                     f"an earlier task filled the cache of {function.__name__}, and a global that it"
                     f" reads has changed since. Call {function.__name__}.cache_clear() after the"
                     " change, or call it once in the script to keep the old result"
-                )
+                ),
+                self._output.site,
             )
 
     def _forget(self, cache: str) -> None:

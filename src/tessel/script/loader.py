@@ -118,16 +118,14 @@ def users_modules() -> list[types.ModuleType]:
     ]
 
 
-def imported_libraries() -> list[str]:
-    return list(_imported_libraries(len(sys.modules)))
-
-
 @functools.lru_cache(maxsize=1)
-def _imported_libraries(module_count: int) -> list[str]:
+def _survey(module_count: int) -> tuple[list[str], list[str]]:
     files = [str(module.__file__) for module in users_modules()] if has_script else []
     names = {name for file in files for name in sources.imports_at_load(file)}
-    loaded = {name: sys.modules.get(name) for name in sorted(names)}
-    return [n for n, m in loaded.items() if type(m) is types.ModuleType and not is_user_module(m)]
+    loaded = [(name, sys.modules.get(name)) for name in sorted(names)]
+    libraries = [n for n, m in loaded if type(m) is types.ModuleType and not is_user_module(m)]
+    variables = {name for file in files for name in sources.variables_set_in_functions(file)}
+    return libraries, sorted(variables)
 
 
 def globals_of_functions() -> list[Any]:
@@ -245,4 +243,4 @@ def restore(item: Any) -> Any:
 
 
 hooks.original_code = functools.partial(original_code, for_tasks=True)
-hooks.libraries = imported_libraries
+hooks.survey = lambda: _survey(len(sys.modules))

@@ -55,7 +55,7 @@ class Output:
         self.notices: dict[str, Callable[..., None]] = {}
         self.is_muted = False  #: While it is, output is dropped.
         self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
-        self._site = 0  # Of the task whose output is being shown.
+        self.site = 0  #: Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
         self._link = link
         self._lock = threading.RLock()
@@ -112,9 +112,9 @@ class Output:
     def is_replaying(self) -> bool:
         return self._replayer == threading.get_ident()
 
-    def object_to(self, error: BaseException) -> None:
-        """Blame the task whose events are being replayed."""
-        self.objection = self.objection or (error, self._site)
+    def object_to(self, error: BaseException, site: int) -> None:
+        """Have the next barrier, or the script's end, raise an error that blames a task."""
+        self.objection = self.objection or (error, site)
 
     def progress(
         self, settled: int, printed: list[tuple[int, int, bytes]], failed: list[int]
@@ -311,7 +311,7 @@ class Output:
                 self._take_turn(queue.popleft()[1], due)
             if not printed or printed[0][0] > turn:
                 break
-            _, self._site, pieces = printed.popleft()
+            _, self.site, pieces = printed.popleft()
             self._show(marshal.loads(pieces), due)
         if idle:
             self._copy(length, due)
@@ -359,7 +359,7 @@ class Output:
             with hooks.unwatched:
                 action()
         except Exception as error:
-            self.object_to(error)
+            self.object_to(error, self.site)
         finally:
             self._replayer = None
             if catches:

@@ -181,9 +181,11 @@ class Session(engine.Engine):
             if self._waiter is None:
                 from tessel.script.fills import Fills
                 from tessel.script.logs import Logs
+                from tessel.script.variables import Variables
                 from tessel.script.waits import Waiter
 
-                Fills(self._output), Logs(self._output)
+                for listener in Fills, Logs, Variables:
+                    listener(self._output)
                 self._waiter = Waiter(
                     self._link,
                     self._sites,

@@ -6,6 +6,7 @@ import linecache
 import warnings
 from collections.abc import Iterator
 from types import CodeType
+from typing import Any
 
 from tessel.values.modules import is_user_file
 
@@ -95,6 +96,22 @@ def returned_parameter(code: CodeType, *, in_place: bool) -> str | None:
                 return None
     returns = [node for node in _own_nodes(function) if isinstance(node, ast.Return)]
     return name if all(getattr(node.value, "id", None) == name for node in returns) else None
+
+
+@functools.cache
+def variables_set_in_functions(file: str) -> list[str]:
+    """Return the names of the environment variables that a file's functions may set."""
+    names: list[Any] = []
+    for function in definitions(file).values() if "environ" in text_of(file) else ():
+        for node in ast.walk(function):
+            match node:
+                case ast.Subscript(owner, ast.Constant(name), ast.Store() | ast.Del()):
+                    names += [name] * ast.unparse(owner).endswith("environ")
+                case ast.Call(ast.Attribute(owner, "update" | "setdefault" | "pop"), _, keywords):
+                    given: list[Any] = [getattr(part, "value", None) for part in ast.walk(node)]
+                    given += [keyword.arg for keyword in keywords]
+                    names += given * ast.unparse(owner).endswith("environ")
+    return [name for name in names if type(name) is str]
 
 
 def definition_of(code: CodeType) -> ast.FunctionDef | None:

@@ -10,8 +10,9 @@ in_worker = False
 #: Maps a code object that the gate rewrote to the one that the user wrote.
 original_code: Callable[[CodeType], CodeType] = lambda code: code  # noqa: E731
 
-#: Returns the libraries that the user's modules imported as they were loaded.
-libraries: Callable[[], list[str]] = list
+#: Returns the libraries that the user's modules imported as they were loaded, and the environment
+#: variables that their functions set.
+survey: Callable[[], tuple[list[str], list[str]]] = lambda: ([], [])  # noqa: E731
 
 #: Told of each large read array that a call had to hash, with an `Unchanged` mark for it.
 large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731

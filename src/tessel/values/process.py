@@ -18,7 +18,17 @@ import numpy as np
 from numpy._core.printoptions import format_options
 from numpy._core.umath import _extobj_contextvar  # type: ignore[attr-defined,unused-ignore]
 
-from tessel.values import codec, generators, hooks, imports, logs, origin, patches, settings
+from tessel.values import (
+    codec,
+    generators,
+    hooks,
+    imports,
+    logs,
+    origin,
+    patches,
+    settings,
+    variables,
+)
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 
@@ -46,6 +56,7 @@ class Manner(NamedTuple):
     recursion_limit: int
     umask: int
     libraries: list[str]  #: Importing one may register something that a task needs.
+    watched_variables: list[str]
 
 
 class State(NamedTuple):
@@ -105,6 +116,7 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     patches.undo()
     meaning, manner = codec.decode(data)
     imports.load_libraries(manner.libraries)
+    variables.watch(manner.watched_variables)
     patches.apply(meaning.library_patches)
     origin.directory = manner.start
     try:
@@ -166,7 +178,8 @@ def _capture() -> State:
     umask = os.umask(0o077)
     os.umask(umask)
     loggers, depth = logs.describe(patches.can_travel), sys.getrecursionlimit()
-    manner = Manner(origin.directory, sys.argv, filters, loggers, depth, umask, hooks.libraries())
+    manner = Manner(origin.directory, sys.argv, filters, loggers, depth, umask, *hooks.survey())
+    variables.watch(manner.watched_variables)
     try:
         encoding = codec.Encoding([meaning, manner])
     except CannotTravel as error:
