@@ -38,6 +38,9 @@ class Cause(NamedTuple):
     parameter: str
 
 
+Fault = tuple[Cause, ...]  #: The calls behind a stale copy.
+
+
 class Original:
     """One object, or array's memory, of the line-by-line run."""
 
@@ -57,31 +60,45 @@ class Original:
 
 
 class Copy:
-    """One home of an original. The views that lie in it see each other's changes."""
+    """One copy of an original's memory. The views that lie in it see each other's changes."""
 
-    __slots__ = ("cause", "ticket", "version")
+    __slots__ = ("cause",)
 
     def __init__(self, cause: Cause) -> None:
         self.cause = cause
-        self.version = self.ticket = 0  #: The last version that it was in, and that one's call.
+
+
+class Holder:
+    """The copies in a version. It passes on to the version that a task makes by writing that."""
+
+    __slots__ = ("fault", "places", "ticket", "used", "version")
+
+    def __init__(self, version: int, ticket: int) -> None:
+        self.version, self.ticket = version, ticket  #: The latest, and a call that had it.
+        self.places: dict[int, Place] = {}  #: By tag.
+        self.used = 0  #: When a task last got it.
+        self.fault: Fault = ()  #: Set if a copy in it is stale.
+
+    def add(self, tag: int, copy: Copy, form: "Form") -> None:
+        self.places.setdefault(tag, []).append((copy, form))
+        form.holders[copy] = self
+        if form.changer not in (None, copy):
+            self.fault = form.blame(copy, form.changer)
+
+    def empty(self) -> None:
+        for copy, form in itertools.chain.from_iterable(self.places.values()):
+            if form.holders.get(copy) is self:  # It may have moved on.
+                del form.holders[copy]
+            form.note_end(copy, self.used)
+        self.places, self.fault = {}, ()
 
 
 class Form:
     """An original itself, or one view of it, and what has become of its copies."""
 
     __slots__ = (
-        *(
-            "changer",
-            "heir",
-            "last_user",
-            "layout",
-            "leaver",
-            "memory",
-            "named",
-            "original",
-            "used",
-        ),
-        *("used_by_another", "view"),
+        *("changer", "heir", "holders", "last_user", "layout", "leaver", "memory", "named"),
+        *("original", "used", "used_by_another", "view"),
     )
 
     def __init__(self, original: Original, view: View) -> None:
@@ -90,10 +107,13 @@ class Form:
         self.memory = phantom(view[2:]) if view else None
         self.changer: Copy | None = None  #: If there is one, every other copy is stale.
         self.leaver: Copy | None = None  #: It changed this very form, and is an original now.
+        self.holders: dict[Copy, Holder] = {}  #: The copies in versions.
         self.named: dict[int, Copy] = {}  #: The copies in the script, by token.
         self.heir = 0  #: The token of one that a sync can use in place of a copy.
         self.last_user: Copy | None = None
-        self.used = self.used_by_another = 0.0  #: When it, and when any other, was last used.
+        self.used = self.used_by_another = (
+            0.0  #: When it, and any other, was last used before it went.
+        )
 
     def may_overlap(self, other: "Form") -> bool:
         if self.memory is None or other.memory is None or self.layout != other.layout:
@@ -108,16 +128,30 @@ class Form:
         views = self.original.views
         return views.get(view) or views.setdefault(view, Form(self.original, view))
 
-    def note_use(self, copy: Copy, time: float) -> None:
-        if self.last_user is not copy:
-            self.last_user, self.used_by_another = copy, self.used
-        self.used = max(self.used, time)
+    def note_end(self, copy: Copy, used: float) -> None:
+        if used >= self.used:
+            if self.last_user is not copy:
+                self.last_user, self.used_by_another = copy, self.used
+            self.used = used
+        elif self.last_user is not copy:
+            self.used_by_another = max(self.used_by_another, used)
 
-    def rival(self, copy: Copy, since: float) -> Copy | None:
-        """Return a copy that would have shown a change to this one, and may have been used."""
+    def note_change(self, copy: Copy, since: float) -> Copy | None:
+        """Make the other copies stale. Return one that may have been used since, if any."""
+        # If two copies have each changed a part of it, then none is right.
+        self.changer = copy if self.changer in (None, copy) else Copy(copy.cause)
+        rivals = [other for other in self.named.values() if other is not copy]
+        for other, holder in self.holders.items():
+            if other is not self.changer:
+                holder.fault = self.blame(other, copy)
+            if other is not copy and holder.used >= since:
+                rivals.append(other)
         if (self.used_by_another if self.last_user is copy else self.used) >= since:
             return self.last_user
-        return next((other for other in self.named.values() if other is not copy), None)
+        return rivals[0] if rivals else None
+
+    def blame(self, copy: Copy, other: Copy | None) -> Fault:
+        return self.original.cause, (other or copy).cause, copy.cause
 
 
 #: What one object is a copy of. It is several things only if it overlaps several arrays.
@@ -154,8 +188,8 @@ class Copies:
         self.reviews: dict[int, list[Review]] = {}  #: By ticket.
         self.in_script: dict[int, Place] = {}  #: By token.
         self.has_shared = False
-        self.fault: tuple[Cause, ...] = ()  #: The calls behind the first stale copy that was used.
-        self._in_versions: dict[int, dict[int, Place]] = {}
+        self.fault: Fault = ()  #: For the first stale copy that was used.
+        self._holders: dict[int, Holder] = {}  # By version.
         self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
@@ -174,7 +208,7 @@ class Copies:
 
     def heirs(self, version: int) -> Iterator[tuple[int, int, Window | None]]:
         """Yield a tag, and the token of that very object or of an array with it in this window."""
-        for tag, place in self._in_versions.get(version, {}).items():
+        for tag, place in self._places(version).items():
             for _, form in _current(place):
                 if form.view != ():
                     yield tag, form.heir, None
@@ -183,115 +217,117 @@ class Copies:
 
     def sources(self, version: int, last: int) -> set[int]:
         """Return the versions, made up to ticket `last`, that this one's copies came from."""
-        forms = [form for place in self._in_versions.get(version, {}).values() for _, form in place]
-        homes = [form.original.home for form in forms if not form.original.whole.named]
-        return {home.version for home in homes if home.ticket <= last} - {version}
+        originals = {form.original for place in self._places(version).values() for _, form in place}
+        holders = [one.whole.holders.get(one.home) for one in originals if not one.whole.named]
+        return {holder.version for holder in holders if holder and holder.ticket <= last} - {
+            version
+        }
 
     def has_copies(self, version: int) -> bool:
-        return bool(self._in_versions.get(version))
+        return bool(self._places(version))
 
     def expect_sync(self, version: int, tokens: Tokens) -> None:
         """Let later syncs use these objects, though the log has yet to reach this one."""
         self._synced[version] = tokens
-        for tag, place in self._in_versions.get(version, {}).items():
-            self._name_heirs(place, version, tag)
+        self._name_heirs(version)
 
     def _call(
         self, ticket: int, site: int, inputs: list[int], writes: Any, first: int, tokens: Tokens
     ) -> None:
         """`writes` has the version, or 0, that each output from `first` on carries on from."""
-        versions = self._in_versions
-        if versions:
-            # A replay, which has no result, never looks at what its logs and accumulator hold.
-            for version in inputs if first > ticket + 1 else ():
-                for place in versions.get(version, {}).values():
-                    self._use(place, ticket)
+        if holders := self._holders:
+            # A replay never looks at what its inputs hold, and acts as of its first log.
+            is_replay = first == ticket + 1 and len(inputs) > 1
+            for version in () if is_replay else inputs:
+                if (holder := holders.get(version)) is not None:
+                    holder.used, self.fault = ticket, self.fault or holder.fault
             for new, old in enumerate(writes, first):
-                if old in versions:
-                    self._overwritten(ticket, old)
-                    versions[new] = versions.pop(old)
-                    for tag, place in versions[new].items():
-                        self._arrive(place, ticket, new, tag)
+                self._overwritten(inputs[1] if is_replay else ticket, old)
+                if (holder := holders.pop(old, None)) is not None:
+                    holders[new], holder.version, holder.ticket = holder, new, ticket
         for review in self.reviews.pop(ticket, ()):
             self.has_shared |= bool(review.shares)
             if self.has_shared:
                 self._review(review, ticket, inputs, tokens, Cause(site, review.parameter))
+        if self._synced and holders:
+            for version in (*inputs, *range(ticket + 1, first + len(writes))):
+                self._name_heirs(version)
 
     def _review(
         self, review: Review, ticket: int, inputs: list[int], tokens: Tokens, cause: Cause
     ) -> None:
-        def origins(runs: list[Run]) -> Iterator[tuple[dict[int, Place], int, int, int, int, Any]]:
-            """Yield a table and key for each object, its version or 0, and the rest of its run."""
+        def objects(runs: list[Run]) -> Iterator[tuple[int, int, Place, int, int, Any]]:
+            """Yield each one's version or 0, its tag or token, its place, and the rest."""
             for where, first, count, to, tag, detail in runs:
                 version = where and (ticket + where if where > 0 else inputs[~where])
-                table = self._in_versions.get(version) if version else self.in_script
-                if table is None and runs is review.shares:
-                    table = self._in_versions[version] = {}
-                for offset in range(count) if table is not None else ():
-                    assert table is not None
-                    if version or first + offset in tokens:
-                        key = first + offset if version else tokens[first + offset]
-                        yield table, key, version, ticket + to, tag + offset, detail
+                if version and version not in self._holders and runs is not review.shares:
+                    continue
+                for offset in range(count):
+                    key = first + offset if version else tokens.get(first + offset)
+                    if key is not None:
+                        place = (self._places(version) if version else self.in_script).get(key, [])
+                        yield version, key, _current(place), ticket + to, tag + offset, detail
 
-        for table, key, _, _, _, age in origins(review.changes):
-            self._change(table.get(key, []), ticket - age)
-        moves: list[Any] = [(t[key], *rest) for t, key, *rest in origins(review.moves) if key in t]
+        for _, _, place, _, _, age in objects(review.changes):
+            self._change(place, ticket - age)
+        moves = [move for move in objects(review.moves) if move[2]]
         for where in review.replaced:
-            self._in_versions.pop(ticket + where, None)
-        made: dict[tuple[Copy, int], Copy] = {}
-        for place, _, to, tag, view in moves:
-            made |= {(copy, to): copy for copy, _ in place}
-            self._derive(place, ticket, to, tag, view, made, None)
-        made.clear()
-        for table, key, version, to, tag, view in origins(review.shares):
-            if not (place := _current(table.get(key, []))):
-                original = Original(cause)
-                place = table[key] = [(original.home, original.whole)]
-                original.whole.note_use(original.home, ticket)
-                if version:
-                    self._arrive(place, ticket, version, key)
-                else:
-                    original.whole.named[key], original.whole.heir = original.home, key
-            self._derive(place, ticket, to, tag, view, made, cause)
+            if holder := self._holders.get(ticket + where):
+                holder.empty()
+        for _, _, place, to, tag, view in moves:
+            for copy, form in place:
+                self._enter(ticket, to, tag, copy, form.seen_through(view))
+        made: dict[tuple[Copy, int], Copy] = {}  # Views of one copy stay one.
+        for version, key, place, to, tag, view in objects(review.shares):
+            for source, form in place or self._originate(ticket, version, key, cause):
+                copy = made.setdefault((source, to), Copy(cause))
+                self._enter(ticket, to, tag, copy, form.seen_through(view))
 
-    def _derive(
-        self, place: Place, ticket: int, version: int, tag: int, view: View,
-        made: dict[tuple[Copy, int], Copy], cause: Cause | None,
-    ) -> None:  # fmt: skip
-        """Enter an object that came from `place`. Views of one copy stay one, by way of `made`."""
-        for source, form in _current(place):
-            target = self._in_versions.setdefault(version, {}).setdefault(tag, [])
-            if not any(other.original is form.original for _, other in target):
-                copy = made.setdefault((source, version), Copy(cause or source.cause))
-                target.append((copy, form.seen_through(view)))
-                self._arrive(target, ticket, version, tag)
+    def _originate(self, ticket: int, version: int, key: int, cause: Cause) -> Place:
+        """Enter an object that is copied for the first time since it last changed."""
+        original = Original(cause)
+        place = [(original.home, original.whole)]
+        if version:
+            self._enter(ticket, version, key, *place[0])
+        else:
+            self.in_script[key] = place
+            original.whole.named[key], original.whole.heir = original.home, key
+        return place
 
-    def _arrive(self, place: Place, ticket: int, version: int, tag: int) -> None:
-        for copy, _ in place:
-            copy.version, copy.ticket = version, ticket
-        self._name_heirs(place, version, tag)
+    def _enter(self, ticket: int, version: int, tag: int, copy: Copy, form: Form) -> None:
+        holder = self._holders.get(version) or Holder(version, ticket)
+        self._holders[version] = holder
+        if not any(other.original is form.original for _, other in holder.places.get(tag, ())):
+            holder.add(tag, copy, form)
 
-    def _name_heirs(self, place: Place, version: int, tag: int) -> None:
-        if version in self._synced and (token := self._synced[version].get(tag)):
-            for _, form in _current(place):
-                form.heir = token
+    def _places(self, version: int) -> dict[int, Place]:
+        return self._holders[version].places if version in self._holders else {}
+
+    def _name_heirs(self, version: int) -> None:
+        if tokens := self._synced.get(version):
+            for tag, place in self._places(version).items():
+                for _, form in _current(place) if tag in tokens else ():
+                    form.heir = tokens[tag]
 
     def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int]) -> None:
         """`healed` has the tags for which the script's own objects stood in."""
         self._synced.pop(version, None)
-        places = self._in_versions.get(version, {})
+        places = self._places(version)
         for tag in places.keys() - healed:
-            self._use(places[tag], time)
-            for copy, form in _current(places[tag]) if tag in tokens else ():
-                self.in_script.setdefault(tokens[tag], []).append((copy, form))
-                form.named[tokens[tag]], form.heir = copy, tokens[tag]
+            for copy, form in places[tag]:
+                self._refuse_if_stale(copy, form)
+                if tag not in tokens:
+                    form.note_end(copy, time)
+                elif form.leaver is not copy:
+                    self.in_script.setdefault(tokens[tag], []).append((copy, form))
+                    form.named[tokens[tag]], form.heir = copy, tokens[tag]
 
     def _script_changed(self, since: float, token: int) -> None:
         self._change(self.in_script.get(token, []), since)
 
     def _gone(self, time: float, token: int) -> None:
         for copy, form in self.in_script.pop(token, ()):
-            form.note_use(copy, time)
+            form.note_end(copy, time)
             form.named.pop(token, None)
 
     def _merged(self, time: float, view: int, base: int) -> None:
@@ -314,32 +350,26 @@ class Copies:
 
     def _overwritten(self, time: float, version: int) -> None:
         """No worker looks at what a task does to a version that is one array."""
-        self._change(self._in_versions.get(version, {}).pop(WHOLE, []), time)
+        if place := self._places(version).get(WHOLE):
+            self._change(place, time)
+            self._holders[version].empty()
 
-    def _dropped(self, _: int, versions: Iterable[int]) -> None:
-        for version in versions if self._in_versions else ():
-            self._in_versions.pop(version, None)
-
-    def _use(self, place: Place, time: float) -> None:
-        for copy, form in place:
-            if form.changer is None or form.changer is copy:
-                form.note_use(copy, time)
-            else:
-                self._refuse(form, copy, form.changer)
+    def _dropped(self, time: float, versions: Iterable[int]) -> None:
+        for version in versions if self._holders else ():
+            if holder := self._holders.pop(version, None):
+                holder.empty()
 
     def _change(self, place: Place, since: float) -> None:
         for copy, form in _current(place):
-            if form.changer not in (None, copy):
-                self._refuse(form, copy, form.changer)
+            self._refuse_if_stale(copy, form)
             for other in form.original.overlapping(form):
-                if (rival := other.rival(copy, since)) is not None:
-                    self._refuse(form, copy, rival)
-                # If two copies have each changed a part of it, then none is right.
-                other.changer = copy if other.changer in (None, copy) else Copy(copy.cause)
+                if (rival := other.note_change(copy, since)) is not None:
+                    self.fault = self.fault or form.blame(copy, rival)
             form.leaver = copy
 
-    def _refuse(self, form: Form, copy: Copy, other: Copy) -> None:
-        self.fault = self.fault or (form.original.cause, other.cause, copy.cause)
+    def _refuse_if_stale(self, copy: Copy, form: Form) -> None:
+        if form.changer not in (None, copy):
+            self.fault = self.fault or form.blame(copy, form.changer)
 
 
 def _current(place: Place) -> Place:

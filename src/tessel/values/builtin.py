@@ -1,10 +1,21 @@
 """Tasks that the runtime itself submits."""
 
+import sys
 from typing import Any
 
+from tessel.values import bytecode
 from tessel.values.recorder import replay
 
 __all__ = ["identity", "replay"]
+
+# Stored jobs know replays by these numbers, which were once the digests of its bytecode.
+_REPLAY_DIGESTS = {
+    (3, 11): 0x7FD3B95961E165F4,
+    (3, 12): 0xE585CCB41657BDB5,
+    (3, 13): 0x2790C24F6CF706ED,
+    (3, 14): 0xB4F7E7075EECEF4E,
+}
+bytecode.pinned[replay.__code__] = _REPLAY_DIGESTS.get(sys.version_info[:2], 1)
 
 
 def identity(value: Any) -> Any:

@@ -20,6 +20,10 @@ _CLASS_TRIVIA = {"__firstlineno__", "__doc__"}
 _SHAPE_FLAGS = 0x2AC  # *args, **kwargs, and the kinds of generator.
 
 
+#: Digests for Tessel's own tasks, whose meaning stays the same when their code is edited.
+pinned: dict[CodeType, int] = {}
+
+
 class Summary(NamedTuple):
     """Facts about a code object and all the code inside it."""
 
@@ -50,7 +54,7 @@ def summarize(code: CodeType) -> Summary:
         used += re.findall(r"@(\w+)", " ".join(_strings(loaded)))
     functions = [constant for constant in inner if constant.co_name not in _COMPREHENSIONS]
     return Summary(
-        _digest(code, steps),
+        pinned.get(code) or _digest(code, steps),
         list(dict.fromkeys(used + [name for part in parts for name in part.globals])),
         frozenset(code.co_names).union(_strings(loaded), *(part.words for part in parts)),
         frozenset(_passed(steps)).union(*(part.passed for part in parts)),
