@@ -114,7 +114,7 @@ class Layout:
             self.couplings += tasks.waiting[task] > 1
         self._room -= tasks.arguments[task + 1] - tasks.arguments[task]
         if self._sizes:
-            self._room -= self._output_bytes(task)
+            self._room -= self._held_bytes(task, lane)
         return True
 
     def _choose(
@@ -145,8 +145,11 @@ class Layout:
         tasks = self._graph.tasks
         return self._sizes.get((tasks.kind[task], version - tasks.ticket[task]), 0)
 
-    def _output_bytes(self, task: int) -> int:
-        """An output that only one task can read is likely to stay in its worker's memory."""
-        references, read = self._graph.versions.references, self._graph.versions.last_edge
-        kept = [v for v in self._graph.outputs(task) if references[v] > bool(read[v])]
-        return sum([self._size(task, version) for version in kept])
+    def _held_bytes(self, task: int, lane: int) -> int:
+        """A version with just one reader counts only if that turns out to be in another lane."""
+        graph, versions = self._graph, self._graph.versions
+        references, read, producer = versions.references, versions.last_edge, versions.producer
+        held = [v for v in graph.outputs(task) if references[v] > bool(read[v])]
+        sole = [v for v in graph.inputs(task) if v > 0 and references[v] == 1]
+        held += [v for v in sole if self.placed.get(producer[v], (lane,))[0] != lane]
+        return sum([self._size(producer[version], version) for version in held])
