@@ -6,7 +6,7 @@ trip and two copies of its state for each link.
 
 **Options.**
 
-1. *Send successors ahead, and let nodes resolve dependencies.* Not built. Each task is still stored,
+1. *Send successors ahead, and let nodes resolve dependencies.* Not built (but see `crews.md`). Each task is still stored,
    reported and recorded by itself, and nodes need a graph, with squashing, of their own.
 2. *Units.* Chosen. The master hands one worker a chain, or a batch of ready tasks. Everything after
    that costs per unit, and an output that only the unit reads is never encoded.
@@ -50,3 +50,34 @@ an idle core. That gives 98.2% there, and changes no other row.
   resume ran done tasks again. Such a unit is now discarded, and the task runs alone.
 - Every outcome started its own round of syncs. Outcomes that nobody waits for now linger 10 ms:
   the stencil went from 24% to 30% of ideal, and the whole benchmark's CPU time fell by 17%.
+
+## Where the ensembles lost their last few percent
+
+Each worker's units were logged with their times.
+
+- **Punching holes.** Gaps of 10 to 60 ms came every 0.1 s, on all workers of a node at once. A hole in synced
+  pages takes ext4 250 µs, and the node punched them on its event loop. A thread does it now.
+- **Short units at the end.** A twentieth of the time left cut the last second into single tasks, about 100 units
+  a worker. A chain's unit may now also be a seventh of the *slack*: the time left, less the longest ready chain.
+  That halves the units. With uneven times there is no slack to count on.
+
+Together, `ensemble-50ms` went from 95.9 to 97.6% and `ensemble-5ms` from 88.7 to 92.0%; on a slower host, from
+96.0 to 97.2% and from 87.0 to 90.2%. The guess had been the start and the final sync, which cost about 1% in all.
+
+## `heavy-tail` has a ceiling
+
+Nothing tells the master that a step will take 2 s, and one that starts in the last second overhangs the rest.
+A model with no overhead at all, one task at a time, gives these shares of ideal:
+
+| Order | Seed 0 | Seed 1 | Seed 2 | Mean of 100 seeds |
+| --- | --- | --- | --- | --- |
+| Longest remaining chain first | 86.4 | 91.1 | 87.9 | 92.0 |
+| The same, with ties broken at random | 84.4 | 91.4 | 88.9 | 92.0 |
+| Program order, critical at 1/10 (as built) | 86.4 | 91.1 | 87.9 | 92.0 |
+| Critical at 1/4 | 87.8 | 89.9 | 87.4 | 91.1 |
+| Real processes, on a busy machine | 83.2 | 87.9 | 84.6 | |
+
+So no order tried reaches a median of 90% on seeds 0 to 2, even at no cost. The three points below the model are
+about 0.13 s at the start, while 200 inputs of 1 MB are mirrored and fetched, and 0.1 s of loading and checking
+one for each task. Guessing a task's time from its arguments would pass the test, whose tasks are told how long to
+sleep, and would help no real model.
