@@ -84,7 +84,8 @@ class Run(_Dialing):
     def __init__(self, world, program):
         self.job = job = world.heads.open(world.user)
         super().__init__(world, f"master-{world.user}-{job.epoch}")
-        self.program = world.programs[job.id, job.epoch] = program
+        self.program = program
+        world.runs[job.id, job.epoch] = program, world.checker
         self.finished, self.error = False, None
         self.dropped, self.synced = set(), set()
         self.reports, self._departures = [], job.departures

@@ -65,7 +65,7 @@ class NodeProcess(Process):
 class Workers:
     def __init__(self, process, session):
         self._process, self._session = process, session
-        self._program = process.world.programs[session.attach.job, session.attach.epoch]
+        self._program, self._checker = process.world.runs[session.attach.job, session.attach.epoch]
         self.running = {}
         self._fed = {}  # By unit.
 
@@ -140,7 +140,7 @@ class Workers:
                 return Returned(unit, Cause.CRASHED, "crashed")
             seconds.append(call.seconds)
             made = compute(call, read, self._program.salt(call, world.random))
-            world.checker.attempted(ticket, versions, read, made)
+            self._checker.attempted(ticket, versions, read, made)
             values.update(enumerate(made, ticket + 1))
             if call.prints or call.raises:
                 outputs.add(ticket, [b"report %d" % ticket])

@@ -38,7 +38,7 @@ class World:
         self.cores = self.random.choice([1, 2, 4])
         self.nodes_a_machine = self.random.choice([1, 2])
         self.tick_seconds = 0.1 if count < 100 else 1.0
-        self.listeners, self.programs, self.nodes = {}, {}, {}
+        self.listeners, self.runs, self.nodes = {}, {}, {}
         self.cuts, self.slow = Counter(), Counter()
         self.heads, self.checker = Heads(self), Checker(self)
         self.checkers, self.neighbour = [self.checker], None
