@@ -26,7 +26,7 @@ proves that repair ends.
 **Partitions are routing rules in private namespaces**, one for each member. A `blackhole` rule on the
 router drops packets silently and in one direction, with no firewall, and cannot touch the host.
 
-**The judge is tested.** It catches 21 doctored histories. Two bugs planted in a copy of the source
+**The judge is tested.** It catches 22 doctored histories. Two bugs planted in a copy of the source
 were caught on real processes too: a partner that acknowledges without storing, and a resume that
 forgets one task in 50.
 
@@ -42,8 +42,8 @@ forgets one task in 50.
 
 ## What it found
 
-No run gave a value, line or file whose truth differed from the oracle's. Bugs 5, 10, 12, 14 and 15
-ran done tasks again, so with random tasks a resume could show other values, or stop. Bug 16 took
+No run gave a value, line or file whose truth differed from the oracle's. Bugs 5, 10, 12, 14, 15, 18
+and 20 ran done tasks again, so with random tasks a resume could show other values, or stop. Bug 16 took
 finished files away.
 
 | | Fault | Cause | Fix |
@@ -59,12 +59,16 @@ finished files away.
 | 9 | The master crashes. | A renamed attribute. | 94b53ba |
 | 10 | About 1 resume in 20 runs done tasks again. | Reference counts, and so garbage, shaped a call's arguments. | 240bfcc, 2b1fa04; old garbage can still do it once collections pass their time budget |
 | 11 | After a power cut, a resume is refused. | The log lost the line of a file set aside a second time. | a06fd3e |
-| 12 | After a power cut, a `WriteDir` task and all after it run again. | The published folder and its log lines are not synced, so it is probably taken for the user's, and read. | Said to be fixed; **not confirmed** under real loss of power |
+| 12 | After a power cut, a `WriteDir` task and all after it run again. | The published folder and its log lines are not synced, so it is probably taken for the user's, and read. | Fixed by 1425837; confirmed on loop devices, not on real machines |
 | 13 | With only old disks left, a resumed job waits for ever, with nothing running. | Unknown; lineage was remaking lost outputs. Seen once, at 1d0e70a, by `test_the_only_disks_left_are_old`; 8 later tries did not repeat it. | 1fb3f2a |
 | 14 | After a power cut early in a resumed run, a `WriteDir` task and all after it run again. | The old journal was deleted before the new one's copy of its lines was synced. | 19290b0 |
 | 15 | The same for a task that made its output's parent folder, if the script's watcher dies too. | Only the watcher noted that folder's state. | 19290b0 |
-| 16 | A finished job's files become dangling links when an overtaken script wakes. | Setting a file aside was not fenced, and the journal that would put it back was gone. | c5c39e8 |
-| 17 | Tasks become done with no copy left, so a job of random tasks stops for good. | Probably: a paused master wakes and records work whose holders have gone meanwhile. No caretaker repairs what is not in the ledger. | **open** |
+| 16 | A finished job's files become dangling links when an overtaken script wakes. | Setting a file aside was not fenced, and the journal that would put it back was gone. | c5c39e8, c559716 |
+| 17 | Tasks become done with no copy left, so a job of random tasks stops for good. | Probably: a paused master wakes and records work whose holders have gone meanwhile. No caretaker repairs what is not in the ledger. | 2aead1f |
+| 18 | A resume in the same folder with another `TESSEL_HOME` runs a `WriteDir` task, and all after it, again. | Only the lost home's journal knew that the job had made the folder. | 4a7893b |
+| 19 | Such a resume is refused for ever. | An input that had been published once was a placeholder, which no receipt named. | 4a7893b |
+| 20 | A job with `Accumulate` that began on 1425837 does not resume from 619c9c8 on. | The code of Tessel's own `replay` is in its tasks' fingerprints. | Fixed by 5a418ef |
+| 21 | A job that fills small disks stops another job that stores almost nothing. | Not every write was held to the disk's limits. | e6d3617 |
 
 Bugs 6, 7, 11 and 12 showed only under real loss of power.
 
@@ -138,3 +142,62 @@ tests of small disks passed 15 times in 15.
 | A version's old place is forgotten when its task is recorded anew. | Slightly looser, and rightly. It acted in 14 cases over 2,000 seeds, each a task that was not done or a program that was edited. Seed 14816 no longer reaches it. |
 | A planted bug's complaint may come from any of 300 seeds. | Looser in form, but the named rule must still fire. Only one of the six bugs needs it, and that draws its complaint in 43 seeds of 60. The rarest draws it in 4 of 300. |
 | `all_disks_old` | No rule is looser, but 24 seeds of 300 now destroy data, not 6, and those may run done tasks again. Its 40 seeds passed with bug 13's fix taken out. Of 1,000, only 440 failed, and it is now in the test. |
+
+## The third check
+
+Again no virtual machines could be had, so **no round on real machines has been clean, and none has run
+since 1d0e70a**. Power cuts were instead made on one machine, with real file systems.
+
+**How.** Each member and each job has an ext4 or XFS image on a loop device. A cut kills the machine's
+processes and shuts the file system down, so the kernel's own page cache and log replay decide what is
+lost. Some files are written back first, at random, and ext4 is mounted with `noauto_da_alloc`, so that a
+rename saves no data. It does not tear blocks, and all machines share one kernel and clock.
+
+**It finds what real machines found.** At 1d0e70a, 60 cuts of scripts' machines broke 8 jobs of 16, all
+with bug 12's symptom. Round 4 had broken 3 of 65 on that commit. With the nodes' `fdatasync` taken out,
+6 cuts of everything broke 4 jobs of 4.
+
+**The gap in the earlier checks** was that a new home always came with a new folder. A shared folder with
+a lost home, which is the usual case on a cluster, showed bugs 18 and 19 within 90 s. Also new: `cancel`,
+SIGTERM, slow nodes, a return to an earlier home, rings of coupled tasks, and a cut after each job's end.
+
+Every run is listed. The long ones had `--gap 0.3 --lanes 4`, on a machine with a load of 40 to 110 on
+32 cores. A seed draws other faults than before, as there are more kinds, but for seed 42's run.
+
+| Commit | Heads | Seed | File system | Kinds of fault | Faults (cuts) | Jobs | Attempts | Broken jobs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1425837 | etcd | 101 | ext4 | cuts, kills, moves | 40 (27) | 6 | 9,429 | 0 |
+| 1425837 | SQLite | 102 | XFS | cuts, kills | 40 (31) | 6 | 9,245 | 0 |
+| debaa06 | SQLite | 42 | | the second check's | 260 | 27 | 41,591 | 0 |
+| debaa06 | SQLite | 105 | ext4 | mostly scripts' | 100 (25) | 15 | 21,382 | 6: bug 18; 2: bug 19 |
+| aecd937 | etcd | 51 | | all; stopped once the fix came | 399 | 88 | 127,045 | 5: bug 18; 1: bug 19; 3 left unfinished |
+| cfc731d | etcd | 52 | XFS | all that keep the home | 300 (48) | 42 | 64,338 | 0 |
+| e1addfd | SQLite | 105 | ext4 | scripts' | 200 (59) | 22 | 34,432 | 0 |
+| e1addfd | etcd | 53 | | all | 500 | 96 | 150,482 | 0 |
+| dd67f0a | etcd | 54 | ext4 | all | 500 (80) | 84 | 130,132 | 0 |
+| 540fe15 | SQLite | 55 | ext4 | all | 300 (44) | 8 | 26,118 | 0 |
+| 50569be | SQLite | 56 | | all, with `--rings` | 250 | 22 | 149,490 | 0 |
+| 459d0b0 | etcd | 57 | XFS | all | 500 (73) | 84 | 135,226 | 0 |
+| 9c272e4 | SQLite | 58 | ext4 | mostly disks' | 60 (13) | 8 | 12,188 | 0 |
+
+The runs of seeds 55 and 56 had one line added to count crews. Crews were given 3,446 tasks in
+the first, which is why `--rings` was added, and 52,087 in the second.
+
+`laptop.py` ran 15 seeds on each file system at 0f6edab, 150 cuts in all, with none broken. The mode for
+other machines was rehearsed in seven namespaces, with kills for cuts, at dd3c206 and db050b7: 29 jobs,
+none broken.
+
+Bug 20 came from killing four embedded jobs on 1425837 and resuming them on a later commit. All four
+resumed at 01e6c73, dd67f0a and 5a418ef, and none at 619c9c8 or 5f53d42. No test in the suite caught it.
+
+**Changed tests** were checked for lost strictness.
+
+| Change | Finding |
+| --- | --- |
+| The simulator counts a copy as believed only until its loss is noticed. | Stricter: the new rule implies the old. |
+| "Done before its input" is judged after each batch, not each unit. | Looser only inside a batch, which counts whole or not at all. |
+| `test_neighbours.py` runs the small job while the large one still presses. | Different, and not as strict: it can pass before the reserve is used up. Both forms are now kept. |
+
+At 2357a75 that form failed 7 runs of 10, and the earlier form its only run: bug 21. At 9c272e4 the earlier
+form passed 10 of 10, and the other 9. The tenth failed in its set-up, which tests twice a condition that
+can turn false again.
