@@ -48,8 +48,9 @@ A module that sets a pandas option or opens a log changes state that no scan of 
 
 None of the others was built. Log handlers cannot travel, since each worker would open the file for
 itself. So records go the other way, among what the task prints, and the script's own records wait in
-the same queue. Closing a handler has to wait there too: `logging.shutdown` holds the handler's lock,
-so waiting for tasks inside it would deadlock.
+the same queue. Closing a handler has to wait there too, or a log for each member would make a run
+serial. At first the thread that replays records also closed handlers, and `basicConfig(force=True)`
+in a loop hung: it holds logging's lock while it opens a file, which waited for that thread.
 
 ## Caches
 

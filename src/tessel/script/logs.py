@@ -26,9 +26,11 @@ _MEMORIES = (list, collections.deque, io.StringIO)
 class Logs:
     def __init__(self, output: Output) -> None:
         self._output = output
+        self._finished: collections.deque[logging.Handler] = collections.deque()  # To be closed.
         self._stems: set[str] = set()
         self._folders: set[str] = set()
         logs.on_handler = self._adopt
+        output.on_close = self._close_finished
         output.listeners["log"] = self._take_record
 
     def _take_record(self, name: str, number: int, fields: dict[str, Any]) -> None:
@@ -38,7 +40,8 @@ class Logs:
 
     def _handle(self, handler: logging.Handler, record: logging.LogRecord) -> None:
         if not self._output.is_muted:
-            type(handler).handle(handler, record)
+            with hooks.unwatched:
+                type(handler).handle(handler, record)
 
     def _adopt(self, handler: logging.Handler) -> None:
         in_turn = self._output.in_turn
@@ -47,14 +50,16 @@ class Logs:
         has_memory = any(isinstance(value, _MEMORIES) for value in held)
 
         def handle(record: logging.LogRecord) -> bool:
-            if has_memory:
+            if has_memory and not hooks.unwatched.depth:
                 self._output.drain_past_failure()
             in_turn(
                 functools.partial(self._handle, handler, record if has_memory else _frozen(record))
             )
             return True
 
-        vars(handler).update(handle=handle, close=functools.partial(in_turn, handler.close))
+        vars(handler).update(handle=handle, close=functools.partial(self._close, handler))
+        # With two locks, `logging.shutdown` would take them in one order and a replay in the other.
+        handler.lock = self._output.lock
         if isinstance(handler, logging.FileHandler):
             if not self._folders:
                 self._listen()
@@ -63,6 +68,21 @@ class Logs:
             self._folders.add(os.path.dirname(path))
         else:  # It may print, to whatever `sys.stdout` is when its turn comes.
             value_hooks.before_redirect = self._output.drain
+
+    def _close(self, handler: logging.Handler) -> None:
+        """Closing takes a lock that the script may hold while it waits, so no replay does it."""
+
+        def finish() -> None:
+            handler.flush()
+            self._finished.append(handler)
+
+        self._output.in_turn(finish)
+        self._close_finished()
+
+    def _close_finished(self) -> None:
+        while self._finished and not self._output.is_replaying():
+            finished = self._finished.popleft()
+            type(finished).close(finished)
 
     def _listen(self) -> None:
         hooks.listen(dict.fromkeys(_LOOKS, lambda event: self._before_look(event[0], ())))

@@ -53,12 +53,13 @@ class Output:
         #: By the name of an event. Listeners are part of the output, and notices only hear of it.
         self.listeners: dict[str, Callable[..., None]] = {}
         self.notices: dict[str, Callable[..., None]] = {}
+        self.on_close: Callable[[], None] = lambda: None
         self.is_muted = False  #: While it is, output is dropped.
         self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
         self.site = 0  #: Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
         self._link = link
-        self._lock = threading.RLock()
+        self.lock = threading.RLock()
         self._base = sys.__stdout__
         self._spool = self._real = -1
         self._diverted = False
@@ -96,7 +97,7 @@ class Output:
         if not self.is_replaying() and self._spool >= 0 and os.getpid() == self._process:
             if self._diverted and sys.stdout is self._base:
                 self.before_call()
-            with self._lock:
+            with self.lock:
                 self._advance()
                 if not self._is_due():
                     self._queue.append((self._link.next_ticket, action))
@@ -123,7 +124,7 @@ class Output:
 
         What follows a failure waits for `release`.
         """
-        with self._lock:
+        with self.lock:
             self._printed += printed
             self._failed += failed
             self._settled = settled
@@ -131,21 +132,21 @@ class Output:
 
     def release(self, ticket: int) -> None:
         """The script has survived this task's failure."""
-        with self._lock:
+        with self.lock:
             self._released.add(ticket)
             self._advance()
 
     def note_raise(self, ticket: int) -> None:
         """A task's failure is being raised. What handlers print is shown even if it is fatal."""
         self._flush()
-        with self._lock:
+        with self.lock:
             if ticket == self._held():
                 self._raised = ticket, os.lseek(self._spool, 0, 2)
                 self._queue.append((self._link.next_ticket, _raise_mark))
 
     def release_all(self) -> None:
         """The script goes on after every failure so far."""
-        with self._lock:
+        with self.lock:
             self._released.update(self._failed)
             self._advance()
 
@@ -157,7 +158,7 @@ class Output:
         """Show all that can be shown, and give descriptor 1 back if no task is unfinished."""
         if self._diverted and self._idle() and not self.is_replaying():
             self._flush()
-            with self._lock:
+            with self.lock:
                 self._give_back()
                 self._advance()
                 if self._copied > _CHUNK_BYTES:
@@ -179,7 +180,7 @@ class Output:
         self.drain()
 
     def write_in_turn(self, stream: Any, text: str) -> None:
-        with self._lock:
+        with self.lock:
             if self._is_due() or self.is_replaying() or stream is not self._stream:
                 stream.write("" if self.is_muted and stream is self._stream else text)
                 return
@@ -193,7 +194,7 @@ class Output:
         hooks.stop_listening(self._handlers)
         if self._spool >= 0:
             self._flush()
-        with self._lock:
+        with self.lock:
             self._advance()
             items, due = [item for _, item in self._queue], bytearray()
             if self._held() is None:  # A log should not lose the script's lines to an interrupt.
@@ -208,6 +209,7 @@ class Output:
             self._write(due)
             self._give_back()
             self._closed = True
+        self.on_close()
         redirect.unguard(self._stream)
         if type(sys.stdout) is Redirect:
             sys.stdout = sys.stdout._stream
@@ -237,7 +239,7 @@ class Output:
         if stream is not self._stream:
             self.drain()
             self._flush()
-            with self._lock:
+            with self.lock:
                 self._advance()
                 redirect.unguard(self._stream)
                 self._stream = stream
@@ -250,7 +252,7 @@ class Output:
 
     def _divert(self) -> None:
         self._flush()
-        with self._lock:
+        with self.lock:
             if not self._is_spool(1):
                 os.dup2(1, self._real, inheritable=False)
                 os.dup2(self._spool, 1)
@@ -286,12 +288,12 @@ class Output:
         """Show what the script prints after its last task has settled."""
         while not self._closed:
             time.sleep(_POLL_SECONDS)
-            with self._lock:
+            with self.lock:
                 self._advance()
 
     def _held(self) -> int | None:
         """Return the first failure that the script has not survived."""
-        with self._lock:
+        with self.lock:
             while self._failed and self._failed[0] in self._released:
                 self._released.remove(self._failed.popleft())
             return self._failed[0] if self._failed else None
