@@ -63,13 +63,31 @@ What tasks fill is reported, so that "loading" is printed once and not once for 
 that disagree are an error only if a global that the function reads differs too: a cached temporary
 folder or `np.empty` buffer differs between workers in a correct script.
 
+## Classes that a loop makes
+
+A task with inputs reached every class that any version could hold, so each new class made it scan
+and send all the older ones again. A loop that defines a dataclass for each member, with five calls
+for each, took 1.5 s of the script's CPU for 50 members and 3.8 s for 100.
+
+| Option | Verdict |
+| --- | --- |
+| Drop a class from a task's roots after eight more have come | Used at first. It did nothing for tasks with inputs |
+| Scan, send and load only what is new | Not built. Every call would still guard every class, and workers would need to extend a loaded program |
+| **Track the classes that each version may hold** (`values/holdings.py`) | Chosen: 1.1, 2.2, 4.1 and 8.3 s for 50, 100, 200 and 400 members |
+
+Tracking starts only after one task has been widened 16 times, since a tracked call is encoded twice.
+Each set of classes gets a program of its own. With one shared program, a call's outputs would be
+taken to hold the classes of earlier calls too, and the sets would grow along a pipeline. A version
+holds all that its task reached, and not only the classes in its arguments: a method may make an
+instance of a class whose global name the loop has since given to another.
+
 ## Not solved
 
 A cache whose keys are objects that compare by identity, as a method's `self`, starts empty in a task.
 Sending those would tie each call to every other member of an ensemble.
 
-Each new class makes the tasks with inputs scan again, so the cost grows with the square of the
-number of classes. A loop that defines 200 dataclasses and passes them with futures takes 8.9 s.
+Classes that a loop makes still cost the square of their number if one version gathers them all, or
+if each is given to `put`.
 
 An object that passes through a result is a copy, so `is`, and `==` without an `__eq__`, can tell it
 from the global that it was. A test that names the global directly is refused; others are not seen.

@@ -144,7 +144,7 @@ def ignore_machines(patch):
 
 
 def skip_whatever_the_inputs(patch):
-    patch.setattr(Resume, "_read_the_same", lambda *_: True)
+    patch.setattr(Resume, "_last_decided", lambda *_: 0)
 
 
 @pytest.mark.parametrize(

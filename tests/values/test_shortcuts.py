@@ -1,73 +1,70 @@
-"""The quick forms of encoding and of guarding agree with the general ones."""
+"""The compiled helpers agree with what they stand in for."""
 
 import marshal
+import sys
+import threading
 
 import pytest
+from hypothesis import given
+from hypothesis import strategies as st
 
 from tessel.values import codec
-from tessel.values.calls import Packer
+from tessel.values._guard import Guard
 from tessel.values.catalog import catalog
-from tessel.values.flat import FlatCalls
-from tessel.values.guard import make_guard
-from tessel.values.marks import Ref, Slot
+from tessel.values.errors import CannotTravel
+from tessel.values.places import make_guard
 
-SETTINGS = {"albedo": 0.3}
-SHARED = [1, 2]
-
-
-class Pending:
-    def __init__(self, version):
-        self.version = version
-
-
-class Link:
-    drop = define = put = lambda *_: 0
-
-    def submit(self, *call):
-        self.last = call
-        return 1
-
-
-def step(*args, **kwargs):
-    return args, kwargs
-
-
-def step_with_global(*args, **kwargs):
-    return SETTINGS
-
-
-def refer(value):
-    return Ref(value.version) if type(value) is Pending else None
-
-
-@pytest.mark.parametrize("function", [step, step_with_global])
-@pytest.mark.parametrize(
-    ("args", "kwargs", "paths", "written", "is_flat"),
-    [
-        ((Pending(5), 1.5), {}, [], 0, True),
-        ((Pending(7), Pending(5), Pending(7), Pending(5)), {}, [], 1, True),
-        (({"a": 1}, "in", [None]), {"state": Pending(5), "out": "o"}, [1, "out"], "state", True),
-        ((1,), {"scale": 2, "by": Pending(9)}, [], None, True),
-        ((SHARED, SHARED), {}, [], None, False),
-        (([[1]],), {}, [], None, False),
-        (({"a": Pending(3)},), {}, [], None, False),
-        (("x" * 5000, []), {}, [], None, False),
-    ],
+ATOMS = st.one_of(
+    *(st.none(), st.booleans(), st.floats(), st.complex_numbers(), st.binary()),
+    *(st.integers(), st.sampled_from([2**31 - 1, 2**31, -(2**31), -(2**31) - 1, "\ud800"])),
+    *(st.text(), st.text("ab"), st.integers(2030, 2050).map("x".__mul__)),
 )
-def test_flat_calls_have_the_general_bytes(function, args, kwargs, paths, written, is_flat):
-    link = Link()
-    task = Packer(link, refer, lambda *_: None).task(function)
-    given = dict(enumerate(args)) | kwargs
-    marked = given | {key: Slot(index) for index, key in enumerate(paths)}
-    files = (b"description", [11], 1) if paths else None
-    version = 0 if written is None else given[written].version
-    positional = [marked[at] for at in range(len(args))]
-    keywords = {name: marked[name] for name in kwargs}
-    task.submit(3, positional, keywords, [version] if version else [], files)
-    general, link.last = link.last, None
-    flat = FlatCalls(task, list(given), paths, written)
-    assert flat.submit(3, args, kwargs, version, files) == is_flat
-    assert link.last == (general if is_flat else None)
+TREES = st.recursive(
+    ATOMS,
+    lambda inner: st.lists(inner) | st.lists(inner).map(tuple) | st.dictionaries(ATOMS, inner),
+)
+
+
+@given(TREES)
+def test_trees_have_marshals_bytes(tree):
+    assert codec.dumps(tree) == marshal.dumps(tree, 2)
+
+
+def test_a_deep_value_is_refused_whatever_the_recursion_limit():
+    chain, errors, limit = [], [], sys.getrecursionlimit()
+    for _ in range(100_000):
+        chain = [chain]
+
+    def encode():
+        try:
+            codec.encode([chain])
+        except CannotTravel as error:
+            errors.append(str(error))
+
+    sys.setrecursionlimit(10**6)
+    try:
+        thread = threading.Thread(target=encode)
+        thread.start()
+        thread.join()
+    finally:
+        sys.setrecursionlimit(limit)
+    assert "nested too deeply" in errors[0]
+
+
+def test_a_guard_holds_again_when_a_change_is_undone():
+    table, one, other = {"a": 1.0, "b": None}, bytearray(64), bytearray(64)
+    guard = Guard()
+    guard.keep_size(table)
+    for key in "abc":
+        guard.keep_entry(table, key)
+    guard.expect_memory(memoryview(one), other)
+    for holder, key, value in (table, "a", 1), (table, "b", 0), (one, 63, 1):
+        assert guard()
+        old, holder[key] = holder[key], value
+        assert not guard()
+        holder[key] = old
+    table["c"] = table.pop("b")
+    assert not guard()
 
 
 CHANGES = [

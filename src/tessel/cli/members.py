@@ -12,16 +12,16 @@ import os
 import resource
 import socket
 import sys
+from importlib import import_module
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tessel.head.main import run_head
-from tessel.launch import processes
+from tessel.launch import processes, templates
 from tessel.launch.network import own_address
 from tessel.launch.resources import share, usable_cores, usable_memory
 from tessel.launch.supervisor import fork, run_step, supervise
-from tessel.node.main import run_node
+from tessel.values import origin
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 
 
@@ -51,8 +51,12 @@ def serve(
         raise ClusterError(f"cannot make the data folder {data_dir}: {error.strerror}") from None
     plan = replace(plan, host=plan.host or own_address(_other_hosts(settings)))
     if isinstance(plan, HeadPlan):
+        from tessel.head.main import run_head
+
         run_head(cluster, plan, data_dir)
         return
+    from tessel.node.main import run_node
+
     sharers = [node.name for node in settings.nodes if node.machine == plan.machine]
     run_node(
         cluster,
@@ -88,6 +92,13 @@ def _serve_planned(cluster: Cluster, name: str) -> None:
         sys.exit(str(error))
 
 
+def _serve_one_job(cluster: Cluster, name: str) -> None:
+    """A script is waiting, so each member does its own imports, beside those of its workers."""
+    if isinstance(cluster.settings().members[name], NodePlan):
+        templates.start_spare(origin.for_workers())
+    _serve_planned(cluster, name)
+
+
 def _detach(cluster: Cluster, name: str) -> None:
     os.setsid()
     _serve_planned(cluster, name)
@@ -96,12 +107,16 @@ def _detach(cluster: Cluster, name: str) -> None:
 def main(action: str, directory: str, *words: str) -> None:
     cluster = Cluster(Path(directory))
     plans, run = cluster.settings().members, functools.partial(_serve_planned, cluster)
+    if action in ("start", "step"):  # Once, for all the members that are forked.
+        import_module("tessel.head.main"), import_module("tessel.node.main")
     if action == "start":
         for name in words:
             if not processes.is_running(cluster, name):
                 fork(functools.partial(_detach, cluster, name))
     elif action == "supervise":
-        supervise(cluster, list(plans), run, owner=int(words[0]))
+        supervise(
+            cluster, list(plans), functools.partial(_serve_one_job, cluster), owner=int(words[0])
+        )
     elif action == "step":
         here = os.environ["SLURMD_NODENAME"]
         run_step(cluster, [name for name in plans if plans[name].machine == here], run)

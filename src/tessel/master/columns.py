@@ -10,13 +10,15 @@ import os
 import struct
 import tempfile
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import Any, ClassVar
+
+from tessel.master._columns import Column, gather, spans, write
+
+__all__ = ["Column", "Table", "fill", "gather", "runs", "spans", "write"]
 
 _FIRST_ROWS = 4096
 _MAX_STEP_ROWS = 2**21
-
-Column = memoryview
 
 
 class Table:
@@ -44,21 +46,12 @@ class Table:
             os.posix_fallocate(descriptor, 0, size)
             self.maps[name] = mmap.mmap(descriptor, size)
             self.maps[name].madvise(mmap.MADV_RANDOM)
-            setattr(self, name, memoryview(self.maps[name]).cast(code))
+            setattr(self, name, Column(self.maps[name], code))
         self._rows = rows
 
     def evict(self) -> None:
         for mapped in self.maps.values():
             mapped.madvise(mmap.MADV_DONTNEED)
-
-
-def gather(column: Column, rows: Sequence[int], shift: int = 0) -> list[int]:
-    """Return the cells of rising rows, or of the rows `shift` after them."""
-    if len(rows) == 1:
-        return [column[rows[0] + shift]]
-    if rows and rows[-1] - rows[0] == len(rows) - 1:
-        return column[rows[0] + shift : rows[-1] + shift + 1].tolist()
-    return [column[row + shift] for row in rows]
 
 
 def fill(column: Column, rows: Sequence[int], value: int) -> None:
@@ -68,11 +61,6 @@ def fill(column: Column, rows: Sequence[int], value: int) -> None:
     else:
         for row in rows:
             column[row] = value
-
-
-def write(column: Column, first: int, values: Iterable[int]) -> None:
-    cells = array(column.format, values)
-    column[first : first + len(cells)] = cells
 
 
 def runs(rows: list[int]) -> list[range]:

@@ -13,7 +13,7 @@ import operator
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from itertools import accumulate, chain, repeat
+from itertools import accumulate, chain, compress, repeat
 
 import msgspec
 import xxhash
@@ -29,7 +29,16 @@ _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 _encode = msgspec.msgpack.Encoder().encode
 
 Submission = tuple[int, int, bytes, list[int], int]
-Skips = Callable[[int, list[int]], bool]
+#: Whether a call with its inputs is done, or else one answer for all.
+Skips = Callable[[int, list[int]], bool] | bool
+
+
+def owners_of(rows: Sequence[int], tickets: list[int]) -> list[int]:
+    """Return the producer of each version of a run of tasks, given the ticket after it too."""
+    counts = list(map(operator.sub, tickets[1:], tickets))
+    if len(set(counts)) == 1:
+        return list(chain.from_iterable(zip(*[rows] * counts[0], strict=True)))
+    return list(chain.from_iterable(map(repeat, rows, counts)))
 
 
 class Graph:
@@ -59,9 +68,9 @@ class Graph:
         self.on_gone: Callable[[int], None] = lambda version: None
         #: Called when a skipped task read a version that has been remade since.
         self.on_unproven: Callable[[int], None] = lambda task: None
-        #: While an earlier run's records go on: given a batch's rows and fingerprints before they
-        #: replace those records, it returns a test of whether a call with its inputs is done.
-        self.recorded: Callable[[range, list[int]], Skips | None] | None = None
+        #: While an earlier run's records go on, it says which calls of a batch are done. It gets
+        #: their rows, fingerprints, producers and inputs, before those replace the records.
+        self.recorded: Callable[[range, list[int], list[int], list[int]], Skips] | None = None
 
     @property
     def next_ticket(self) -> int:
@@ -72,8 +81,8 @@ class Graph:
         self.unfinished.append(0)
 
     def inputs(self, task: int) -> list[int]:
-        edges = self.tasks.edges
-        return self.edges.version[edges[task] : edges[task + 1]].tolist()
+        inputs: list[int] = self.edges.version.span(self.tasks.edges, task)
+        return inputs
 
     def outputs(self, task: int) -> range:
         return range(self.tasks.ticket[task] + 1, self.tasks.ticket[task + 1])
@@ -103,37 +112,33 @@ class Graph:
             return
         rows = range(self.count, self.count + len(calls))
         kinds, sites, arguments, inputs, outputs = zip(*calls, strict=True)
-        tickets = self._describe(kinds, sites, arguments, inputs, outputs)
+        read = list(chain.from_iterable(inputs))
+        tickets = self._describe(kinds, sites, arguments, inputs, read, outputs)
         # A blob's number can vary with garbage collection, so its content stands for it.
-        named = self.blobs.name(inputs) if min(chain(*inputs), default=0) < 0 else inputs
+        named = self.blobs.name(inputs) if min(read, default=0) < 0 else inputs
         meanings = map(_encode, zip(arguments, named, tickets, outputs, strict=False))
-        digests = [self.kinds[kind].digest for kind in kinds]
+        counts = Counter(kinds)
+        digests = map({kind: self.kinds[kind].digest for kind in counts}.__getitem__, kinds)
         fingerprints = list(map(xxhash.xxh3_64_intdigest, meanings, digests))
-        done = self.recorded(rows, fingerprints) if self.recorded else None
+        owners = owners_of(rows, tickets)
+        done = self.recorded(rows, fingerprints, owners, read) if self.recorded else False
         write(self.tasks.fingerprint, rows.start, fingerprints)
-        self.assign_versions(rows, tickets)
+        write(self.versions.producer, tickets[0], owners)
         fill(self.versions.references, range(tickets[0], tickets[-1]), 1)
         self.count = rows.stop
-        for kind, count in Counter(kinds).items():
+        for kind, count in counts.items():
             self.unfinished[kind] += count
-        if done is None and not any(inputs):
+        if done is True:
+            self._skip(rows, inputs)
+        elif done:
+            for task, own in zip(rows, inputs, strict=True):
+                enter = self._skip if done(task, own) else self._await_inputs
+                enter(range(task, task + 1), [own])
+        elif read:
+            self._await_inputs(rows, inputs)
+        else:
             fill(self.tasks.state, rows, READY)
             self.ready_count += len(rows)
-            return
-        skipped = []
-        for task, read in zip(rows, inputs, strict=True):
-            if done and done(task, read):
-                self._skip(task, read)
-                skipped.append(task)
-            else:
-                self._await_inputs(task, read)
-        self.skipped += len(skipped)
-        self.leave_window(skipped)
-
-    def assign_versions(self, rows: Sequence[int], tickets: list[int]) -> None:
-        """Make each of a run of tasks the producer of the versions up to the next ticket."""
-        owners = map(repeat, rows, map(operator.sub, tickets[1:], tickets))
-        write(self.versions.producer, tickets[0], chain.from_iterable(owners))
 
     def wake_readers(self, version: int) -> None:
         """A version has become available."""
@@ -176,17 +181,14 @@ class Graph:
             if version < 0:
                 self.blobs.release(version)
                 continue
-            references[version] -= 1
-            if not references[version] and extent[version]:
+            references[version] = left = references[version] - 1
+            if not left and extent[version]:
                 self.extents.release(extent[version])
                 extent[version] = 0
 
     def finish(self, finished: list[int]) -> None:
         """The ledger has these tasks, which are in program order."""
-        fill(self.tasks.state, finished, DONE)
-        kinds = gather(self.tasks.kind, finished)
-        for kind in set(kinds):
-            self.unfinished[kind] -= kinds.count(kind)
+        self._set_done(finished)
         for run in runs(finished):
             edges = self.tasks.edges
             self.release(self.edges.version[edges[run.start] : edges[run.stop]].tolist())
@@ -232,6 +234,7 @@ class Graph:
         sites: Sequence[int],
         arguments: Sequence[bytes],
         inputs: Sequence[list[int]],
+        read: list[int],
         outputs: Sequence[int],
     ) -> list[int]:
         """Write down what the next calls are. Return their tickets, and the one after."""
@@ -244,7 +247,7 @@ class Graph:
         self.edges.reserve(edges[-1])
         self.arguments.reserve(positions[-1])
         self.arguments.data[positions[0] : positions[-1]] = b"".join(arguments)
-        write(self.edges.version, edges[0], chain.from_iterable(inputs))
+        write(self.edges.version, edges[0], read)
         write(tasks.kind, first, kinds)
         write(tasks.site, first, sites)
         write(tasks.ticket, first, tickets)
@@ -252,67 +255,87 @@ class Graph:
         write(tasks.edges, first, edges)
         return tickets
 
-    def _skip(self, task: int, inputs: list[int]) -> None:
-        for edge, version in enumerate(inputs, self.tasks.edges[task]):
-            if version > 0:
-                self._link(edge, task, version)
-        self.tasks.state[task] = DONE
-        self.unfinished[self.tasks.kind[task]] -= 1
-        if self.versions.size[self.tasks.ticket[task]]:
+    def _skip(self, rows: range, inputs: Sequence[list[int]]) -> None:
+        tasks, edge = self.tasks, self.tasks.edges[rows.start]
+        readers, previous, last_edge = self.edges.task, self.edges.previous, self.versions.last_edge
+        for task, own in zip(rows, inputs, strict=True):
+            for version in own:
+                if version > 0:
+                    readers[edge], previous[edge] = task, last_edge[version]
+                    last_edge[version] = edge
+                edge += 1
+        self._set_done(rows)
+        self.skipped += len(rows)
+        self.released += self.cost(rows.start, rows.stop)
+        for task in compress(rows, gather(self.versions.size, gather(tasks.ticket, rows))):
             heapq.heappush(self.reporting, task)
-        if self.remade and any(self.remade.get(v, 0) > self.tasks.epoch[task] for v in inputs):
-            self.on_unproven(task)
+        for task, own in zip(rows, inputs, strict=True) if self.remade else ():
+            if any(self.remade.get(version, 0) > tasks.epoch[task] for version in own):
+                self.on_unproven(task)
 
-    def _link(self, edge: int, task: int, version: int) -> None:
-        edges, last_edge = self.edges, self.versions.last_edge
-        edges.task[edge], edges.previous[edge] = task, last_edge[version]
-        last_edge[version] = edge
+    def _set_done(self, rows: Sequence[int]) -> None:
+        fill(self.tasks.state, rows, DONE)
+        kinds = gather(self.tasks.kind, rows)
+        for kind in set(kinds):
+            self.unfinished[kind] -= kinds.count(kind)
 
-    def _await_inputs(self, task: int, inputs: list[int]) -> None:
-        tasks, versions = self.tasks, self.versions
-        state, depth = tasks.state, tasks.depth
-        missing = parent = 0
-        gone = []
-        for edge, version in enumerate(inputs, tasks.edges[task]):
-            if version < 0:
-                self.blobs.acquire(version)
-                continue
-            self._link(edge, task, version)
-            versions.references[version] += 1
-            producer = versions.producer[version]
-            if state[producer] == FAILED:
-                self._taint(task, tasks.cause[producer])
-            elif not versions.extent[version]:
-                missing += 1
-                if state[producer] == DONE:
-                    gone.append(version)
-                elif not parent or depth[producer] > depth[parent]:
-                    parent = producer
-        if missing:
-            tasks.waiting[task] = missing
-        elif tasks.cause[task]:
-            self.fail(task)
-        else:
-            state[task] = READY
-            self.ready_count += 1
-        if parent:
-            self._extend_strand(parent, task)
-        for version in gone:
-            self.on_gone(version)
+    def _await_inputs(self, rows: range, inputs: Sequence[list[int]]) -> None:
+        """Give new tasks their edges and states. Every call pays for this loop, so it is flat."""
+        tasks, versions, edge = self.tasks, self.versions, self.tasks.edges[rows.start]
+        readers, previous, last_edge = self.edges.task, self.edges.previous, versions.last_edge
+        references, producers, extent = versions.references, versions.producer, versions.extent
+        state, depth, waiting = tasks.state, tasks.depth, tasks.waiting
+        extend_strand, gone = self._strand_extender(), []
+        for task, own in zip(rows, inputs, strict=True):
+            missing = parent = 0
+            for version in own:
+                if version < 0:
+                    self.blobs.acquire(version)
+                else:
+                    readers[edge], previous[edge] = task, last_edge[version]
+                    last_edge[version] = edge
+                    references[version] += 1
+                    its_state = state[producer := producers[version]]
+                    if its_state == FAILED:
+                        self._taint(task, tasks.cause[producer])
+                    elif not extent[version]:
+                        missing += 1
+                        if its_state == DONE:
+                            gone.append(version)
+                        elif not parent or depth[producer] > depth[parent]:
+                            parent = producer
+                edge += 1
+            if missing:
+                waiting[task] = missing
+            elif tasks.cause[task]:
+                self.fail(task)
+            else:
+                state[task] = READY
+                self.ready_count += 1
+            if parent:
+                extend_strand(parent, task)
+            while gone:
+                self.on_gone(gone.pop(0))
 
-    def _extend_strand(self, parent: int, task: int) -> None:
+    def _strand_extender(self) -> Callable[[int, int], None]:
         tasks = self.tasks
-        kind, sibling = tasks.kind, tasks.successor[parent]
-        if sibling and kind[sibling] == kind[task]:
-            return  # A fan-out: the task starts a strand of its own.
-        if not sibling or kind[task] == kind[parent]:
-            tasks.successor[parent] = task
-        strand = tasks.strand[task] = tasks.strand[parent] or parent
-        depth = tasks.depth[task] = tasks.depth[parent] + 1
-        if depth > tasks.reach[strand]:
-            tasks.reach[strand] = depth
-        if tasks.state[parent] == READY:
-            self.on_chained(parent)
+        kind, successor, state = tasks.kind, tasks.successor, tasks.state
+        strands, depths, reach = tasks.strand, tasks.depth, tasks.reach
+
+        def extend(parent: int, task: int) -> None:
+            sibling = successor[parent]
+            if sibling and kind[sibling] == kind[task]:
+                return  # A fan-out: the task starts a strand of its own.
+            if not sibling or kind[task] == kind[parent]:
+                successor[parent] = task
+            strand = strands[task] = strands[parent] or parent
+            depth = depths[task] = depths[parent] + 1
+            if depth > reach[strand]:
+                reach[strand] = depth
+            if state[parent] == READY:
+                self.on_chained(parent)
+
+        return extend
 
     def _taint(self, task: int, cause: int) -> None:
         self.tasks.cause[task] = min(cause, self.tasks.cause[task] or cause)

@@ -12,7 +12,7 @@ from itertools import compress, count
 from tessel.master.columns import fill, gather, runs, write
 from tessel.master.copies import Copies, Pack
 from tessel.master.extents import FREED, Extents
-from tessel.master.graph import Graph, Skips
+from tessel.master.graph import Graph, Skips, owners_of
 from tessel.master.ledger import Batch, Done
 
 
@@ -71,7 +71,7 @@ class Resume:
             # The usual unit is a run of tasks that replace no others, and takes a few slices.
             write(tasks.fingerprint, unit.tasks[0], unit.fingerprints)
             fill(tasks.epoch, unit.tasks, epoch)
-            self._graph.assign_versions(unit.tasks, [*unit.tickets, span.stop])
+            write(versions.producer, span.start, owners_of(unit.tasks, [*unit.tickets, span.stop]))
             fill(versions.epoch, span, epoch)
         else:
             self._load_over(unit, epoch)
@@ -93,30 +93,35 @@ class Resume:
                     versions.checksum[version] = 0
                 versions.producer[version], versions.epoch[version] = task, epoch
 
-    def _compare(self, rows: range, fingerprints: list[int]) -> Skips | None:
+    def _compare(
+        self, rows: range, fingerprints: list[int], producers: list[int], read: list[int]
+    ) -> Skips:
         graph, tickets = self._graph, self._graph.tasks.ticket
         first = tickets[rows.start]
         if rows.start >= self._end_task and first >= self._end_version:
             graph.recorded, graph.blobs.resuming = None, False
-            return None
+            return False
         recorded = gather(graph.tasks.fingerprint, rows)
         owners = gather(graph.versions.producer, range(first, tickets[rows.stop]))
+        if recorded == fingerprints and owners == producers and not graph.remade:  # noqa: SIM102
+            if self._last_decided(read) <= min(gather(graph.tasks.epoch, rows)):
+                return True
 
         def skips(task: int, inputs: list[int]) -> bool:
             index = task - rows.start
             # Another run may have given some of its versions to a task of another shape.
             own = owners[tickets[task] - first : tickets[task + 1] - first]
             same = recorded[index] == fingerprints[index] and own.count(task) == len(own)
-            if same and self._read_the_same(task, inputs):
+            if same and self._last_decided(inputs) <= graph.tasks.epoch[task]:
                 return True
             self._supersede(task, same=same, recorded=bool(recorded[index]))
             return False
 
         return skips
 
-    def _read_the_same(self, task: int, inputs: list[int]) -> bool:
-        epoch, epochs = self._graph.tasks.epoch[task], self._graph.versions.epoch
-        return not inputs or max([epochs[v] for v in inputs if v > 0], default=0) <= epoch
+    def _last_decided(self, inputs: list[int]) -> int:
+        epochs = self._graph.versions.epoch
+        return max([epochs[version] for version in inputs if version > 0], default=0)
 
     def _supersede(self, task: int, *, same: bool, recorded: bool) -> None:
         graph, tasks, versions = self._graph, self._graph.tasks, self._graph.versions

@@ -9,12 +9,11 @@ several such pieces, each for a worker of its own (see `node.bundles`), or faili
 """
 
 import re
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from itertools import chain, compress
 from operator import not_
 
-from tessel.master.columns import Column, fill, gather
+from tessel.master.columns import fill, gather, spans
 from tessel.master.estimates import Estimates
 from tessel.master.graph import Graph
 from tessel.master.placement import Placement
@@ -205,6 +204,7 @@ class Planner:
         affordable = affordable if saturated else _MAX_CHAIN_SECONDS
         budget = max(least, min(worthwhile, affordable, _MAX_CHAIN_SECONDS))
         argument_bytes = output_bytes = 0
+        inputs_of = graph.edges.version.span
         while (link := tasks.successor[task]) and len(members) < _MAX_TASKS:
             kind = tasks.kind[link]
             argument_bytes += tasks.arguments[link + 1] - tasks.arguments[link]
@@ -219,7 +219,7 @@ class Planner:
             ):
                 break
             inside = 0
-            for version in graph.inputs(link):
+            for version in inputs_of(tasks.edges, link):
                 if version > 0 and producer[version] in members and not extent[version]:
                     inside += 1
             # With cores to spare, the task's other readers mustn't wait for the rest of the unit.
@@ -246,8 +246,7 @@ class Planner:
 
     def _only_reader(self, task: int, reader: int) -> bool:
         edges, last_edge = self._graph.edges, self._graph.versions.last_edge
-        for version in self._graph.outputs(task):
-            edge = last_edge[version]
+        for edge in last_edge.span(self._graph.tasks.ticket, task):  # Nothing reads a ticket.
             if edge and (edges.task[edge] != reader or edges.previous[edge]):
                 return False
         return True
@@ -256,9 +255,8 @@ class Planner:
         graph, tasks = self._graph, self._graph.tasks
         kind = tasks.kind
         tickets, ends = gather(tasks.ticket, members), gather(tasks.ticket, members, 1)
-        data, read = graph.arguments.maps["data"], graph.edges.version
-        inputs = [read[a:b].tolist() if a < b else [] for a, b in _spans(tasks.edges, members)]
-        arguments = [data[start:end] for start, end in _spans(tasks.arguments, members)]
+        inputs = spans(graph.edges.version, tasks.edges, members)
+        arguments = spans(graph.arguments.data, tasks.arguments, members)
         counts = [end - ticket - 1 for ticket, end in zip(tickets, ends, strict=True)]
         calls = list(zip(gather(kind, members), tickets, counts, arguments, inputs, strict=True))
         # Each version's references from outside the unit. A ticket always has one.
@@ -305,7 +303,3 @@ class Planner:
         index = plan.fetched.setdefault(extent, len(plan.fetched))
         plan.body.places[version] = index, start, size, checksum
         return 0
-
-
-def _spans(starts: Column, rows: list[int]) -> Iterable[tuple[int, int]]:
-    return zip(gather(starts, rows), gather(starts, rows, 1), strict=True)

@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import sys
 import tempfile
 from dataclasses import dataclass, field
 from functools import partial
@@ -16,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from tessel.launch import templates
 from tessel.node.memory import private_bytes
 from tessel.node.session import Session
 from tessel.store.parts import remove_files
@@ -137,17 +137,9 @@ class WorkerPool:
         assert setup is not None
         folder = self._folder = Path(tempfile.mkdtemp(dir=self._root))
         (folder / "setup").write_bytes(msgspec.msgpack.encode(setup))
-        ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with theirs:
-            process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "tessel.worker", str(theirs.fileno()), str(folder)],
-                env=os.environ | setup.environment,
-                pass_fds=[theirs.fileno()],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.PIPE,
-                process_group=0,  # So that it outlives a kill of the node's group, to clean up.
-            )
+        process, ours, _ = templates.start(setup.environment)
+        with contextlib.suppress(ConnectionError):  # If it has died, reading its socket will tell.
+            ours.send(bytes(folder))
         assert process.stderr is not None
         self._loop.add_reader(process.stderr.fileno(), self._on_stderr, process, folder)
         self._loop.add_reader(ours.fileno(), self._on_template, ours)

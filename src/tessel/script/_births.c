@@ -1,8 +1,9 @@
 /* Hears of each instance of a watched class as it is made and freed, for `census`.
  *
- * The hooks run where Python code cannot: at the recursion limit, and while an exception is pending.
- * So they call nothing but the allocator, and keep plain addresses. An address is in `fresh` from
- * birth until `take_fresh`, then in `taken`, and leaves when its memory is freed. The GIL guards both.
+ * The hooks run where Python code cannot: at the recursion limit, and while an exception is
+ * pending. So they call nothing but the allocator, and keep plain addresses. An address is in
+ * `fresh` from birth until `take_fresh`, then in `taken`, and leaves when its memory is freed. The
+ * GIL guards both.
  */
 #include <Python.h>
 
@@ -144,6 +145,7 @@ static PyMethodDef functions[] = {
     {NULL},
 };
 
-static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.script._births", NULL, -1, functions};
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.script._births", NULL, -1,
+                                 functions};
 
 PyMODINIT_FUNC PyInit__births(void) { return PyModule_Create(&definition); }

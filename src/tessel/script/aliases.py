@@ -12,13 +12,14 @@ the change. So calls that read versions sample every object, as far as an allowa
 import functools
 import gc
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractContextManager
 from typing import Any
 
 import numpy as np
 
 from tessel.script import native
+from tessel.script.by_class import ByClass
 from tessel.script.copies import CALL, DROP, OVERWRITE, SYNC, Copies
 from tessel.script.future import Future
 from tessel.script.kept import TICK, Keeper, Kept
@@ -27,8 +28,10 @@ from tessel.script.memory import Region, is_array
 from tessel.script.objects import Objects
 from tessel.script.sites import Sites
 from tessel.values import codec, hooks
+from tessel.values._walker import is_flat
+from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
-from tessel.values.members import decoded_identities
+from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
 from tessel.values.outlines import Allowance, is_small
 from tessel.values.report import Review, Window
 from tessel.values.windows import through
@@ -38,8 +41,23 @@ _SHARE_IN_CASE, _SHARE_IN_NEED = 0.02, 0.25
 _SECONDS_FOR_A_SITE = 0.005
 #: Once anything is shared, this many objects are sampled whatever the allowance, if small.
 _FEW = 32
-_LONG_LOG = 8192
-_NO_CHECKSUMS: dict[int, int] = {}
+_LONG_LOG = 512
+_NO_TOKENS: dict[int, int] = {}
+
+
+@ByClass
+def _can_be_lent(cls: type) -> bool:
+    return cls is not Future and not issubclass(cls, WITHOUT_IDENTITY)
+
+
+def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
+    """Return a call's objects by number, with those that something was put in place of."""
+    objects = numbered(encoder)
+    for _, value in encoder.sealed:
+        number = encoder.numbers.get(id(value))
+        if number is not None and hooks.is_pending(value):
+            objects[number] = value
+    return objects.items()
 
 
 class Aliases:
@@ -58,7 +76,8 @@ class Aliases:
         self._time = 0.0
         self._last_synced = 0
         self._heals = False
-        link.on_dropped, objects.aliases = self._note_dropped, self
+        link.on_dropped.append(self._note_dropped)
+        objects.aliases = self
         hooks.let_go, hooks.kept_references = self.sweep, self._keeper.references_to
         hooks.is_pending = lambda item: type(item) is Future or type(item) in native.real_types
 
@@ -70,35 +89,42 @@ class Aliases:
 
     def note_call(
         self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
-        objects: dict[int, Any], written: int = 0, checksums: dict[int, int] = _NO_CHECKSUMS,
+        encoder: Encoder, checksums: dict[int, int],
     ) -> None:  # fmt: skip
         """See `tessel.values.calls.Note`."""
-        keeper, self._ticket = self._keeper, ticket
+        keeper, self._ticket, written = self._keeper, ticket, encoder.written_objects
         if writes:
             keeper.last_writer = ticket
         if site >= self._sites_seen:  # A mistake nearly always shows in a line's first rounds.
             self._sites_seen = site + 1
             self._for_small.top_up(_SECONDS_FOR_A_SITE)
-        if keeper.by_id:
+        # If the call gets all that is kept, none of it has gone, and it is all sampled below.
+        if keeper.by_id and (
+            written or encoder.sealed or not keeper.by_id.keys() <= encoder.numbers.keys()
+        ):
             self._look_around(ticket, in_full=bool(inputs or writes or self._heals))
-        tokens = {}
-        for number, item in objects.items():
-            # A written object that no call has read has no copies.
-            if type(item) is not Future and (number >= written or id(item) in keeper.by_id):
-                kept = keeper.lend(item, ticket, checksums.get(number))
-                tokens[number] = kept.token
-                if kept.views and number < written:
-                    keeper.absorb_views(kept)
-        carried = [group if type(group) is int else 0 for group in writes] if writes else ()
+        tokens = _NO_TOKENS
+        if encoder.objects:
+            tokens = {}
+            for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
+                # A written object that no call has read has no copies.
+                if _can_be_lent[type(item)] and (number >= written or id(item) in keeper.by_id):
+                    kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
+                    tokens[number] = kept.token
+                    if kept.views and number < written:
+                        keeper.absorb_views(kept)
+        carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
         self._log((CALL, ticket, site, inputs, carried, first, tokens))
         if written and tokens:
             bare = {id(g[0]) for g in writes if type(g) is list and codec.is_bare(g)}
             for number, token in tokens.items():
                 if number < written and (given := keeper.by_token.get(token)):
                     keeper.hand_over(given, ticket, is_changed=id(given.instance) in bare)
-        self._read.update(inputs)
-        if writes:
-            self._written.update(range(first, first + len(writes)))
+        for version in inputs:
+            self._read.add(version)
+        for _ in writes:
+            self._written.add(first)
+            first += 1
         if len(self._newest) > _LONG_LOG:
             with self._copies.lock:
                 self._copies.log.compress()

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from tessel.script import loader, native, sources
+from tessel.script._calling import place_of
 from tessel.script.containers import Search
 from tessel.script.future import Future, make_future, set_value
 from tessel.script.layout import assign
@@ -21,10 +22,9 @@ from tessel.script.sites import Site, Sites
 from tessel.script.submit import Form
 from tessel.script.tasks import Task
 from tessel.script.trap import is_plain_index
-from tessel.values import builtin
+from tessel.values import builtin, generators
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
-from tessel.values.generators import GENERATORS
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -54,7 +54,7 @@ class Prepared:
             self.returned = sources.returned_parameter(code, in_place=False)
             self.returned_array = sources.returned_parameter(code, in_place=True)
         self.forms: dict[object, Form] = {}
-        self.sites: dict[int, Site] = {}  # By offset in the calling code.
+        self.sites: dict[int, Site] = {}  # By place in the calling code.
 
 
 class Caller:
@@ -62,8 +62,8 @@ class Caller:
         self.first_call = self.last_call = 0.0
         self._link, self._waiter, self._sites, self._lock = link, waiter, sites, lock
         self._submit, self._packer = waiter.submitter.submit, waiter.submitter.packer
-        self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}), [0])
-        self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE), [0, 1])
+        self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
+        self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._helpers = 0
         self._has_noticed = False
 
@@ -77,18 +77,14 @@ class Caller:
     ) -> Any:
         with self._lock:
             prepared = task.prepared or self._prepare(task)
-            site = prepared.sites.get(caller.f_lasti)
-            if site is None or site.code is not caller.f_code:
-                site = self._find_site(task, prepared, caller)
+            site = prepared.sites.get(place_of(caller)) or self._find_site(task, prepared, caller)
             key = (len(args), *kwargs) if kwargs else len(args)
             form = prepared.forms.get(key)
             if form is None:
-                shape, keys = task.shape(args, kwargs), [*range(len(args)), *kwargs]
-                form = Form(prepared.packed, prepared.results, shape, keys)
+                form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
                 prepared.forms[key] = form
-            for generator in GENERATORS:
-                if generator.moved() or generator.reseeded:
-                    self._waiter.draws.look(self._link.next_ticket)
+            if not generators.untouched():
+                self._waiter.draws.look(self._link.next_ticket)
             ticket, written, must_wait = self._submit(form, site, args, kwargs)
             result: Any
             if prepared.results > 1:
@@ -140,7 +136,7 @@ class Caller:
         return task.prepared
 
     def _find_site(self, task: Task, prepared: Prepared, caller: FrameType) -> Site:
-        site = prepared.sites[caller.f_lasti] = self._sites.find(caller, task.name)
+        site = prepared.sites[place_of(caller)] = self._sites.find(caller, task.name)
         site.function = task.function
         if loader.is_ungated(caller):
             if loader.has_script:

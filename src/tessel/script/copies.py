@@ -23,12 +23,14 @@ from typing import Any, NamedTuple
 
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
+from tessel.values.nodes import MARSHAL_VERSION
 from tessel.values.report import Review, Run, View, Window
 from tessel.values.windows import Extent, may_overlap, phantom, within
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
 CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, DROP = range(8)
-_CHUNK = 4096
+_CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
+_LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
 
 
 class Cause(NamedTuple):
@@ -166,17 +168,32 @@ class Log:
         self.newest: collections.deque[Any] = collections.deque()
         self.add = self.newest.append
         self._oldest: collections.deque[Any] = collections.deque()
-        self._chunks: collections.deque[bytes] = collections.deque()
+        self._chunks: collections.deque[tuple[int, bool, bytes]] = collections.deque()
 
     def compress(self) -> None:
-        while len(self.newest) > _CHUNK:
-            events = [self.newest.popleft() for _ in range(_CHUNK)]
-            self._chunks.append(zlib.compress(marshal.dumps(events), 1))
+        while len(self.newest) >= _CHUNK:
+            events = list(itertools.starmap(self.newest.popleft, itertools.repeat((), _CHUNK)))
+            last_call = next((event[1] for event in reversed(events) if event[0] == CALL), 0)
+            data, is_packed = (
+                marshal.dumps(events, MARSHAL_VERSION),
+                len(self._chunks) >= _LOOSE_CHUNKS,
+            )
+            self._chunks.append(
+                (last_call, is_packed, zlib.compress(data, 1) if is_packed else data)
+            )
+
+    def skip(self, ticket: int) -> bool:
+        """Drop the chunks whose calls are all before `ticket`. Say whether a chunk comes next."""
+        while not self._oldest and self._chunks and self._chunks[0][0] < ticket:
+            self._chunks.popleft()
+        return bool(self._chunks and not self._oldest)
 
     def front(self) -> collections.deque[Any]:
         """Return the part that starts with the oldest event."""
         if not self._oldest and self._chunks:
-            self._oldest.extend(marshal.loads(zlib.decompress(self._chunks.popleft())))
+            _, is_packed, data = self._chunks.popleft()
+            events = marshal.loads(zlib.decompress(data) if is_packed else data)
+            self._oldest.extend(events)
         return self._oldest or self.newest
 
 
@@ -197,13 +214,18 @@ class Copies:
         ]
 
     def advance(self, settled: int) -> float:
-        """Go through the log up to the first unsettled call, and return its ticket."""
+        """Go through the log as far as calls have settled. Return a ticket that it has reached."""
+        if not (self.has_shared or self.reviews or self._synced) and self.log.skip(settled):
+            return settled
         while events := self.log.front():
-            event = events[0]
-            if event[0] == CALL and event[1] >= settled:
-                return int(event[1])
-            events.popleft()
-            self._handlers[event[0]](*event[1:])
+            for _ in range(len(events)):
+                event = events[0]
+                if (kind := event[0]) == CALL and event[1] >= settled:
+                    return int(event[1])
+                events.popleft()
+                # Until something is shared there are no copies, and most events change nothing.
+                if self.has_shared or kind == SYNC or (kind == CALL and event[1] in self.reviews):
+                    self._handlers[kind](*event[1:])
         return float("inf")
 
     def heirs(self, version: int) -> Iterator[tuple[int, int, Window | None]]:

@@ -4,20 +4,19 @@ import operator
 from collections.abc import Callable
 from typing import Any
 
+from tessel.script._future import PENDING, Fields, on_drop, pending_version, set_value, set_version
 from tessel.script.forwarding import special_methods
 
-#: The value of a future that has none yet.
-PENDING: Any = object()
+__all__ = ["PENDING", "Future", "on_drop", "pending_version", "set_value", "set_version"]
 
 
 class Hooks:
     """What the running session lends to futures."""
 
-    drop: Callable[[int], None]
     resolve: Callable[[list["Future"]], None]
 
 
-class Future:
+class Future(Fields):
     """Beware: `isinstance`, `==` and `hash` are uses. Test with `type(x) is Future`.
 
     version   value     the future
@@ -27,14 +26,7 @@ class Future:
     0         set       has been synced
     """
 
-    __slots__ = ("__weakref__", "_tessel_value", "_tessel_version")
-    _tessel_value: Any
-    _tessel_version: int
-
-    def __del__(self, hooks: type[Hooks] = Hooks) -> None:
-        # Futures may outlive this module's globals, at the interpreter's exit.
-        if version := self._tessel_version:
-            hooks.drop(version)
+    __slots__ = ("__weakref__",)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(value_of(self), name)
@@ -44,17 +36,9 @@ class Future:
         return value_of(self).__class__  # type: ignore[no-any-return]
 
 
-set_version: Callable[[Future, int], None] = vars(Future)["_tessel_version"].__set__
-set_value: Callable[[Future, Any], None] = vars(Future)["_tessel_value"].__set__
+make_future = Future._tessel_make
 get_version = operator.attrgetter("_tessel_version")
 get_value = operator.attrgetter("_tessel_value")
-
-
-def make_future(version: int) -> Future:
-    future = Future()
-    set_version(future, version)
-    set_value(future, PENDING)
-    return future
 
 
 def is_settled(future: Future) -> bool:

@@ -21,6 +21,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import loader, native, text
+from tessel.script._calling import calling_frame, code_of, make_finish
 from tessel.script.by_class import ByClass
 from tessel.script.containers import ATOMS, is_users_class
 from tessel.script.forwarding import ARITHMETIC
@@ -88,7 +89,7 @@ _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.Built
 #: Arguments whose futures, or rewritten code, only turn up later.
 _LATE = _ITERATORS | {types.GeneratorType, _FUNCTION, type}
 _all_atoms = ATOMS.issuperset
-_repeat, _partial, _trap_classes = itertools.repeat, functools.partial, native.real_types
+_partial, _trap_classes = functools.partial, native.real_types
 
 
 class _PreparedCall(functools.partial):  # type: ignore[type-arg]
@@ -204,8 +205,8 @@ def callee(function: Any) -> Any:
     return _partial(_prepare, function)
 
 
-def finish(result: Any) -> Any:
-    return result if type(result) is _PreparedCall else _repeat(result).__next__
+#: Returns a prepared call as it is, and for any other result a function that gives it.
+finish = make_finish(_PreparedCall)
 
 
 def sorting(function: Any) -> Any:
@@ -230,9 +231,9 @@ def decorator(function: Any) -> Any:
 def returned(item: Any) -> Any:
     """Sync what a function returns or yields if it goes to a library, or to Python itself."""
     if type(item) in _MAY_HOLD_FUTURES:
-        frame = sys._getframe(1)
-        is_callback = frame.f_back is not None and NAME not in frame.f_back.f_globals
-        if is_callback or (type(item) is Future and frame.f_code.co_name in _CONVERSIONS):
+        frame = calling_frame()
+        is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
+        if is_callback or (type(item) is Future and code_of(frame).co_name in _CONVERSIONS):
             return deep(item)
     return item
 

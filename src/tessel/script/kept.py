@@ -133,10 +133,11 @@ class Keeper:
 
     def sweep_young(self, time: float) -> None:
         young = self.young
+        if len(young) == 1 and not young[0]:
+            return
         for batch in young:
             self._bury_unnamed(batch, time)
-        if young[-1] or len(young) > 1:
-            young.append([])
+        young.append([])
         while len(young) > _YOUNG_CALLS or (len(young) > 1 and not young[0]):
             young.popleft()
 
@@ -203,12 +204,11 @@ class Keeper:
         block = self._objects.held[id(array)].block
         if block is None:
             return 0
-        region = Region(array)
-        if pending := block.overlapping(region):
+        if block.is_written and (pending := block.overlapping(region := Region(array))):
             rest = 0 if is_covered(region, pending) else outline(region.window)
             return hash((rest, *((part.cell.version, len(part.cell.logs)) for part in pending)))
-        if (mark := block.unchanged.get(region.layout)) is not None:
-            return array_outline(region.layout.shape, region.layout.dtype, mark.checksum)
+        if (mark := block.unchanged.get(layout := layout_of(array))) is not None:
+            return array_outline(layout.shape, layout.dtype, mark.checksum)
         return int(self._objects.peek(array, None, outline))
 
 

@@ -28,6 +28,7 @@ from tessel.wire.work import Define, Kind, Setup
 DEFAULT_WINDOW_BYTES = 768 * 10**6
 MAX_ARGUMENT_BYTES = 64 * 2**20
 _BATCH_BYTES = 128 * 1024
+_SOCKET_BYTES = 2 * 2**20
 _LINGER_SECONDS = 0.0005
 _BURST_CALLS, _BURST_SECONDS = 8, 0.005
 _IDLE_FLUSH_SECONDS = 0.1
@@ -81,7 +82,7 @@ class Link:
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
         #: Called on any thread, with the versions that a batch drops.
-        self.on_dropped: Callable[[list[int]], None] = lambda versions: None
+        self.on_dropped: list[Callable[[list[int]], None]] = []
         self._calls: list[tuple[int, int, bytes, list[int], int]] = []
         self._dropped: deque[int] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
@@ -103,6 +104,8 @@ class Link:
         self._unsent = threading.Event()
 
         ours, theirs = socket.socketpair()
+        # As much as the system allows, so that calls go on while the master forms large units.
+        ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BYTES)
         with theirs:
             self._master = subprocess.Popen(
                 [sys.executable, "-P", "-m", "tessel.master", str(theirs.fileno())],
@@ -275,9 +278,9 @@ class Link:
 
     def _take_batch(self) -> list[Message]:
         # Drops are taken first, so that none can overtake a call that reads its version.
-        dropped = [self._dropped.popleft() for _ in range(len(self._dropped))]
-        if dropped:
-            self.on_dropped(dropped)
+        dropped = list(itertools.starmap(self._dropped.popleft, [()] * len(self._dropped)))
+        for listener in self.on_dropped if dropped else ():
+            listener(dropped)
         calls = self._calls[:]
         del self._calls[: len(calls)]
         return [wire.Submit(calls, dropped)] if calls or dropped else []

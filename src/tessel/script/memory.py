@@ -18,7 +18,7 @@ from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.census import owner_of
 from tessel.script.layout import Layout, assemble
-from tessel.values.marks import Apply, Ref
+from tessel.values.marks import Apply, Blank, Ref, can_blank
 
 Array = np.ndarray[Any, Any]
 _OVERLAP_EFFORT: Any = 100_000
@@ -62,6 +62,7 @@ class Region:
     """
 
     __slots__ = (
+        "_blank",
         "_window",
         "anchor",
         "block",
@@ -96,6 +97,7 @@ class Region:
         self.low, self.high = layout.bounds() if all(layout.shape) else (0, 0)
         self.period, self.start, self.width = 0, self.low, self.high - self.low
         self._window: Array | None = None
+        self._blank: Blank | None = None
         if self.width > _THIN * self.nbytes:
             axes = zip(map(abs, layout.strides), layout.shape, strict=True)
             period, length = max(axis for axis in axes if axis[1] > 1)
@@ -118,6 +120,12 @@ class Region:
         )
         window = np.asarray(_Pointer(interface, owner))
         return window if dtype.hasobject else window.view(dtype)
+
+    @property
+    def blank(self) -> Blank | None:
+        if self._blank is None and self.writeable and can_blank(self.window):
+            self._blank = Blank(self.window)
+        return self._blank
 
     @property
     def nbytes(self) -> int:

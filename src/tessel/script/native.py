@@ -13,12 +13,14 @@ import sysconfig
 from collections.abc import Callable
 from typing import Any
 
+from tessel.script._calling import set_type as set_type
+
 _WORD = 8
 #: All of memory, as words: index it with `address >> 3`.
 _words = memoryview((ctypes.c_char * (1 << 57)).from_address(0)).cast("B").cast("Q")
 
-# Positions, in words, in PyObject and PyArrayObject.
-_OB_TYPE, _ARRAY_DATA, _ARRAY_BASE, _ARRAY_FLAGS = 1, 2, 6, 8
+# Positions, in words, in PyArrayObject.
+_ARRAY_DATA, _ARRAY_BASE, _ARRAY_FLAGS = 2, 6, 8
 _ARRAY_WRITEABLE = 0x400
 # Numbers from typeslots.h, and flags from object.h.
 _SLOT_GETBUFFER, _SLOT_TRAVERSE = 1, 71
@@ -66,11 +68,6 @@ class _Slotless:
     """Lends its `tp_traverse`, which looks at nothing but the object's type."""
 
     __slots__ = ()
-
-
-def set_type(instance: object, cls: type) -> None:
-    """Change an object's type. Its own type must come back before it can be freed."""
-    _words[(id(instance) >> 3) + _OB_TYPE] = id(cls)
 
 
 def array_address(array: object) -> int:
@@ -133,7 +130,6 @@ def self_test() -> None:
         and not sysconfig.get_config_var("Py_GIL_DISABLED")
         and ctypes.sizeof(_ADDRESS) == _WORD
         and _words[id(probe) >> 3] & 0xFFFFFFFF == 1
-        and _words[(id(probe) >> 3) + _OB_TYPE] == id(_Slotless)
     ):
         raise RuntimeError(
             f"Tessel needs a standard 64-bit build of CPython, and this is {sys.version}"

@@ -29,6 +29,7 @@ from tessel.script import redirect
 from tessel.script.files import hooks
 from tessel.script.link import Link
 from tessel.script.redirect import Redirect
+from tessel.values._guard import file_length
 
 #: A length of the spool, text for the redirected stream, or an action.
 Item = int | str | Callable[[], object]
@@ -87,8 +88,7 @@ class Output:
         if (not self._diverted or sys.stdout is not self._base) and not self._prepare():
             return
         self._flush()
-        length = os.lseek(self._spool, 0, 2)
-        if length != self._marked:
+        if (length := file_length(self._spool)) != self._marked:
             self._marked = length
             self._enqueue(length)
 
@@ -304,7 +304,7 @@ class Output:
         held = self._held()
         turn = held or self._settled  # Everything that precedes this task is due, and its own.
         # The length is read first: a call that is made meanwhile then has its mark in the queue.
-        length = os.lseek(self._spool, 0, 2)
+        length = file_length(self._spool)
         idle = not held and turn >= self._link.next_ticket
         queue, printed, due = self._queue, self._printed, bytearray()
         while True:

@@ -19,7 +19,7 @@ import numpy as np
 from tessel.script import native
 from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
-from tessel.script.future import PENDING, Future
+from tessel.script.future import PENDING, Future, pending_version
 from tessel.script.memory import Region, assembled, is_array, layout_of
 from tessel.script.modes import Mode
 from tessel.script.objects import Objects
@@ -85,6 +85,7 @@ class Reader:
     def __init__(self, objects: Objects) -> None:
         self.plan: Plan | None = None  #: The call's writes, if a read could alias them unseen.
         self.continued: Cell | None = None  #: Or its only write, if it needed no plan.
+        self.is_replaced = False  #: Whether the task gets a blank for that.
         self.lent: list[tuple[object, type]] = []  #: Arrays to trap again after the call.
         self.hashed: list[tuple[object, object]] = []  #: Large arrays, and their marks.
         self._objects, self._held = objects, objects.held
@@ -95,17 +96,20 @@ class Reader:
             self.plan.check_read(item)
         cls = type(item)
         if cls is Future:
+            if version := pending_version(item):
+                return _new(Ref, (version, 0))
             if item._tessel_value is not PENDING:
                 return Apply(identity, item._tessel_value)
-            if version := item._tessel_version:
-                return _new(Ref, (version, 0))
         elif cls not in _trap_classes:
             return None
         held = self._held[id(item)]
         cell = held.cell
-        if (continued := self.continued) is not None and cell is not continued and held.block:  # noqa: SIM102
-            if any(map(Region(item).overlaps, continued.regions)):
-                raise Aliased(item)
+        if (continued := self.continued) is not None and (
+            self.is_replaced
+            if cell is continued
+            else held.block and any(map(Region(item).overlaps, continued.regions))
+        ):
+            raise Aliased(item)
         if cell is None or cell.covered:
             return self._refer_to_memory(held)
         if cell.logs:
@@ -144,6 +148,11 @@ def cell_of(held: Held) -> Cell | None:
     if held.block is None or native.real_type(held.instance) is not np.ndarray:
         return None
     return held.block.exactly(layout_of(held.instance))
+
+
+def blank_for(cell: Cell) -> Blank | None:
+    """Return what a task that overwrites this cell can get in its place, if anything."""
+    return cell.regions[0].blank if cell.is_plain else None
 
 
 def pending_under(held: Held, wanted: Region) -> list[Region]:
@@ -252,8 +261,8 @@ class Plan:
             raise NeedsReplay
         self.outputs.append(cell)
         self._occupy(cell.regions)
-        if mode is Mode.WRITE and cell.is_plain and _is_blankable(cell.regions[0]):
-            return self._replace(cell, Blank(cell.regions[0].window))
+        if mode is Mode.WRITE and (blank := blank_for(cell)) is not None:
+            return self._replace(cell, blank)
         self._claim(cell)
         self.writes.append(cell.version)
         return Ref(cell.version)
@@ -269,8 +278,8 @@ class Plan:
             wanted = Region(held.instance)
             regions = pending_under(held, wanted)
             if wanted.is_plain and all(region.cell.is_plain for region in regions):
-                if mode is Mode.WRITE and _is_blankable(wanted):
-                    return self._replace_array(held.instance, wanted, Blank(wanted.window))
+                if mode is Mode.WRITE and wanted.blank is not None:
+                    return self._replace_array(held.instance, wanted, wanted.blank)
                 if regions:
                     return self._replace_array(held.instance, wanted, assembled(wanted, regions))
                 if held.cell is None:  # Releasing it needs no wait, and so no second plan.
@@ -330,10 +339,6 @@ class Plan:
             raise NeedsReplay
         self._claim(cell)
         return True
-
-
-def _is_blankable(region: Region) -> bool:
-    return region.writeable and bool(can_blank(region.window))
 
 
 def for_each_written(

@@ -48,19 +48,22 @@ class Replays:
                 continue
             versions = [cell.version, *cell.logs]
             self._output.before_call()
-            ticket = self._task.submit(cell.sites[0], tuple(map(Ref, versions)), None, versions[:1])
+            refs = tuple(map(Ref, versions))
+            ticket = self._task.submit(cell.sites[0], refs, writes=(cell.version,))
             for version in versions:
                 self._link.drop(version)
             if len(set(cell.sites)) > 1:
                 self._sites.of_replays[ticket] = array.array("i", cell.sites)
             cell.version, cell.logs, cell.sites = ticket + 1, [], []
+            if cell.is_plain:
+                self._task.packer.holdings.forget([cell.version])
             del self._waiting[cell]
             self.submitted += 1
 
 
 def _is_due(cell: Cell) -> bool:
     # An `add` method of the user's must see the globals as they are now.
-    may_run_users_code = bool(catalog.portable) and not cell.is_plain
+    may_run_users_code = bool(catalog.portable or catalog.tracked) and not cell.is_plain
     if may_run_users_code or len(cell.logs) >= _PER_REPLAY:
         return True
     # Logs wait in the store, and each may be as large as the accumulator.

@@ -16,7 +16,7 @@ from tessel.script import engine, gate, loader, native
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.future import Hooks
+from tessel.script.future import Hooks, on_drop
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.options import RunOptions
 from tessel.script.output import Output
@@ -195,7 +195,8 @@ class Session(engine.Engine):
                     self._output,
                     self._lock,
                 )
-                Hooks.drop, Hooks.resolve = self._link.drop, self._waiter.resolve
+                Hooks.resolve = self._waiter.resolve
+                on_drop(self._link.drop)
                 gate.open_for(self._waiter, self._files)
                 self.call = self._waiter.caller.call  # type: ignore[method-assign]
             return self._waiter
@@ -247,7 +248,7 @@ class Session(engine.Engine):
             raise RuntimeError(f"a task's result or write was never synced, and {reason}")
 
         self._link.fetch = refuse  # type: ignore[method-assign]
-        Hooks.drop = id  # type: ignore[assignment]  # Built in, so it still works at shutdown.
+        on_drop(None)
         engine.current = engine.Engine()
 
     def _figures(self, summary: Summary) -> dict[str, float]:

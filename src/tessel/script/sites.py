@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from types import CodeType, FrameType
 
 from tessel.script import sources
+from tessel.script._calling import place_of
 from tessel.script.link import Link
 
 _LOOPS = (ast.For, ast.AsyncFor, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
@@ -30,7 +31,6 @@ class Around(enum.Enum):
 
 
 _TRY, _NOTHING = Around.TRY, Around.NOTHING
-_UNKNOWN = None, _NOTHING
 
 
 class Site:
@@ -74,14 +74,12 @@ class Sites:
         #: By ticket, for each replay of updates from several sites: the site of each.
         self.of_replays: dict[int, Sequence[int]] = {}
         self._link = link
-        # Code objects are slow to hash, so they go by id, and are kept alive by the values.
-        self._sites: dict[tuple[int, int, str], Site] = {}
-        self._around: dict[tuple[int, int], tuple[Around, CodeType]] = {}
-        # By offset alone, since `id` raises an audit event.
-        self._latest: dict[int, tuple[CodeType | None, Around]] = {}
+        # Both are by `place_of`, so their values keep the code alive.
+        self._sites: dict[tuple[int, str], Site] = {}
+        self._around: dict[int, tuple[Around, CodeType]] = {}
 
     def find(self, frame: FrameType, name: str) -> Site:
-        key = id(frame.f_code), frame.f_lasti, name
+        key = place_of(frame), name
         if key not in self._sites:
             number = self._link.site(frame.f_code.co_filename, frame.f_lineno)
             self._sites[key] = Site(number, name, frame, self._around_frame(frame))
@@ -93,10 +91,9 @@ class Sites:
             return True
         around, frame = site.around, caller.f_back
         while around is _NOTHING and frame is not None:
-            code, around = self._latest.get(frame.f_lasti, _UNKNOWN)
-            if code is not frame.f_code:
-                code, around = self._latest[frame.f_lasti] = frame.f_code, self._around_frame(frame)
-            frame = frame.f_back
+            known = self._around.get(place_of(frame))
+            around = known[0] if known else self._around_frame(frame)
+            frame = frame.f_back if around is _NOTHING else None
         if around is not _TRY:
             return False
         site.advise_if_repeated(
@@ -118,13 +115,14 @@ class Sites:
         return False
 
     def _around_frame(self, frame: FrameType) -> Around:
-        code, key = frame.f_code, (id(frame.f_code), frame.f_lasti)
+        code, key = frame.f_code, place_of(frame)
         if key not in self._around:
             around = Around.NOTHING
             if code.co_name.endswith(("comp>", "genexpr>")):
                 around = Around.LOOP
             elif sources.is_users(code.co_filename):
-                line, _, column, _ = next(itertools.islice(code.co_positions(), key[1] // 2, None))
+                positions = itertools.islice(code.co_positions(), frame.f_lasti // 2, None)
+                line, _, column, _ = next(positions)
                 place = line or frame.f_lineno, column or 0
                 around = _around(sources.tree_of(code.co_filename), place, Around.NOTHING)
             if around is _NOTHING and code.co_name == "<module>":

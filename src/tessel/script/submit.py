@@ -4,13 +4,12 @@ Nearly every call only reads, or writes one thing that an earlier task made or w
 short way. All others, and any of those that meets an alias, are planned by `tessel.script.plan`.
 """
 
-from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from tessel.script.cell import Cell
 from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
-from tessel.script.future import PENDING, Future, set_version
+from tessel.script.future import Future, pending_version, set_version
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
 from tessel.script.output import Output
@@ -22,15 +21,27 @@ from tessel.script.plan import (
     Plan,
     Reader,
     Replan,
+    blank_for,
     cell_of,
     for_each_written,
+    unwrap,
 )
 from tessel.script.replays import Replays
 from tessel.script.sites import Site, Sites
 from tessel.values import builtin, tree
-from tessel.values.calls import PackedTask, Packer
-from tessel.values.flat import FlatCalls
-from tessel.values.marks import Recorder, Ref, Slot
+from tessel.values.calls import (
+    NO_FILES,
+    WRITTEN_OBJECT,
+    WRITTEN_VERSION,
+    Known,
+    PackedTask,
+    Packer,
+    Writes,
+)
+from tessel.values.calls import Files as CallFiles
+from tessel.values.catalog import catalog
+from tessel.values.encoder import Encoder
+from tessel.values.marks import Recorder, Slot
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -44,15 +55,13 @@ _PATH_MODES = {
     Mode.READ_WRITE_DIR: tree.READ | tree.WRITE | tree.DIRECTORY,
 }
 _ACCUMULATE, _READ_WRITE = Mode.ACCUMULATE, Mode.READ_WRITE
+_RECORDING = ([Recorder()],)
 
 
 class Form:
     """A task, and one shape of call."""
 
-    def __init__(
-        self, packed: PackedTask, results: int, shape: Shape, keys: Sequence[int | str]
-    ) -> None:
-        """`keys` has the position or keyword of each argument."""
+    def __init__(self, packed: PackedTask, results: int, shape: Shape) -> None:
         self.packed, self.results, self.shape = packed, results, shape
         self.paths = [
             (use.key, _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated))
@@ -65,16 +74,12 @@ class Form:
             shape.more_args or shape.more_kwargs or shape.tuples
         )
         self.sole = shape.objects[0] if shape.objects else None
-        self.flat = FlatCalls(packed, keys, list(self.slots), self.sole and self.sole.key)
-
-
-def _replaced(
-    args: tuple[Any, ...], kwargs: dict[str, Any], marks: Mapping[Any, object]
-) -> tuple[tuple[Any, ...], dict[str, Any]]:
-    positional, keywords = [*args], {**kwargs}
-    for key, mark in marks.items():
-        (positional if type(key) is int else keywords)[key] = mark
-    return tuple(positional), keywords
+        #: What stands for those arguments, if the call reads the object's version, and if not.
+        self.continuing: Known = {key: Encoder().node(slot) for key, slot in self.slots.items()}
+        self.replacing = dict(self.continuing)
+        if self.sole is not None:
+            self.continuing[self.sole.key] = WRITTEN_VERSION
+            self.replacing[self.sole.key] = WRITTEN_OBJECT
 
 
 class Submitter:
@@ -83,11 +88,13 @@ class Submitter:
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
         self._files, self._before_call = files, output.before_call
+        self._drop, self._held = link.drop, waiter.objects.held
         self._reader = Reader(waiter.objects)
         self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call)
+        link.on_dropped.append(self.packer.holdings.forget)
         replay = self.packer.task(builtin.replay, results=0)
         self.replays = Replays(link, replay, sites, output)
-        self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE), [0])
+        self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE))
 
     def submit(
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
@@ -97,14 +104,14 @@ class Submitter:
         try:
             if form.only_reads:
                 self._before_call()
-                ticket = form.flat.submit(site.number, args, kwargs)
-                return ticket or form.packed.submit(site.number, args, kwargs), (), False
+                return form.packed.submit_reading(site.number, args, kwargs), (), False
             if form.is_simple and (done := self._continue(form, site, args, kwargs)):
                 return done
         except Replan:
             pass
         finally:
-            if reader.continued or reader.lent or reader.hashed:
+            reader.continued = None
+            if reader.lent or reader.hashed:
                 reader.end_call()
         return self._submit_with_plan(form, site, args, kwargs)
 
@@ -113,36 +120,46 @@ class Submitter:
     ) -> tuple[int, Any, bool] | None:
         """The short way. Return None if it does not apply."""
         # This may sync, so it comes before the look at what is pending.
-        files = self._describe(form, args, kwargs) if form.paths else None
+        files = self._files.describe(form.paths, args, kwargs) if form.paths else NO_FILES
         if form.sole is None:
-            return self._send_short(form, site, args, kwargs, 0, files), (), False
+            return self._send(form, site, args, kwargs, (), files, form.continuing), (), False
         key, _, mode, depth = form.sole
         item = args[key] if type(key) is int else kwargs[key]  # type: ignore[index]
         if depth:
             return None
-        if type(item) is Future and (version := item._tessel_version):
-            if mode is _ACCUMULATE or item._tessel_value is not PENDING:
-                return None
-            ticket = self._send_short(form, site, args, kwargs, version, files)
-            set_version(item, ticket + 1 + form.results)
-            self._link.drop(version)
-            return ticket, (item,), False
-        held = self._objects.held.get(id(item))
+        if type(item) is Future:
+            if version := pending_version(item):
+                if mode is _ACCUMULATE:
+                    return None
+                ticket = self._send(form, site, args, kwargs, (version,), files, form.continuing)
+                set_version(item, ticket + 1 + form.results)
+                self._drop(version)
+                return ticket, (item,), False
+            item = unwrap(item)
+        held = self._held.get(id(item))
         if held is None or (cell := cell_of(held)) is None:
             return None
         if mode is _ACCUMULATE and cell.logs:  # With logs waiting, no read of it can go unseen.
-            recorder = Recorder()
-            marked = _replaced(args, kwargs, {**form.slots, key: recorder})
-            ticket = self._send(form, site, *marked, ([recorder],), files)
+            ticket = self._send(form, site, args, kwargs, _RECORDING, files, form.replacing)
             if self.replays.add(cell, ticket + 1 + form.results, site):
                 self.replays.submit_due([cell])
-        elif mode is _READ_WRITE and not cell.logs:
-            self._reader.continued, version = cell, cell.version
-            ticket = self._send_short(form, site, args, kwargs, version, files)
-            cell.version = ticket + 1 + form.results
-            self._link.drop(version)
-        else:
+        elif mode is _ACCUMULATE or cell.logs:
             return None
+        else:
+            blank = None if mode is _READ_WRITE else blank_for(cell)
+            self._reader.continued, self._reader.is_replaced = cell, blank is not None
+            if blank is None:
+                ticket = self._send(
+                    form, site, args, kwargs, (cell.version,), files, form.continuing
+                )
+            else:
+                ticket = self._send(form, site, args, kwargs, ([blank],), files, form.replacing)
+            if mode is not _READ_WRITE:
+                self._waiter.aliases.note_overwrite(cell.version)
+            version, cell.version = cell.version, ticket + 1 + form.results
+            self._drop(version)
+            if catalog.is_tracking and cell.is_plain:
+                self.packer.holdings.forget([cell.version])
         return ticket, (item,), site.has_escapes
 
     def _submit_with_plan(
@@ -178,39 +195,29 @@ class Submitter:
         aliased: list[object] | None,
     ) -> tuple[int, Plan]:
         given = form.shape.spread(args, kwargs)
-        files = self._describe(form, given, given) if form.paths else None
+        files = self._files.describe(form.paths, given, given) if form.paths else NO_FILES
         given.update(form.slots)
         plan = Plan(self._objects, aliased)
         for key, _, mode, depth in form.shape.objects:
             given[key] = for_each_written(given[key], mode, depth, plan.write)
         if plan.finish():
             self._reader.plan = plan
-        return self._send(form, site, *form.shape.gather(given), plan.writes, files), plan
+        args, kwargs = form.shape.gather(given)
+        return self._send(form, site, args, kwargs, tuple(plan.writes), files, {}), plan
 
-    def _describe(self, form: Form, positional: Any, keywords: Any) -> tuple[bytes, list[int], int]:
-        uses = []
-        for key, mode in form.paths:
-            uses.append((mode, positional[key] if type(key) is int else keywords[key]))
-        return self._files.describe(uses)
-
-    def _send_short(
-        self, form: Form, site: Site, args: tuple[Any, ...], kwargs: Any, version: int, files: Any
+    def _send(
+        self,
+        form: Form,
+        site: Site,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        writes: Writes,
+        files: CallFiles,
+        known: Known,
     ) -> int:
-        """Send a call that still has its paths, and that writes `version` unless that is 0."""
         self._before_call()
-        if not (ticket := form.flat.submit(site.number, args, kwargs, version, files)):
-            marks = {**form.slots, form.sole.key: Ref(version)} if form.sole else form.slots
-            args, kwargs = _replaced(args, kwargs, marks)
-            writes = (version,) if version else ()
-            ticket = form.packed.submit(site.number, args, kwargs, writes, files)
-        if files:
-            self._files.commit(ticket, self._link.next_ticket)
-        return ticket
-
-    def _send(self, form: Form, site: Site, args: Any, kwargs: Any, writes: Any, files: Any) -> int:
-        self._before_call()
-        ticket = form.packed.submit(site.number, args, kwargs, writes, files)
-        if files:
+        ticket = form.packed.submit(site.number, args, kwargs, writes, files, known)
+        if files is not NO_FILES:
             self._files.commit(ticket, self._link.next_ticket)
         return ticket
 

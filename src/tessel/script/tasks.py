@@ -3,12 +3,12 @@
 import functools
 import inspect
 import math
-import sys
 import types
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, overload
 
 from tessel.script import engine
+from tessel.script._calling import calling_frame
 from tessel.script.modes import Parameters, Shape
 from tessel.values import hooks
 from tessel.wire.sizes import parse_size
@@ -101,10 +101,10 @@ def _decorate(function: Any, options: Options) -> Any:
         return function
     if getattr(function, "__tessel_function__", None) is getattr(function, "__wrapped__", False):
         function = function.__wrapped__
-    described, caller = Task(function, options), sys._getframe
+    described = Task(function, options)
 
     def call(*args: Any, **kwargs: Any) -> Any:
-        return (engine.current or engine.get()).call(described, args, kwargs, caller(1))
+        return (engine.current or engine.get()).call(described, args, kwargs, calling_frame())
 
     functools.update_wrapper(
         call, function, updated=() if isinstance(function, type) else ["__dict__"]

@@ -1,7 +1,7 @@
 """Turning a task call into a kind, argument bytes and inputs.
 
-A call with one result and only atoms for arguments is those atoms, as a marshalled tuple (see
-`flat`). Any other is a list:
+A call with one result and only atoms for arguments is those atoms, as a marshalled tuple, unless
+the code or the process has changed since the last call. Any other is a list:
 
     written groups, dynamic places, function, positional arguments, keyword arguments,
     array table, blocks, file description, file inputs, written inputs, process state
@@ -11,35 +11,36 @@ are those of its files, then those that it writes, then those that it reads, the
 large goes into a blob, which is sent only once for as long as its contents recur.
 """
 
-import dataclasses
-import os
-import sys
 from collections.abc import Callable, Sequence
+from itertools import starmap
 from types import FunctionType
 from typing import Any, Protocol
 
 from tessel.values import builtin, codec, definitions, hooks, nodes, process, reach
+from tessel.values._walker import is_flat
 from tessel.values.arrays import INLINE_BYTES
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
-from tessel.values.kinds import Code, parameter_name
+from tessel.values.holdings import Holdings
+from tessel.values.kinds import parameter_name
 from tessel.values.marks import Blob, Unchanged
-from tessel.values.members import numbered
-from tessel.values.modules import library_folders
-from tessel.values.nodes import ATOMS, Node
-from tessel.values.reach import Reach
-from tessel.values.reducers import is_compiled_function
+from tessel.values.nodes import Node
+from tessel.values.program import Options, Program, never
 from tessel.wire.work import Kind
 
 MAX_INLINE_BYTES = 4096
 _LARGE_ARRAY_BYTES = 64 * 1024
-_MAX_STATES = 16  #: For one task. Further process states travel with each call.
-_MAX_PASSING = 8
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
 NO_FILES = None, (), 0
+#: A call's first write, if that is a version, or else the first object in it.
+WRITTEN_VERSION, WRITTEN_OBJECT = (nodes.INPUT, 0, 0), (nodes.SEEN, 0)
+_EMPTY: dict[Any, Any] = {}
+_all_bytes = {bytes}.issuperset
 
-Files = tuple[Any, list[int], int]
+Files = tuple[Any, Sequence[int], int]
+Writes = tuple[int | list[Any], ...]
+Known = dict[int | str, Node]  #: Nodes that stand for some arguments, by position or keyword.
 
 
 class Link(Protocol):
@@ -55,23 +56,13 @@ class Link(Protocol):
 class Note(Protocol):
     def __call__(
         self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
-        objects: dict[int, Any], written: int = 0, checksums: dict[int, int] = ...,
+        encoder: Encoder, checksums: dict[int, int],
     ) -> None:  # fmt: skip
         """Told of each call just after it is submitted, unless it is all atoms with one result.
 
-        `first` is the output of the first of `writes`. `objects` has the mutable objects that the
-        call carries, by number; those below `written` it writes. `checksums` are of large arrays.
+        `first` is the output of the first of `writes`. `encoder` has the objects that the call
+        carries. `checksums` are of the large arrays among them, by number.
         """
-
-
-@dataclasses.dataclass(frozen=True)
-class Options:
-    results: int = 1
-    split: bool = False
-    cores: int = 1
-    memory: int = 0
-    timeout: float = 0.0
-    retries: int = 0
 
 
 class Packer:
@@ -79,6 +70,7 @@ class Packer:
 
     def __init__(self, link: Link, refer: Refer, note: Note) -> None:
         self.link, self.refer, self.note = link, refer, note
+        self.holdings = Holdings()
         self._programs: dict[tuple[Any, ...], Program | None] = {}
         self._kinds: dict[tuple[int, Options], int] = {}
         self._blobs: dict[tuple[int, int], Blob] = {}  # By checksum and size, oldest use first.
@@ -95,9 +87,11 @@ class Packer:
             type(function) is FunctionType and identity not in self._programs
         ):
             self._programs[identity] = None
-            return PackedTask(self, Program(self, name, chosen, function), None)
+            return PackedTask(self, Program(self.define, self.refer, name, chosen, function), None)
         # Closures made in a loop share one program, and each call brings its own closure.
-        program = self._programs.get(identity) or Program(self, name, chosen, None)
+        program = self._programs.get(identity) or Program(
+            self.define, self.refer, name, chosen, None
+        )
         self._programs[identity] = program
         return PackedTask(self, program, function)
 
@@ -125,101 +119,40 @@ class Packer:
         return blob
 
 
-class Program:
-    """A task's code and all that it reaches, kept up to date as the script goes on."""
-
-    def __init__(self, packer: Packer, name: str, options: Options, function: Any) -> None:
-        self.name, self.options, self.function = name, options, function
-        self.takes_versions = False
-        self.state: process.State | None = None
-        self.kind = 0  #: For `state`.
-        self.holds: Callable[[], bool] = lambda: False
-        self.reach: Reach
-        self._packer = packer
-        self._roots: dict[str, None] = {}
-        self._passing: set[str] = set()  # Roots that calls brought, and that may be dropped.
-        self._retired: set[str] = set()
-        self._kinds: dict[bytes, int] = {}  # By process state.
-        self._key: str | None = None
-        if type(function) is FunctionType:
-            self._key = catalog.add_function(function)
-        elif function is not None:
-            self._key = catalog.add(function, name)
-        if self._key is not None:
-            self._roots[self._key] = None
-
-    def rescan(self, found: Sequence[str] = ()) -> None:
-        self._roots |= dict.fromkeys(found)
-        self.reach = Reach(list(self._roots), self._packer.refer, portable=self.takes_versions)
-        self.holds, self.state = self.reach.holds, None
-        self._kinds.clear()
-
-    def widen(self, found: list[str]) -> None:
-        """Reach the definitions in a call's values, in place of those that only old calls had.
-
-        Otherwise each class that a loop makes would be scanned and sent again with every later one.
-        One that comes back stays, so a script that takes turns with many is not scanned for ever.
-        """
-        found = [*found, *process.current().definitions]
-        if len(self._passing) > _MAX_PASSING:
-            for key in self._passing.difference(found):
-                del self._roots[key]
-            self._retired |= self._passing
-            self._passing.clear()
-        self._passing.update(k for k in found if k not in self._roots and k not in self._retired)
-        self.rescan(found)
-
-    def select(self, state: process.State) -> bool:
-        """Make `kind` right for a process state. Return False if calls must bring the state."""
-        if state.data not in self._kinds and len(self._kinds) >= _MAX_STATES:
-            self.kind = next(iter(self._kinds.values()))
-            self.state = None
-            return False
-        if state.data not in self._kinds:
-            self._kinds[state.data] = self._define(state)
-        self.kind, self.state = self._kinds[state.data], state
-        return True
-
-    def _define(self, state: process.State) -> int:
-        found, options = self.reach, self.options
-        shape = options.results, options.split
-        compiled = [k for k in found.recipes if is_compiled_function(type(catalog.objects[k]))]
-        code = Code(
-            self._key,
-            *shape,
-            found.recipes,
-            found.static,
-            list(found.dynamic),
-            compiled,
-            [at for at, (_, name) in enumerate(found.dynamic) if name in found.compared],
-            sorted(found.libraries),
-            library_folders(),
-            found.sources,
-            found.files,
-            state.data,
-        )
-        # The environment as a whole differs from run to run, but what the code asks for matters.
-        variables = [(name, os.environ[name]) for name in sorted(found.words & os.environ.keys())]
-        arguments = sys.argv[1:] if "argv" in found.words else None
-        meaning = found.digest, state.digest, shape, options.cores, variables, arguments
-        digest = codec.checksum(codec.dumps(meaning))
-        return self._packer.define(self.name, digest, code.dump(), options)
-
-
 class PackedTask:
-    __slots__ = ("function", "packer", "program")
+    __slots__ = ("_is_plain", "_note", "_refer", "_send", "function", "packer", "program")
 
     def __init__(self, packer: Packer, program: Program, function: Any) -> None:
         """`function` is None unless each call must bring it."""
         self.packer, self.program, self.function = packer, program, function
+        self._refer, self._send, self._note = packer.refer, packer.link.submit, packer.note
+        options = program.options
+        self._is_plain = function is None and options.results == 1 and not options.split
+
+    def submit_reading(self, site: int, args: tuple[Any, ...], kwargs: dict[str, Any]) -> int:
+        """Do as `submit`, for a task that writes nothing and has no paths."""
+        program = self.program
+        if (
+            is_flat(args)
+            and self._is_plain
+            and not kwargs
+            and program.is_current is not never
+            and not program.reach.dynamic
+            and not (catalog.is_tracking and program.tracked())
+            and program.is_current()
+            and len(data := codec.dumps(args)) <= MAX_INLINE_BYTES
+        ):
+            return self._send(program.kind, site, data, [], 1)
+        return self.submit(site, args, kwargs)
 
     def submit(
         self,
         site: int,
-        args: Sequence[Any],
-        kwargs: dict[str, Any] | None = None,
-        writes: Sequence[int | list[Any]] = (),
-        files: Files | None = None,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any] = _EMPTY,
+        writes: Writes = (),
+        files: Files = NO_FILES,
+        known: Known = _EMPTY,
     ) -> int:
         """Submit a call and return its ticket. Its outputs are its results, writes and files.
 
@@ -227,36 +160,37 @@ class PackedTask:
         `files` is the sandbox's description, its input versions and its number of outputs.
         """
         program = self.program
-        if not program.holds():
-            program.rescan()
-        state = process.current()
-        if state.definitions and not program.reach.covered.issuperset(state.definitions):
-            program.rescan(state.definitions)
-        try:
-            while not (encoded := self._encode(args, kwargs, writes)):
-                pass
-        except RecursionError:
-            raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
-        encoder, call, written_objects, written_inputs = encoded
-        description, inputs, file_outputs = files or NO_FILES
-        known = state is program.state or program.select(state)
-        file_inputs = len(inputs)
-        inputs = [*inputs, *encoder.positions]
+        state = None if program.is_current() else program.refresh()
+        while True:
+            encoder, found = Encoder(self._refer), program.reach
+            bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
+            try:
+                call = encoder.call(writes, bound, self.function, args, kwargs, known)
+            except CannotTravel as error:
+                self._strand_or_raise(program, error, encoder.parts, writes, args, kwargs)
+                continue
+            except RecursionError:
+                raise CannotTravel(codec.TOO_DEEP, f"an argument of {program.name}") from None
+            if catalog.is_tracking and program is self.program:
+                held = self.packer.holdings.of(encoder.positions)
+                if (variant := program.variant(encoder.found, held)) is not program:
+                    program = variant
+                    state = None if program.is_current() else program.refresh()
+                    continue
+            may_be_stale = encoder.found or (encoder.positions and found.epoch != catalog.epoch)
+            if not (may_be_stale and program.widen(encoder)):
+                break
+        brought = None
+        if program.is_current is never:
+            brought = program.select(state or process.current())
+        description, file_inputs, file_outputs = files
+        inputs = [*file_inputs, *encoder.positions]
         blobs: list[Blob] = []  # Held until the call is in.
-        table, blocks = encoder.tabulate(written_objects) if encoder.arrays else (None, None)
-        checksums = {}
-        if table and blocks:
-            checksums = self._move_blocks(
-                encoder, table, blocks, written_objects, blobs, len(inputs)
-            )
-        call += (
-            table,
-            blocks,
-            description,
-            file_inputs,
-            written_inputs,
-            None if known else state.data,
-        )
+        table, blocks, checksums = None, None, _EMPTY
+        if encoder.arrays:
+            table, blocks = encoder.tabulate(encoder.written_objects)
+            checksums = self._move_blocks(encoder, table, blocks, blobs, len(inputs))
+        call += table, blocks, description, len(file_inputs), encoder.written_inputs, brought
         data = codec.dumps(call)
         if len(data) > MAX_INLINE_BYTES:
             self._spill(call, blobs, len(inputs))
@@ -264,82 +198,50 @@ class PackedTask:
         if blobs:
             inputs += [blob.version for blob in blobs]
         outputs = program.options.results + len(writes) + file_outputs
-        ticket = self.packer.link.submit(program.kind, site, data, inputs, outputs)
-        first, objects = ticket + 1 + program.options.results, _carried(encoder)
-        self.packer.note(ticket, site, inputs, writes, first, objects, written_objects, checksums)
+        ticket = self._send(program.kind, site, data, inputs, outputs)
+        if catalog.is_tracking:
+            self.packer.holdings.add(range(ticket + 1, ticket + 1 + outputs), program.tracked())
+        first = ticket + 1 + program.options.results
+        self._note(ticket, site, inputs, writes, first, encoder, checksums)
         return ticket
 
-    def _encode(
-        self, args: Sequence[Any], kwargs: dict[str, Any] | None, writes: Sequence[Any]
-    ) -> tuple[Encoder, list[Any], int, int] | None:
-        """Encode a call, or return None after widening the program so that it can be."""
-        program = self.program
-        encoder = Encoder(self.packer.refer)
-        node, positions, found = encoder.node, encoder.positions, program.reach
-        groups: list[Any] = []
-        bound, positional, keywords = [], [], None
-        try:
-            for group in writes:
-                if type(group) is int:
-                    groups.append(positions.setdefault(group, len(positions)))
-                else:
-                    groups.append(encoder.each(group, lambda _: ""))
-        except CannotTravel as error:
-            raise error.within(self._name_of(group[0], args, kwargs)) from None
-        written = len(encoder.objects), len(positions)
-        for key, place in found.dynamic.items():
-            try:
-                bound.append(node(definitions.read(*place)))
-            except CannotTravel as error:
+    def _strand_or_raise(
+        self,
+        program: Program,
+        error: CannotTravel,
+        parts: list[Any],
+        writes: Any,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+    ) -> None:
+        """Deal with the value after the last in `parts`. A global fails only tasks that use it."""
+        match parts:
+            case [groups]:
+                value = writes[len(groups)][0]
+            case [_, bound] if len(bound) < len(program.reach.dynamic):
+                key, place = list(program.reach.dynamic.items())[len(bound)]
                 reach.strand(key, definitions.read(*place), error)
                 program.rescan()
-                return None
-        value = self.function
-        try:
-            function = None if value is None else node(value)
-            for value in args:
-                positional.append(value if type(value) in ATOMS else node(value))
-            if kwargs:
-                keywords = {}
-                for name, value in kwargs.items():
-                    keywords[name] = node(value)
-        except CannotTravel as error:
-            raise error.within(self._name_of(value, args, kwargs)) from None
-        if (encoder.found or (positions and found.epoch != catalog.epoch)) and self._widen(encoder):
-            return None
-        return encoder, [groups, bound, function, positional, keywords], *written
+                return
+            case [_, _]:
+                value = self.function
+            case [_, _, _, *arguments]:
+                value = (*args, *kwargs.values())[sum(map(len, arguments))]
+        raise error.within(self._name_of(value, args, kwargs)) from None
 
-    def _widen(self, encoder: Encoder) -> bool:
-        """Make the program reach all the code that this call's values may bring."""
-        program = self.program
-        stale = not program.reach.covered.issuperset(encoder.found)
-        if stale:
-            for key in encoder.found:
-                catalog.make_portable(key)
-        if encoder.positions:
-            stale |= program.reach.epoch != catalog.epoch
-            program.takes_versions = True
-        if stale:
-            program.widen(encoder.found)
-        return stale
-
-    def _name_of(self, value: Any, args: Sequence[Any], kwargs: dict[str, Any] | None) -> str:
+    def _name_of(self, value: Any, args: Sequence[Any], kwargs: dict[str, Any]) -> str:
         function = self.function or self.program.function
         names = [parameter_name(function, at) for at, arg in enumerate(args) if arg is value]
-        names += [name for name, arg in (kwargs or {}).items() if arg is value]
+        names += [name for name, arg in kwargs.items() if arg is value]
         return f"in the call of {self.program.name}, {names[0] if names else 'a closure variable'}"
 
     def _move_blocks(
-        self,
-        encoder: Encoder,
-        table: list[Any],
-        blocks: list[Any],
-        written: int,
-        blobs: list[Blob],
-        first: int,
+        self, encoder: Encoder, table: list[Any], blocks: list[Any], blobs: list[Blob], first: int
     ) -> dict[int, int]:
         """Replace each large block by the position of a blob. Return plain ones' checksums."""
-        checksums = {}
+        if _all_bytes(map(type, blocks)):
+            return _EMPTY
+        checksums, written = {}, encoder.written_objects
         for (number, index, geometry), (_, array) in zip(table, encoder.arrays, strict=True):
             block = blocks[index]
             if type(block) is bytes or type(block) is int:
@@ -373,16 +275,6 @@ class PackedTask:
             list(map(spill, positional)),
             keywords and {name: spill(node) for name, node in keywords.items()},
         )
-
-
-def _carried(encoder: Encoder) -> dict[int, Any]:
-    """Return a call's objects by number, with those that something was put in place of."""
-    objects = numbered(encoder) if encoder.objects else {}
-    for _, value in encoder.sealed:
-        number = encoder.numbers.get(id(value))
-        if number is not None and hooks.is_pending(value):
-            objects[number] = value
-    return objects
 
 
 def _is_sealed(encoder: Encoder, number: int) -> bool:

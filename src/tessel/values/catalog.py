@@ -40,6 +40,9 @@ class Catalog:
         #: without naming them. True if the script supplied that value, and not a task.
         self.portable: dict[str, bool] = {}
         self.epoch = 0  #: Rises whenever `portable` changes.
+        #: Those that go by version instead, and whether new ones do; see `holdings`.
+        self.tracked: set[str] = set()
+        self.is_tracking = False
         #: Whether lambdas and closures get keys too. Those in arguments may come by the million.
         self.naming_all = False
         self._namespaces: dict[int, Namespace] = {}
@@ -99,7 +102,9 @@ class Catalog:
         return body
 
     def make_portable(self, key: str, *, supplied: bool = False) -> None:
-        if key not in self.portable or supplied > self.portable[key]:
+        if self.is_tracking and not supplied and key not in self.portable:
+            self.tracked.add(key)
+        elif key not in self.portable or supplied > self.portable[key]:
             self.portable[key] = supplied
             self.epoch += 1
 

@@ -14,12 +14,12 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from tessel.values import arrays, hooks, nodes
+from tessel.values import _marshal, arrays, hooks, nodes
 from tessel.values.catalog import catalog
 from tessel.values.decoder import Decoder, overwrite
 from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.nodes import ATOMS
 
 Buffer = bytes | bytearray | memoryview
 
@@ -142,7 +142,7 @@ class _HealingDecoder(GroupDecoder):
 
 def dumps(tree: Any) -> bytes:
     try:
-        return marshal.dumps(tree, MARSHAL_VERSION)
+        return _marshal.dumps(tree)
     except ValueError:
         raise CannotTravel(f"{TOO_DEEP}, or holds a string of over 2 GB") from None
 

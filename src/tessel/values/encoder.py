@@ -20,9 +20,10 @@ from typing import Any
 import numpy as np
 
 from tessel.values import arrays, blanks, definitions, hooks, nodes, patches, reducers, singletons
+from tessel.values._walker import Walker
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
-from tessel.values.marks import Apply, Blank, Recorder, Ref, Slot, Unchanged
+from tessel.values.marks import Apply, Blank, Recorder, Slot, Unchanged
 from tessel.values.modules import find_import, is_user_class, is_user_module
 from tessel.values.nodes import ATOMS, Node
 
@@ -38,41 +39,22 @@ CONSTANT_TYPES = (
 )
 _METHOD_TYPES = (types.MethodType, types.BuiltinFunctionType, types.MethodWrapperType)
 _UNDER_CONSTRUCTION = -1
-_all_atoms, _all_strings = ATOMS.issuperset, {str}.issuperset
+# By name, since the recorder itself needs an encoder.
+_START_RECORDER: Node = nodes.APPLY, (nodes.IMPORTED, "tessel.values.recorder", "start"), []
+_all_strings = {str}.issuperset
 
 
-class Encoder:
+class _Handlers(dict[type, "Handler"]):
+    def __missing__(self, cls: type) -> "Handler":
+        handler = self[cls] = _choose_handler(cls)
+        return handler
+
+
+class Encoder(Walker):
     """Walks values one after another. Call `tabulate` at the end if it met any arrays."""
 
-    __slots__ = ("arrays", "found", "numbers", "objects", "positions", "refer", "sealed")
-
-    def __init__(self, refer: Refer | None = None) -> None:
-        self.refer = refer
-        self.objects: list[Any] = []  #: By number. Holding them stops ids from being used again.
-        self.numbers: dict[int, int] = {}  #: By id.
-        #: Each array's number, and the array as an exact `ndarray` or an `Unchanged`.
-        self.arrays: list[tuple[int, Any]] = []
-        self.positions: dict[int, int] = {}  #: Of the input versions that it met.
-        self.found: list[str] = []  #: Keys of the definitions that it met.
-        #: Ranges of numbers that lie inside objects with rules of their own, and those objects.
-        self.sealed: list[tuple[range, Any]] = []
-
-    def node(self, value: Any) -> Node:
-        cls = type(value)
-        if cls in ATOMS:
-            return value
-        if cls is Ref:
-            return self._ref(value)
-        key = id(value)
-        if key in self.numbers:
-            if self.numbers[key] == _UNDER_CONSTRUCTION:
-                raise CannotTravel(f"it is a {cls.__qualname__} that is made from itself")
-            return nodes.SEEN, self.numbers[key]
-        if self.refer is not None and (mark := self.refer(value)) is not None:
-            return self._ref(mark) if type(mark) is Ref else self._substitute(value, mark)
-        # `refer` may have released a trap, and so changed the object's type.
-        cls = type(value)
-        return (_HANDLERS.get(cls) or _choose_handler(cls))(self, value, key)
+    __slots__ = ()
+    _handlers = _Handlers()
 
     def each(
         self, values: Iterable[Any], label: Callable[[int], str] = "[{}]".format
@@ -80,8 +62,7 @@ class Encoder:
         """Return a node for each value. `label` names a position in an error."""
         done: list[Node] = []
         try:
-            for value in values:
-                done.append(value if type(value) in ATOMS else self.node(value))
+            self.extend(done, values)
         except CannotTravel as error:
             raise error.within(label(len(done))) from None
         return done
@@ -113,18 +94,12 @@ class Encoder:
                 blocks.append(block)
         return table, blocks
 
-    def _number(self, value: Any, key: int) -> int:
-        number = self.numbers[key] = len(self.objects)
-        self.objects.append(value)
-        return number
-
-    def _ref(self, ref: Ref, key: int = 0) -> Node:
-        positions = self.positions
-        return nodes.INPUT, positions.setdefault(ref[0], len(positions)), ref[1]
+    def _refuse_cycle(self, value: Any) -> Node:
+        raise CannotTravel(f"it is a {type(value).__qualname__} that is made from itself")
 
     def _substitute(self, value: Any, mark: Any) -> Node:
         if type(mark) is Unchanged:
-            self.arrays.append((self._number(value, id(value)), mark))
+            self.arrays.append((self.number(value, id(value)), mark))
             return nodes.ARRAY, len(self.arrays) - 1, self._dtype(mark.dtype)
         node = self.node(mark)
         self.numbers[id(value)] = self.numbers[id(mark)]
@@ -134,34 +109,38 @@ class Encoder:
     def _slot(self, slot: Slot, key: int) -> Node:
         return nodes.SLOT, slot.index
 
-    def _apply(self, mark: Any, key: int) -> Node:
-        self._number(mark, key)
-        if type(mark) is Recorder:  # By name, since the recorder itself needs an encoder.
-            return nodes.APPLY, (nodes.IMPORTED, "tessel.values.recorder", "start"), []
-        if type(mark) is Blank:
-            mark = Apply(blanks.make, mark.shape, mark.dtype, mark.strides)
+    def _apply(self, mark: Apply, key: int) -> Node:
+        self.number(mark, key)
         return nodes.APPLY, self.node(mark.function), self.each(mark.args, lambda _: "")
 
+    def _recorder(self, mark: Recorder, key: int) -> Node:
+        self.number(mark, key)
+        return _START_RECORDER
+
+    def _blank(self, mark: Blank, key: int) -> Node:
+        if mark.node is not None:
+            self.number(mark, key)
+            return mark.node
+        node = self._apply(Apply(blanks.make, mark.shape, mark.dtype, mark.strides), key)
+        if mark.dtype.metadata is None:
+            mark.node = node
+        return node
+
     def _tuple(self, value: tuple[Any, ...], key: int) -> Node:
-        if _all_atoms(map(type, value)):
-            return nodes.ATOM_TUPLE, value
         return nodes.TUPLE, self.each(value)
 
     def _list(self, value: list[Any], key: int) -> Node:
-        self._number(value, key)
-        return value if _all_atoms(map(type, value)) else (nodes.LIST, self.each(value))
+        self.number(value, key)
+        return nodes.LIST, self.each(value)
 
     def _dict(self, value: dict[Any, Any], key: int) -> Node:
-        self.numbers[key] = len(self.objects)
-        self.objects.append(value)
-        if _all_atoms(map(type, value.values())) and _all_atoms(map(type, value)):
-            return value
+        self.number(value, key)
         keys = list(value)
         return nodes.DICT, self.each(keys), self.each(value.values(), lambda i: f"[{keys[i]!r}]")
 
     def _set(self, value: set[Any] | frozenset[Any], key: int) -> Node:
         if type(value) is set:
-            self._number(value, key)
+            self.number(value, key)
         tag = nodes.SET if type(value) is set else nodes.FROZENSET
         return tag, self.each(in_order(value), lambda _: "{...}")
 
@@ -181,7 +160,7 @@ class Encoder:
         if plain.dtype.hasobject:
             return self._object(value, key)
         index = len(self.arrays)
-        self.arrays.append((self._number(value, key), plain))
+        self.arrays.append((self.number(value, key), plain))
         if exact:
             return nodes.ARRAY, index, self._dtype(plain.dtype)
         names = reducers.attributes(value)
@@ -198,7 +177,7 @@ class Encoder:
         names = object.__getattribute__(value, "__dict__")
         if not _all_strings(map(type, names)):
             return self._object(value, key)
-        self._number(value, key)
+        self.number(value, key)
         return nodes.INSTANCE, self.node(type(value)), self._attributes(names)
 
     def _library_instance(self, value: Any, key: int) -> Node:
@@ -217,7 +196,7 @@ class Encoder:
         if isinstance(reduction, str):
             return self._named(value, reduction)
         maker, arguments, state, items, pairs, setter = (*reduction, None, None, None, None)[:6]
-        number = self._number(value, key)
+        number = self.number(value, key)
         self.numbers[key] = _UNDER_CONSTRUCTION
         making = self.node(maker), self.each(arguments or (), lambda _: "")
         self.numbers[key] = number
@@ -348,32 +327,31 @@ def _remember_import(value: Any, name: tuple[str, str]) -> Node:
 
 _imported: dict[int, tuple[Node, Any]] = {}
 Handler = Callable[[Encoder, Any, int], Node]
-_HANDLERS: dict[type, Handler] = {
+_USUAL: dict[type, Handler] = {
     tuple: Encoder._tuple,
     list: Encoder._list,
     dict: Encoder._dict,
     Slot: Encoder._slot,
     **dict.fromkeys([set, frozenset], Encoder._set),
-    **dict.fromkeys([Apply, Blank, Recorder], Encoder._apply),
+    Apply: Encoder._apply,
+    Blank: Encoder._blank,
+    Recorder: Encoder._recorder,
     **dict.fromkeys([np.float64, np.int64, np.int32, np.bool_], Encoder._scalar),
     **dict.fromkeys([FunctionType, CellType, Body, Namespace, object], Encoder._definition),
     **dict.fromkeys([*_METHOD_TYPES, np.ufunc, type(np.concatenate)], Encoder._callable),
 }
+Encoder._handlers.update(_USUAL)
 
 
 def _choose_handler(cls: type) -> Handler:
-    handler: Handler
     if issubclass(cls, np.ndarray):
-        handler = Encoder._array
-    elif issubclass(cls, type | ModuleType) or definitions.is_wrapper(cls):
-        handler = Encoder._definition
-    elif issubclass(cls, enum.Enum):
-        handler = Encoder._member
-    elif issubclass(cls, CONSTANT_TYPES):
-        handler = Encoder._constant
-    elif is_user_class(cls):
-        handler = Encoder._user_instance if reducers.is_plain(cls) else Encoder._object
-    else:
-        handler = Encoder._library_instance
-    _HANDLERS[cls] = handler
-    return handler
+        return Encoder._array
+    if issubclass(cls, type | ModuleType) or definitions.is_wrapper(cls):
+        return Encoder._definition
+    if issubclass(cls, enum.Enum):
+        return Encoder._member
+    if issubclass(cls, CONSTANT_TYPES):
+        return Encoder._constant
+    if is_user_class(cls):
+        return Encoder._user_instance if reducers.is_plain(cls) else Encoder._object
+    return Encoder._library_instance

@@ -10,11 +10,14 @@ Import it before the script's first line. It leaves NumPy for the script to impo
 import ctypes
 import functools
 import importlib.machinery
+import operator
 import random
 import struct
 import sys
 from types import ModuleType
 from typing import Any
+
+from tessel.values._guard import Guard
 
 _STATE_BYTES = 625 * 4  # A Mersenne Twister's words, and its position in them.
 
@@ -27,6 +30,10 @@ class GlobalGenerator:
         self._owner = owner  # Held, so that its state stays where it is.
         self._state = memoryview((ctypes.c_char * _STATE_BYTES).from_address(address)).cast("B")
         self._marked = bytearray(self._state)
+        #: Says whether the state differs from that at the last `mark`.
+        self.moved = functools.partial(operator.ne, self._marked, self._state)
+        untouched.expect_memory(self._state, self._marked)
+        untouched.expect_attribute(self, "reseeded", False)
         self.original_seed = module.seed
         for name in "seed", restore:
             self._watch(module, name)
@@ -35,10 +42,6 @@ class GlobalGenerator:
     def seeded(self) -> bool:
         """Whether the stream is repeatable now."""
         return self.name in seeded
-
-    def moved(self) -> bool:
-        """Return whether the state differs from that at the last `mark`."""
-        return self._marked != self._state
 
     def mark(self) -> None:
         self._marked[:] = self._state
@@ -77,6 +80,8 @@ class GlobalGenerator:
 
 #: Those that are loaded.
 GENERATORS: list[GlobalGenerator] = []
+#: Says whether none of them has moved or been seeded since its `mark`.
+untouched = Guard()
 #: Names of the modules whose streams are repeatable now.
 seeded: tuple[str, ...] = ()
 

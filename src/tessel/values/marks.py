@@ -34,10 +34,11 @@ class Apply:
 class Blank:
     """An array like this one, whose every item the task must overwrite."""
 
-    __slots__ = ("dtype", "shape", "strides")
+    __slots__ = ("dtype", "node", "shape", "strides")
 
     def __init__(self, array: np.ndarray) -> None:
         self.dtype, self.shape, self.strides = array.dtype, array.shape, array.strides
+        self.node: Any = None  #: Once it has been encoded, if it is the same in every call.
 
 
 class Recorder:

@@ -17,7 +17,7 @@ from tessel.values.marks import Apply, Blank, Recorder, Ref
 from tessel.values.reducers import own_dict
 
 SEALING_LIBRARIES = ("pandas", "xarray")
-_WITHOUT_IDENTITY = (tuple, FunctionType, CellType, Apply, Blank, Recorder)
+WITHOUT_IDENTITY = (tuple, FunctionType, CellType, Apply, Blank, Recorder)
 _STOPPED = Ref(0)
 _TRIALS, _SMALL = 8, 1024
 _times_shared: Counter[type] = Counter()
@@ -97,7 +97,7 @@ def decoded_identities(group: list[Any], objects: Sequence[Any]) -> dict[int, An
     """Do as `identities` for a group that was just decoded, from the decoder's objects."""
     if is_bare(group):
         return {WHOLE: group[0]}
-    found = {n: v for n, v in enumerate(objects) if not issubclass(type(v), _WITHOUT_IDENTITY)}
+    found = {n: v for n, v in enumerate(objects) if not issubclass(type(v), WITHOUT_IDENTITY)}
     if any(library_of(cls) in SEALING_LIBRARIES for cls in set(map(type, objects))):
         shown = mutable_objects(group, lambda item: _STOPPED if hooks.is_pending(item) else None)
         ids = {*map(id, shown), *map(id, filter(hooks.is_pending, objects))}
@@ -134,7 +134,7 @@ def numbered(encoder: Encoder) -> dict[int, Any]:
     return {
         number: value
         for number, value in enumerate(encoder.objects)
-        if number not in hidden and not issubclass(type(value), _WITHOUT_IDENTITY)
+        if number not in hidden and not issubclass(type(value), WITHOUT_IDENTITY)
     }
 
 

@@ -4,23 +4,23 @@ An *outline* is a hash of an object's own contents, in which each inner object c
 identity. So it means nothing to another process. See `tessel.script.copies` for what it is for.
 """
 
-import marshal
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from types import FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from tessel.values import arrays, codec, hooks, reducers
+from tessel.values._marshal import dumps
+from tessel.values._walker import is_flat
 from tessel.values.encoder import CONSTANT_TYPES
 from tessel.values.errors import CannotTravel
 from tessel.values.marks import Ref
 from tessel.values.members import SEALING_LIBRARIES, library_of
 from tessel.values.modules import by_class, is_user_class
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.nodes import ATOMS
 
-_all_atoms = ATOMS.issuperset
 _BURST_SECONDS = 0.1
 _SMALL_BYTES, _SMALL_ITEMS = 32 * 1024, 256
 
@@ -28,7 +28,9 @@ _SMALL_BYTES, _SMALL_ITEMS = 32 * 1024, 256
 def outline(value: Any) -> int:
     cls = type(value)
     parts: Any
-    if cls is dict:
+    if (cls is dict or cls is list) and is_flat(value):
+        parts = value
+    elif cls is dict:
         parts = _items([*value, *value.values()])
     elif cls is list:
         parts = _items(value)
@@ -39,7 +41,7 @@ def outline(value: Any) -> int:
         return hash((cls, outline(reducers.attributes(value)), outline(reducers.items(value))))
     else:
         return _whole_outline(value)
-    return hash(marshal.dumps(parts, MARSHAL_VERSION))
+    return hash(dumps(parts))
 
 
 def array_outline(shape: tuple[int, ...], dtype: np.dtype, content_hash: int) -> int:
@@ -61,7 +63,7 @@ def _as_plain(array: Any) -> Any:
 
 
 def _items(items: Sequence[Any]) -> Iterable[Any]:
-    return items if _all_atoms(map(type, items)) else list(map(_item, items))
+    return items if is_flat(items) else list(map(_item, items))
 
 
 def _item(item: Any) -> Any:
@@ -70,9 +72,16 @@ def _item(item: Any) -> Any:
         return item
     if cls is tuple:
         return [_items(item)]
+    return _stand_in_maker(cls)(item)
+
+
+@by_class
+def _stand_in_maker(cls: type) -> Callable[[Any], Any]:
     if issubclass(cls, np.generic) and not issubclass(cls, np.void):
-        return id(cls), item.tobytes()
-    return (repr(item),) if issubclass(cls, CONSTANT_TYPES) else (id(item),)
+        return lambda item: (id(cls), item.tobytes())
+    if issubclass(cls, CONSTANT_TYPES):
+        return lambda item: (repr(item),)
+    return lambda item: (id(item),)
 
 
 @by_class

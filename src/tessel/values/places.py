@@ -1,45 +1,37 @@
 """Named places that hold values (see `definitions`), and a fast test that none was rebound."""
 
-from collections.abc import Callable, Iterable, Sized
-from types import CellType, FunctionType
+import functools
+import gc
+from collections.abc import Iterable, Mapping
+from types import CellType, FunctionType, MappingProxyType
 from typing import Any
 
 from tessel.values import definitions
+from tessel.values._guard import Guard
 from tessel.values.catalog import Namespace, catalog
-from tessel.values.definitions import ABSENT
 from tessel.values.errors import misuse
 
 Place = tuple[Any, str]  #: Owner and name.
 
 
-def make_guard(places: Iterable[Place], tables: Iterable[Sized]) -> Callable[[], bool]:
+def make_guard(places: Iterable[Place], tables: Iterable[Mapping[Any, Any]]) -> Guard:
     """Return a test that the places hold the same objects as now, and the tables are no larger."""
-    entries, fields, cells = [], [], []
+    guard = Guard()
     for owner, name in places:
-        value = definitions.read(owner, name)
-        if type(owner) is CellType:
-            cells.append((owner, name, value))
+        if type(owner) is FunctionType and name == definitions.ANNOTATIONS:  # Made when asked for.
+            read = functools.partial(definitions.read, owner, name)
+            guard.expect_same(read, read())
         elif definitions.is_field(owner, name):
-            fields.append((owner, name, value))
+            guard.keep_field(owner, name)
         else:
-            get = definitions.table(owner).get
-            entries.append((get, name, get(name, ABSENT)))
-    sizes = [(table, len(table)) for table in tables]
+            guard.keep_entry(_dict_behind(definitions.table(owner)), name)
+    for table in tables:
+        guard.keep_size(_dict_behind(table))
+    return guard
 
-    # It runs at every call, and plain loops are quicker than `all`.
-    def holds() -> bool:
-        for get, name, value in entries:
-            if get(name, ABSENT) is not value:
-                return False
-        for owner, name, value in fields:
-            if getattr(owner, name) is not value:
-                return False
-        for table, size in sizes:
-            if len(table) != size:
-                return False
-        return not cells or all(definitions.read(c, name) is value for c, name, value in cells)
 
-    return holds
+def _dict_behind(table: Mapping[Any, Any]) -> Any:
+    return gc.get_referents(table)[0] if type(table) is MappingProxyType else table
 
 
 def describe(owner: Any, name: str) -> str:

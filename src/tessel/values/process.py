@@ -29,6 +29,7 @@ from tessel.values import (
     settings,
     variables,
 )
+from tessel.values._guard import Guard, directory
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 
@@ -72,29 +73,20 @@ _state = State(b"", 0, [])
 _state_holds: Callable[[], bool] = lambda: False  # noqa: E731
 
 
-def make_guard() -> Callable[[], bool]:
+def make_guard() -> Guard:
     """Return a test that the state is still as it is now."""
-    directory, changes, seeded = _directory(), _changes, generators.seeded
-    errors, options, filters = float_error_state(), format_options.get(), list(warnings.filters)
-    context, depth = decimal.getcontext(), sys.getrecursionlimit()
-    precision, rounding, settings_hold = context.prec, context.rounding, settings.make_guard()
-
-    def holds() -> bool:
-        return (
-            _changes == changes
-            and generators.seeded == seeded
-            and float_error_state() is errors
-            and format_options.get() is options
-            and warnings.filters == filters
-            and decimal.getcontext() is context
-            and context.prec == precision
-            and context.rounding == rounding
-            and sys.getrecursionlimit() == depth
-            and _directory() == directory
-            and settings_hold()
-        )
-
-    return holds
+    guard, context = Guard(), decimal.getcontext()
+    guard.keep_entry(globals(), "_changes")
+    for read in float_error_state, format_options.get, decimal.getcontext:
+        guard.expect_same(read, read())
+    guard.expect_equal(sys.getrecursionlimit, sys.getrecursionlimit())
+    guard.expect_equal(directory, directory())
+    guard.expect_attribute(generators, "seeded", generators.seeded)
+    guard.expect_attribute(warnings, "filters", list(warnings.filters))
+    guard.expect_attribute(context, "prec", context.prec)
+    guard.expect_attribute(context, "rounding", context.rounding)
+    settings.keep(guard)
+    return guard
 
 
 def current() -> State:
@@ -104,11 +96,10 @@ def current() -> State:
     return _state
 
 
-def _directory() -> bytes:
-    try:
-        return os.getcwdb()
-    except FileNotFoundError:
-        return b""
+def expect(guard: Guard, state: State) -> None:
+    """Have a guard test that `current` would return this state."""
+    guard.keep_entry(globals(), "_state")
+    guard.expect_same(_state_holds if state is _state else lambda: False, True)
 
 
 def apply(data: bytes, cores: int, fallback: str) -> Meaning:
@@ -166,7 +157,7 @@ def _capture() -> State:
     # Filters for a library's warnings come back when a worker imports that library.
     filters = [f for f in warnings.filters if _is_everywhere(f[2])]
     meaning = Meaning(
-        os.path.relpath(os.fsdecode(_directory()) or origin.directory, origin.directory),
+        os.path.relpath(os.fsdecode(directory()) or origin.directory, origin.directory),
         _differences(origin.environment, dict(os.environ)),
         np.geterr(),
         format_options.get(),

@@ -20,13 +20,13 @@ import linecache
 import logging
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
-from tessel.values import caches, codec, definitions, guard, imports, places, singletons
+from tessel.values import caches, codec, definitions, imports, places, singletons
 from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT, ANNOTATIONS
@@ -75,7 +75,10 @@ _stranded: dict[PlaceKey, tuple[Any, str]] = {}
 
 
 class Reach:
-    def __init__(self, roots: Iterable[str], refer: Refer, *, portable: bool) -> None:
+    def __init__(
+        self, roots: Iterable[str], refer: Refer, *, portable: bool, held: Collection[str] = ()
+    ) -> None:
+        """`held` has the tracked definitions that the task's inputs may hold."""
         self.recipes: dict[str, bytes] = {}
         self.static: dict[PlaceKey, bytes | None] = {}  #: None: the place is empty.
         self.dynamic: dict[PlaceKey, places.Place] = {}
@@ -98,6 +101,8 @@ class Reach:
             self._digesting = False
             #: Definitions whose meaning is in the digest.
             self.covered = set(self.recipes)
+            if held:
+                self._scan(sorted(held))
             while portable and (more := self._unreached(supplied=False)):
                 self._scan(more)
         finally:
@@ -322,7 +327,7 @@ class Reach:
         tables += caches.empty_storage(owners)
         if _ANY_GLOBAL & self.words:
             tables += [owner.names for owner in owners if type(owner) is Namespace]
-        return guard.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
+        return places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
 
 
 def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:

@@ -16,6 +16,7 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
+from tessel.values._guard import Guard
 from tessel.values.modules import is_user_module
 
 SETTERS = frozenset(
@@ -59,18 +60,16 @@ def swap(name: str, key: Any, value: Any) -> Any:
     return old
 
 
-def make_guard() -> Callable[[], bool]:
-    """Return a test that no module has been imported, and no option changed."""
-    live = [operator.attrgetter(table.live)(module) for _, table, module in _loaded() if table.live]
-    marked, modules = list(map(_copy, live)), len(sys.modules)
-
-    def holds() -> bool:
-        try:
-            return len(sys.modules) == modules and all(map(dict.__eq__, live, marked))
-        except ValueError:  # An option is an array.
-            return False
-
-    return holds
+def keep(guard: Guard) -> None:
+    """Have a guard test that no module has been imported, and no option changed."""
+    guard.keep_size(sys.modules)
+    tables = [operator.attrgetter(one.live)(module) for _, one, module in _loaded() if one.live]
+    for table in tables:
+        guard.keep_size(table)
+        for key, value in dict.items(table):
+            guard.keep_entry(table, key)
+            if type(value) is dict:
+                tables.append(value)
 
 
 def _loaded() -> Iterator[tuple[str, Table, Any]]:
@@ -87,10 +86,6 @@ def _is_readable(name: str) -> bool:
         table.read(sys.modules[table.module])
         return True
     return False
-
-
-def _copy(table: dict[Any, Any]) -> dict[Any, Any]:
-    return {k: _copy(v) if type(v) is dict else v for k, v in dict.items(table)}
 
 
 def _flatten(table: dict[str, Any], prefix: str = "") -> dict[str, Any]:

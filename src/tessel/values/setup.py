@@ -44,9 +44,7 @@ def make_setup() -> Setup:
         inherited,
         _processor(),
     )
-    environment = dict.fromkeys(origin.THREAD_VARIABLES, "1")
-    environment["PYTHONHASHSEED"] = os.environ.get("PYTHONHASHSEED", "0")
-    return Setup(environment, marshal.dumps(payload, MARSHAL_VERSION))
+    return Setup(origin.for_workers(), marshal.dumps(payload, MARSHAL_VERSION))
 
 
 def adopt(setup: Setup) -> None:

@@ -96,8 +96,11 @@ def _kill_group(pid: int) -> None:
 
 
 def main() -> None:
-    node, folder = socket.socket(fileno=int(sys.argv[1])), Path(sys.argv[2])
+    node = socket.socket(fileno=int(sys.argv[1]))
     node.set_inheritable(False)
+    if not (packet := node.recv(wire.MAX_PACKET_BYTES)):
+        os._exit(0)  # It was started in advance, and no job came.
+    folder = Path(os.fsdecode(packet))
     try:
         prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
     except Exception as error:

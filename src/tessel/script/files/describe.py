@@ -7,7 +7,6 @@ for them, the modification times of the script's own files come last. Nothing el
 on what an earlier run of the job left on disk, or a resumed call would look new.
 """
 
-import marshal
 import os
 import sys
 from collections.abc import Callable, Iterator, KeysView, ValuesView
@@ -21,11 +20,12 @@ from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.journal import exists, refuse_placeholder
 from tessel.script.files.merge import is_folder
-from tessel.script.files.names import Name, Names, from_start
+from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.table import Entry, Table
+from tessel.values._marshal import dumps
 from tessel.values.tree import (
     BYTES,
     DATED,
@@ -41,6 +41,7 @@ from tessel.values.tree import (
     walk,
 )
 
+Paths = list[tuple[int | str, int]]  #: The position or keyword of each, and its mode.
 _WHOLE = (("", ""),)
 _STREAMS = ("/dev/stdout", "/dev/stderr", "/dev/fd/", "/proc/")
 # An entry's mode has this if the folder held files before the job wrote to it.
@@ -84,15 +85,15 @@ class Describer:
         self._linked: list[str] = []
         self.writes: list[tuple[Name, int]] = []
 
-    def describe(self, uses: list[tuple[int, object]]) -> tuple[bytes, list[int], int]:
-        self._inputs, self.writes, self._directory = [], [], ""
-        self._linked.clear()
+    def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
+        self._inputs, self.writes, self._linked, self._directory = [], [], [], ""
         arguments = []
-        for mode, value in uses:
+        for key, mode in paths:
+            value = args[key] if type(key) is int else kwargs[key]
             arguments.append(self._argument(mode, value))
         if self._linked:
             arguments += self._linked_files()
-        description = marshal.dumps((self._disk.umask, self._directory, arguments), 2)
+        description = dumps((self._disk.umask, self._directory, arguments))
         return description, self._inputs, len(self.writes)
 
     def commit(self, ticket: int, end: int) -> None:
@@ -177,8 +178,7 @@ class Describer:
             if not spelling or spelling.startswith(_STREAMS):
                 return ["device", form, spelling]
             name = self.name(spelling)
-        if spelling[:1] != "/":
-            self._directory = from_start(self._names.directory())
+        self._directory = name.directory or self._directory
         path = name.real
         entry = self._entries.get(path)
         if entry is None or path in self._below or entry.ticket in self._publisher.caught:

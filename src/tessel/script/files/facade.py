@@ -8,9 +8,10 @@ import threading
 from collections import OrderedDict
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from tessel.script.files import hooks
-from tessel.script.files.describe import Describer
+from tessel.script.files.describe import Describer, Paths
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
@@ -73,12 +74,12 @@ class Files:
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
 
-    def describe(self, uses: list[tuple[int, object]]) -> tuple[bytes, list[int], int]:
+    def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         """Return a call's description, its file inputs and its number of file outputs."""
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
-            return self._describer.describe(uses)
+            return self._describer.describe(paths, args, kwargs)
 
     def commit(self, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""

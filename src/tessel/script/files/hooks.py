@@ -10,6 +10,8 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
+from tessel.script.files import _audit
+
 Handler = Callable[[tuple[Any, ...]], object]
 
 #: Events that start another program, which may use any file and write to standard output.
@@ -45,7 +47,7 @@ class _Unwatched(threading.local):
 unwatched = _Unwatched()
 
 
-def _audit(
+def _report(
     event: str, arguments: tuple[Any, ...], handlers: dict[str, list[Handler]] = _handlers
 ) -> None:
     # The hook outlives this module's globals, at the interpreter's exit.
@@ -75,7 +77,7 @@ class _Wrapped:
         self.__wrapped__ = function = getattr(os, name)
         self.__name__ = self.__qualname__ = name
         self.__module__, self.__doc__ = "os", function.__doc__
-        self._report, self._event = _audit, f"tessel.{name}"
+        self._report, self._event = _report, f"tessel.{name}"
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         self._report(self._event, (args[0] if args else kwargs.get("path"), kwargs.get("dir_fd")))
@@ -86,7 +88,7 @@ class _Wrapped:
 
 
 def _install() -> None:
-    sys.addaudithook(_audit)
+    _audit.install(_report)
     os.register_at_fork(after_in_child=_handlers.clear)
     # Scripts, and `glob` from Python 3.13, may have taken the functions by name already.
     holders = [
@@ -109,6 +111,7 @@ def listen(handlers: dict[str, Handler]) -> None:
     if not isinstance(os.stat, _Wrapped):
         _install()
     for event, handler in handlers.items():
+        _audit.want(event)
         _handlers.setdefault(event, []).append(handler)
 
 

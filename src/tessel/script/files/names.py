@@ -37,11 +37,12 @@ def from_start(path: str) -> str:
 class Name:
     """What a spelling means."""
 
-    __slots__ = ("parents", "real", "route")
+    __slots__ = ("directory", "parents", "real", "route")
 
-    def __init__(self, real: str, route: Route | None) -> None:
+    def __init__(self, real: str, route: Route | None, directory: str = "") -> None:
         self.real, self.parents = real, parents(real)
         self.route = route  #: None if the real path is just the directory and the spelling.
+        self.directory = directory  #: `from_start`, if the spelling is relative.
 
 
 class Names:
@@ -84,7 +85,7 @@ class Names:
             spell = str if spelling[:1] == "/" else from_start
             followed = tuple((spell(link), target) for link, target in links)
             route = spell(real), followed, tuple(map(spell, passed))
-        name = Name(real, route)
+        name = Name(real, route, "" if spelling[:1] == "/" else from_start(start))
         if len(self.cache) + len(self._folders) >= _MAX_CACHED:
             self.forget()
         if not links:

@@ -1,0 +1,67 @@
+/* What each task call, and each call through the gate, needs of the interpreter.
+ *
+ * Python's own ways to a frame and its code raise audit events, which cost more than the answers.
+ */
+#include <Python.h>
+
+static PyObject *calling_frame(PyObject *module, PyObject *unused) {
+    PyFrameObject *running = PyEval_GetFrame();
+    PyFrameObject *caller = running ? PyFrame_GetBack(running) : NULL;
+    if (caller == NULL && !PyErr_Occurred()) {
+        PyErr_SetString(PyExc_ValueError, "call stack is not deep enough");
+    }
+    return (PyObject *)caller;
+}
+
+static PyObject *code_of(PyObject *module, PyObject *frame) {
+    return PyFrame_Check(frame) ? (PyObject *)PyFrame_GetCode((PyFrameObject *)frame)
+                                : PyErr_Format(PyExc_TypeError, "expected a frame");
+}
+
+/* A code object holds its own instructions, so no two that are alive give the same number. */
+static PyObject *place_of(PyObject *module, PyObject *frame) {
+    PyObject *code = code_of(module, frame);
+    if (code == NULL) {
+        return NULL;
+    }
+    PyObject *place = PyLong_FromVoidPtr((char *)code + PyFrame_GetLasti((PyFrameObject *)frame));
+    Py_DECREF(code);
+    return place;
+}
+
+static PyObject *set_type(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2 || !PyType_Check(args[1])) {
+        return PyErr_Format(PyExc_TypeError, "expected an object and a class");
+    }
+    Py_SET_TYPE(args[0], (PyTypeObject *)args[1]);
+    Py_RETURN_NONE;
+}
+
+static PyObject *give(PyObject *result, PyObject *unused) { return Py_NewRef(result); }
+
+static PyMethodDef give_definition = {"give", give, METH_NOARGS};
+
+static PyObject *finish(PyObject *cls, PyObject *result) {
+    int is_prepared = Py_IS_TYPE(result, (PyTypeObject *)cls);
+    return is_prepared ? Py_NewRef(result) : PyCFunction_New(&give_definition, result);
+}
+
+static PyMethodDef finish_definition = {"finish", finish, METH_O};
+
+static PyObject *make_finish(PyObject *module, PyObject *cls) {
+    return PyCFunction_New(&finish_definition, cls);
+}
+
+static PyMethodDef functions[] = {
+    {"calling_frame", calling_frame, METH_NOARGS},
+    {"code_of", code_of, METH_O},
+    {"place_of", place_of, METH_O},
+    {"set_type", (PyCFunction)set_type, METH_FASTCALL},
+    {"make_finish", make_finish, METH_O},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.script._calling", NULL, -1,
+                                 functions};
+
+PyMODINIT_FUNC PyInit__calling(void) { return PyModule_Create(&definition); }

@@ -1,0 +1,16 @@
+from collections.abc import Callable
+from types import CodeType, FrameType
+from typing import Any
+
+def calling_frame() -> FrameType:
+    """Return what `sys._getframe(1)` would."""
+
+def code_of(frame: FrameType, /) -> CodeType: ...
+def place_of(frame: FrameType, /) -> int:
+    """Return a number for the instruction that a frame is at. It holds while the code is alive."""
+
+def set_type(instance: object, cls: type, /) -> None:
+    """Change an object's type. Its own type must come back before it can be freed."""
+
+def make_finish(cls: type, /) -> Callable[[Any], Callable[[], Any]]:
+    """Return a function that passes instances of `cls` on, and makes a getter of anything else."""

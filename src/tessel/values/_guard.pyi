@@ -1,0 +1,26 @@
+from collections.abc import Callable
+from types import CellType, FunctionType
+from typing import Any
+
+class Guard:
+    """Call it to learn whether everything that it was told to keep or expect still holds."""
+
+    def __call__(self) -> bool: ...
+    def keep_entry(self, table: dict[Any, Any], key: object, /) -> None:
+        """The entry must hold the very object that it does now, or stay absent."""
+
+    def keep_size(self, table: dict[Any, Any], /) -> None: ...
+    def keep_field(self, owner: FunctionType | CellType, name: str, /) -> None:
+        """The same for a function's code, defaults or docstring, or a cell's contents."""
+
+    def expect_same(self, read: Callable[[], object], result: object, /) -> None: ...
+    def expect_equal(self, read: Callable[[], object], result: object, /) -> None: ...
+    def expect_attribute(self, owner: object, name: str, equal: object, /) -> None: ...
+    def expect_memory(self, one: memoryview, other: bytearray, /) -> None:
+        """The two must have the same bytes, whatever those are by then."""
+
+def directory() -> bytes:
+    """Return the working directory, or nothing if it has been removed."""
+
+def file_length(descriptor: int, /) -> int:
+    """Seek to the end of a file, and return the position."""
