@@ -139,8 +139,9 @@ def compared(item: Any) -> Any:
 
 
 def changing(item: Any) -> Any:
-    """Pass on a library's function that changes a setting."""
-    hooks.state_changed()
+    """Pass on a function that changes a library's setting, or what may be the owner of one."""
+    if type(item) is types.ModuleType or not _keeps_futures[type(item)]:
+        hooks.state_changed()
     return item
 
 

@@ -20,6 +20,7 @@ from types import CodeType, FrameType
 from typing import Any
 
 from tessel.script import path_text, sources
+from tessel.script.path_flow import verb
 from tessel.script.rewrite import NAME, Rewriter, imported_names
 from tessel.values import hooks
 from tessel.values.modules import is_user_module
@@ -178,7 +179,7 @@ def _compiled_by_numba(tree: ast.Module) -> set[str]:
         if getattr(node, "decorator_list", None):
             names.add(node.name)  # type: ignore[attr-defined]
         elif isinstance(node, ast.Call):
-            names.update(item.id for item in node.args if isinstance(item, ast.Name))
+            names.update(filter(None, map(verb, node.args)))
     return names
 
 
@@ -217,8 +218,10 @@ def _originals(file: str, flags: int, for_tasks: bool) -> Places:
     with warnings.catch_warnings(action="ignore"):
         tree = sources.tree_of(file)
         if for_tasks and tree.body:
-            tree = ast.parse(text := sources.text_of(file), file)
-            path_text.rewrite(tree, may_be_compiled="numba" in text)
+            files = [each for each in {file, *sources.texts} if "numba" in sources.text_of(each)]
+            compiled = [_compiled_by_numba(sources.tree_of(each)) for each in files]
+            tree = ast.parse(sources.text_of(file), file)
+            path_text.rewrite(tree, set().union(*compiled))
         return _by_place(compile(tree, file, "exec", flags, dont_inherit=True))
 
 

@@ -7,12 +7,13 @@ call to `tessel.values.spellings`, and does nothing to a value that is not a pri
     p.split(a), p[1:], p.parts     both(p).split(a), both(p)[1:], both(p).parts
     p == a, title(p)               scripts(p) == scripts(a), taking_text(title)(p)
     f"{p:9}", "%9s" % p            f"{field(p, '9')}", percent("%9s", p)
-    table[p], p in table           table[key(p, table)], key(p, table) in table
+    table[p], p in table           table[key(p, table)], is_in(p, table)
     dataset.source = p             dataset.source = stored(p, dataset)
 """
 
 import ast
 import re
+from collections.abc import Collection
 from typing import Any
 
 from tessel.script.path_flow import Holds, Names, by_name, follow, holds, verb
@@ -21,14 +22,15 @@ from tessel.values.spellings import NAME, PATH_MEMBERS, TEXT_FUNCTIONS, TEXT_KEY
 
 _DECLARED = re.compile(r"(Read|Write)(File|Dir)\b")
 #: A helper may be in another file than its task, so its parameters' names have to tell.
-_NAMED = re.compile(r"path|file|fname|folder|dir$|directory")
+_NAMED = re.compile(r"(^|_|^in|^out)((file|dir)_?(name|path)?|path|fname|folder|directory)s?$")
 _PADDED = re.compile(r"%(\(\w+\))?[-.\d]+[sr]|{[^{}]*:[^{}]*\d}")
 
 
-def rewrite(tree: ast.Module, *, may_be_compiled: bool) -> None:
-    """`may_be_compiled` is whether Numba, which would reject the change, may get a function."""
+def rewrite(tree: ast.Module, compiled: Collection[str]) -> None:
+    """`compiled` names the functions that Numba, which would reject the change, may be given."""
     functions = [node for node in ast.walk(tree) if isinstance(node, ast.FunctionDef)]
-    helpers, seen = by_name(functions), set[object]()
+    plain = [function for function in functions if function.name not in compiled]
+    helpers, seen = by_name(plain), set[object]()
     found: dict[ast.FunctionDef, Names] = {}
     for function in functions:
         given = {
@@ -36,16 +38,16 @@ def rewrite(tree: ast.Module, *, may_be_compiled: bool) -> None:
             for item in ast.walk(function.args)
             if isinstance(item, ast.arg)
             if (item.annotation and _DECLARED.search(ast.unparse(item.annotation)))
-            or (_NAMED.search(item.arg) and not may_be_compiled)
+            or (_NAMED.search(item.arg) and function.name not in compiled)
         }
         kept = (node for node in ast.walk(function) if isinstance(node, ast.Attribute))
-        named = (node.attr for node in kept if root_name(node) == "self" and not may_be_compiled)
+        named = (node.attr for node in kept if root_name(node) == "self")
         given |= {f"self.{name}": Holds.PATH for name in named if _NAMED.search(name)}
         for node, names in follow(function, given, helpers, seen) if given else ():
             if isinstance(node, ast.FunctionDef):
                 found[node] = found.get(node, {}) | names
     for function, names in found.items():
-        function.body = [_Rewriter(names).visit(statement) for statement in function.body]
+        function.body = [_Rewriter(names, compiled).visit(statement) for statement in function.body]
     ast.fix_missing_locations(tree)
 
 
@@ -64,8 +66,11 @@ def _is_metadata(node: ast.expr) -> bool:
 class _Rewriter(ast.NodeTransformer):
     """Asks what each node holds before its children are changed."""
 
-    def __init__(self, names: Names) -> None:
-        self._names = names
+    def __init__(self, names: Names, compiled: Collection[str]) -> None:
+        self._names, self._compiled = names, compiled
+
+    def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
+        return node if node.name in self._compiled else self.generic_visit(node)
 
     def _has_path(self, *nodes: ast.AST | None) -> bool:
         return any(holds(node, self._names) for node in nodes)
@@ -97,10 +102,9 @@ class _Rewriter(ast.NodeTransformer):
         parts = [node.left, *node.comparators]
         if isinstance(node.ops[0], ast.Is | ast.IsNot) or not self._has_path(*parts):
             return self.generic_visit(node)
-        is_lookup = isinstance(node.ops[0], ast.In | ast.NotIn) and root_name(parts[1])
-        if is_lookup and not self._has_path(parts[1]):
-            node.left = self._key(node.left, parts[1])
-            return node
+        if isinstance(node.ops[0], ast.In | ast.NotIn) and len(parts) == 2:
+            found = _call("is_in", *map(self.visit, parts))
+            return found if isinstance(node.ops[0], ast.In) else ast.UnaryOp(ast.Not(), found)
         node.left, *node.comparators = (_call("scripts", self.visit(part)) for part in parts)
         return node
 

@@ -259,8 +259,6 @@ class Rewriter(ast.NodeTransformer):
     def visit_Attribute(self, node: ast.Attribute) -> ast.AST:
         is_imported = root_name(node) in self._imported
         self.generic_visit(node)
-        if node.attr in SETTERS and isinstance(node.ctx, ast.Load):
-            return through("changing", node)
         if node.attr in SETTERS:
             node.value = through("changing", node.value)
         if is_imported and not isinstance(node.ctx, ast.Load):

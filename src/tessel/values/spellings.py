@@ -74,6 +74,16 @@ def key(path: Any, table: Any) -> Any:
     return path if is_own else spelling
 
 
+def is_in(item: Any, container: Any) -> bool:
+    if isinstance(container, str):
+        return scripts(item) in scripts(container)
+    if item in container:
+        return True
+    if (spelling := scripts(item)) is not item:
+        return spelling in container
+    return isinstance(item, str | PurePath) and item in scripts(container)
+
+
 def stored(value: Any, owner: Any) -> Any:
     """An attribute of an open dataset goes into its file. Any other may yet be opened."""
     return scripts(value) if type(owner).__module__.startswith(_FILE_FORMATS) else value
@@ -91,6 +101,8 @@ def taking_text(function: Any) -> Any:
     owner = getattr(function, "__self__", None)
     package = (getattr(function, "__module__", None) or type(owner).__module__).partition(".")[0]
     name = getattr(function, "__name__", "").removeprefix("openssl_")
+    if function is len:
+        return lambda sized: len(restore(sized) if type(sized) is str else sized)
     if package not in _OF_TEXT:
         return function
 
