@@ -6,15 +6,11 @@ made from the user's frame, which matters to `warnings`, `logging` and `eval`: `
 function that only prepares the call, and the rewritten code then calls what `finish` returns.
 """
 
-import bisect
-import collections
 import contextlib
 import functools
-import heapq
 import itertools
 import math
 import operator
-import random
 import sys
 import types
 from collections.abc import Iterator
@@ -22,8 +18,14 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.script import loader, native, text
 from tessel.script._calling import calling_frame, code_of, make_finish
-from tessel.script.by_class import ByClass
-from tessel.script.containers import ATOMS, is_users_class
+from tessel.script.callees import (
+    is_compiled,
+    keeps_futures,
+    may_open_files,
+    package_of,
+    passes_futures,
+)
+from tessel.script.containers import ATOMS
 from tessel.script.forwarding import ARITHMETIC
 from tessel.script.future import Future, is_settled, value_of
 from tessel.script.rewrite import NAME, look_up
@@ -37,18 +39,6 @@ __tessel__ = None  # What the user's generators yield to this module need not be
 _waiter: "Waiter | None" = None
 _files: "Files | None" = None
 
-_CONTAINERS = frozenset(
-    {list, dict, collections.deque, collections.defaultdict, collections.OrderedDict}
-)
-_PLUMBING: list[object] = [*_CONTAINERS, tuple, zip, enumerate, reversed, len, iter, next, range]
-_PLUMBING += [types.SimpleNamespace, heapq.heappush, heapq.heappop, bisect.bisect_left]
-_PLUMBING += [bisect.bisect_right, bisect.insort, random.Random.choice]
-_PLUMBING += [random.Random.shuffle, random.Random.sample, random.Random.choices]
-_PLUMBING += [itertools.chain, itertools.product, itertools.islice, itertools.zip_longest]
-_PLUMBING += [itertools.pairwise, itertools.combinations, itertools.repeat, itertools.cycle]
-# These ask a single number for its value, which a future answers. Loops call them most.
-_PLUMBING += [abs, float, round, math.sqrt, math.exp, math.sin, math.cos, math.floor]
-_PASSES = frozenset(map(id, _PLUMBING))
 #: These look at their first two arguments, and at nothing inside them.
 _SHALLOW = frozenset(map(id, (isinstance, hasattr, getattr, setattr, callable, id)))
 _SHALLOW_RELEASING = frozenset(map(id, (type, vars, super)))
@@ -61,8 +51,6 @@ _ITERATORS = frozenset(
     {map, filter, zip, enumerate, reversed, itertools.chain, itertools.islice}
     | {type(iter([])), type(iter(())), type(reversed([]))}
 )
-#: Parts of the standard library that open files without raising an audit event.
-_UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
 _MAY_HOLD_FUTURES = frozenset({Future, list, tuple, dict})
 _SEQUENCES = frozenset({list, tuple})
 #: Special methods whose result must have an exact type.
@@ -85,7 +73,7 @@ _CACHING = {
     maker.__code__ for maker in (functools.cache, functools.lru_cache, functools.lru_cache())
 }
 _LOOK_AHEAD = 65536
-_FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
+_FUNCTION, _BUILTIN = types.FunctionType, types.BuiltinFunctionType
 #: Arguments whose futures, or rewritten code, only turn up later.
 _LATE = _ITERATORS | {types.GeneratorType, _FUNCTION, type}
 _all_atoms = ATOMS.issuperset
@@ -140,7 +128,7 @@ def compared(item: Any) -> Any:
 
 def changing(item: Any) -> Any:
     """Pass on a function that changes a library's setting, or what may be the owner of one."""
-    if type(item) is types.ModuleType or not _keeps_futures[type(item)]:
+    if type(item) is types.ModuleType or not keeps_futures[type(item)]:
         hooks.state_changed()
     return item
 
@@ -162,7 +150,7 @@ def _holds_futures(items: Any) -> bool:
 def _joins(item: Any) -> bool:
     """Say whether an operator of this object only moves the items of a list about."""
     cls = type(item)
-    return cls is int or cls is tuple or (cls is not Future and _keeps_futures[cls])
+    return cls is int or cls is tuple or (cls is not Future and keeps_futures[cls])
 
 
 def patching(owner: Any, name: str) -> Any:
@@ -201,7 +189,7 @@ def callee(function: Any) -> Any:
     if cls is _FUNCTION:
         if NAME in function.__globals__:
             return function
-    elif _passes_futures(function, cls) or not callable(function):
+    elif passes_futures(function, cls) or not callable(function):
         return function
     return _partial(_prepare, function)
 
@@ -218,9 +206,9 @@ def sorting(function: Any) -> Any:
 
 
 def decorator(function: Any) -> Any:
-    if _package_of(function) in ("xarray", "pandas"):  # It may register an accessor.
+    if package_of(function) in ("xarray", "pandas"):  # It may register an accessor.
         hooks.state_changed()
-    if _package_of(function) == "numba":
+    if package_of(function) == "numba":
         return lambda decorated: function(loader.restore(decorated))
     if type(function) is _FUNCTION and function.__code__ in _CACHING:
         from tessel.values import caches
@@ -280,7 +268,7 @@ for _name in ARITHMETIC:
 
 def target(container: Any) -> Any:
     cls = type(container)
-    if cls is list or cls is dict or _keeps_futures[cls]:
+    if cls is list or cls is dict or keeps_futures[cls]:
         return container
     return _Store(container)
 
@@ -311,36 +299,6 @@ class _Store:
 _set_container = vars(_Store)["container"].__set__
 
 
-def _passes_futures(function: Any, cls: type) -> bool:
-    if id(function) in _PASSES:
-        return True
-    if cls is _BUILTIN:
-        owner = type(function.__self__)
-        return owner in _CONTAINERS or (owner is set and function.__name__ in ("add", "discard"))
-    if cls is _FUNCTION:
-        return NAME in function.__globals__
-    if cls is _METHOD or cls is _partial:
-        inner = function.__func__ if cls is _METHOD else function.func
-        return _passes_futures(inner, type(inner))
-    if issubclass(cls, type):
-        return _keeps_futures[function]
-    return cls is not Future and _keeps_futures[cls]
-
-
-@ByClass
-def _keeps_futures(cls: type) -> bool:
-    """Say whether only the user's own code, or plain storage, is behind a class."""
-    plain = {*_CONTAINERS, object, tuple, types.SimpleNamespace, types.ModuleType}
-    return (
-        cls is not tuple
-        and cls is not object
-        and all(
-            base in plain or base.__module__ in ("typing", "abc") or is_users_class(base)
-            for base in native.real_types.get(cls, cls).__mro__
-        )
-    )
-
-
 def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
     key = id(function)
     values = (*args, *kwargs.values()) if kwargs else args
@@ -355,8 +313,8 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
         args = tuple(map(value, args))
     elif key in _EVALUATORS and args and not kwargs and (code := _gated_text(function, args)):
         args = (code, *args[1:])
-    elif not (key in _APPLIERS and args and _passes_futures(args[0], type(args[0]))):
-        paths = _files is not None and _files.active and _may_open_files(function)
+    elif not (key in _APPLIERS and args and passes_futures(args[0], type(args[0]))):
+        paths = _files is not None and _files.active and may_open_files(function)
         if paths or not _all_atoms(map(type, values)):
             if _waiter is not None:
                 values = _waiter.sync(values, paths=paths)
@@ -386,7 +344,7 @@ def compiling(function: Any) -> Any:
 
 def querying(function: Any) -> Any:
     """The same for `query` and its like, which look for variables in the caller's frame."""
-    if _package_of(function) not in ("pandas", "numexpr"):
+    if package_of(function) not in ("pandas", "numexpr"):
         return callee(function)
 
     def prepare(*args: Any, **kwargs: Any) -> _PreparedCall:
@@ -400,18 +358,14 @@ def querying(function: Any) -> Any:
 def _wrap(function: Any, item: Any) -> Any:
     cls = type(item)
     if cls is _FUNCTION or cls is type:
-        return loader.restore(item) if _package_of(function) == "numba" else item
+        return loader.restore(item) if package_of(function) == "numba" else item
     # A generator with a name of its own may be a coroutine, whose identity matters.
     if cls in _ITERATORS or (
-        cls is types.GeneratorType and (item.__name__ == "<genexpr>" or _is_compiled(function))
+        cls is types.GeneratorType and (item.__name__ == "<genexpr>" or is_compiled(function))
     ):
         exhausts = id(function) in _EXHAUSTING or getattr(function, "__name__", "") == "join"
         return _looking_ahead(item) if exhausts else map(deep, item)
     return item
-
-
-def _is_compiled(function: Any) -> bool:
-    return type(function) is _BUILTIN or _package_of(function) in ("builtins", "itertools")
 
 
 def _looking_ahead(items: Iterator[Any]) -> Iterator[Any]:
@@ -429,15 +383,3 @@ def _looking_ahead(items: Iterator[Any]) -> Iterator[Any]:
             yield from deep(run)
             run = []
     yield from deep(run)
-
-
-def _package_of(function: Any) -> str:
-    owner = getattr(function, "__self__", None) if type(function) is _BUILTIN else function
-    module = getattr(function, "__module__", None) or type(owner).__module__
-    return module.partition(".")[0] if isinstance(module, str) else ""
-
-
-def _may_open_files(function: Any) -> bool:
-    """Say whether a function might open a path in a way that `tessel.script.files` cannot see."""
-    package = _package_of(function)
-    return package in _UNAUDITED or package not in sys.stdlib_module_names
