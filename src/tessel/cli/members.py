@@ -33,8 +33,12 @@ def serve(
     port: int = 0,
     machine: str | None = None,
     to_log_file: bool = False,
+    expects_job: bool = False,
 ) -> None:
-    """Be one member until SIGTERM. `port` and `machine` are a node's."""
+    """Be one member until SIGTERM. `port` and `machine` are a node's.
+
+    A member imports only its own role. With `expects_job`, a node's workers load beside that.
+    """
     settings = cluster.settings()
     data_dir = (data_dir or cluster.data_dir(plan.name)).absolute()
     processes.claim(cluster, plan.name, "head" if isinstance(plan, HeadPlan) else "node", data_dir)
@@ -55,6 +59,8 @@ def serve(
 
         run_head(cluster, plan, data_dir)
         return
+    if expects_job:
+        templates.start_spare(origin.for_workers())
     from tessel.node.main import run_node
 
     sharers = [node.name for node in settings.nodes if node.machine == plan.machine]
@@ -85,18 +91,11 @@ def _redirect_output(log_file: Path) -> None:
         os.dup2(file.fileno(), 2)
 
 
-def _serve_planned(cluster: Cluster, name: str) -> None:
+def _serve_planned(cluster: Cluster, name: str, *, expects_job: bool = False) -> None:
     try:
-        serve(cluster, cluster.settings().members[name], to_log_file=True)
+        serve(cluster, cluster.settings().members[name], to_log_file=True, expects_job=expects_job)
     except ClusterError as error:
         sys.exit(str(error))
-
-
-def _serve_one_job(cluster: Cluster, name: str) -> None:
-    """A script is waiting, so each member does its own imports, beside those of its workers."""
-    if isinstance(cluster.settings().members[name], NodePlan):
-        templates.start_spare(origin.for_workers())
-    _serve_planned(cluster, name)
 
 
 def _detach(cluster: Cluster, name: str) -> None:
@@ -115,7 +114,7 @@ def main(action: str, directory: str, *words: str) -> None:
                 fork(functools.partial(_detach, cluster, name))
     elif action == "supervise":
         supervise(
-            cluster, list(plans), functools.partial(_serve_one_job, cluster), owner=int(words[0])
+            cluster, list(plans), functools.partial(run, expects_job=True), owner=int(words[0])
         )
     elif action == "step":
         here = os.environ["SLURMD_NODENAME"]

@@ -21,7 +21,11 @@ static int hook(const char *event, PyObject *arguments, void *interpreter) {
     if (!*mark_of(event) || !Py_IsInitialized() || PyInterpreterState_Get() != interpreter) {
         return 0;
     }
+    /* As for a hook in Python, debuggers and profilers do not see it. */
+    PyThreadState *thread = PyThreadState_Get();
+    PyThreadState_EnterTracing(thread);
     PyObject *result = PyObject_CallFunction(listener, "sO", event, arguments);
+    PyThreadState_LeaveTracing(thread);
     Py_XDECREF(result);
     return result ? 0 : -1;
 }
