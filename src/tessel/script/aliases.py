@@ -12,7 +12,7 @@ the change. So calls that read versions sample every object, as far as an allowa
 import functools
 import gc
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -166,7 +166,14 @@ class Aliases:
 
     def releasing(self) -> AbstractContextManager[None]:
         """Return a context in which to bring written objects up to date."""
-        return self._keeper.releasing(self._now())
+        return self._keeper.updating(
+            [k for k in self._keeper.trapped if k.outline is not None], self._now()
+        )
+
+    def filling(self, containers: Set[int]) -> AbstractContextManager[None]:
+        """Return a context in which to put values in place of futures. It takes ids."""
+        kept = self._keeper.by_id
+        return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
     def after_sync(self) -> None:
         if self._heals:

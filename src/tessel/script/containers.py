@@ -77,12 +77,12 @@ class Search:
         self._skipped = _NUMBERS if paths else ATOMS
         self._wants_paths = paths
         self._nested_left = sys.maxsize if thorough else _NESTED_OBJECTS
-        self._entered: dict[int, object] = {}
+        self.entered: dict[int, object] = {}
         self._filled: dict[int, object] = {}
 
     def add(self, items: Iterable[Any]) -> None:
         unvisited = [(items, False)]
-        skipped, entered = self._skipped, self._entered
+        skipped, entered = self._skipped, self.entered
         while unvisited:
             items, is_nested = unvisited.pop()
             for item in items:
@@ -114,7 +114,7 @@ class Search:
         """Return `item` with each future that was found replaced by its value, once it has one."""
         while type(item) is Future:
             item = item._tessel_value
-        if type(item) in ATOMS or id(item) not in self._entered:
+        if type(item) in ATOMS or id(item) not in self.entered:
             return item
         if id(item) in self._filled:
             return self._filled[id(item)]

@@ -57,7 +57,11 @@ class Original:
     def overlapping(self, form: "Form") -> Iterator["Form"]:
         yield self.whole
         yield from filter(form.may_overlap, self.views.values())
-        for neighbour in self.neighbours:
+        reached, seen = [self], {self}
+        for original in reached:
+            reached += set(original.neighbours) - seen
+            seen.update(original.neighbours)
+        for neighbour in reached[1:]:
             yield from (neighbour.whole, *neighbour.views.values())
 
 

@@ -8,6 +8,7 @@ Tessel has it. An array's memory lives on in its base and its views, so those go
 import array
 import collections
 import contextlib
+import gc
 import itertools
 import sys
 from collections.abc import Callable, Iterable, Iterator
@@ -20,7 +21,8 @@ from tessel.script.census import owner_of
 from tessel.script.copies import ADJOIN, CHANGE, GONE, MERGE
 from tessel.script.memory import Region, is_array, is_covered, layout_of
 from tessel.script.objects import Objects
-from tessel.values.outlines import array_outline, outline
+from tessel.values.outlines import array_outline, is_same, is_small, outline
+from tessel.values.reducers import own_dict
 from tessel.values.windows import Extent
 
 #: The time from one thing that the script does between two calls to the next.
@@ -44,7 +46,7 @@ class Kept:
 
     def __init__(self, instance: object, token: int) -> None:
         self.instance, self.token = instance, token
-        self.outline: int | None = None  #: None if it is kept only as the base of a view.
+        self.outline: object = None  #: None if it is kept only as the base of a view.
         self.sampled = 0.0  #: It had that outline at this time.
         self.saw_write = (
             False  #: That is a call which writes something, which could be this by another name.
@@ -85,7 +87,7 @@ class Keeper:
         else:
             found = array_outline(instance.shape, instance.dtype, checksum)
         if found != kept.outline:
-            if kept.outline is not None:
+            if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
                 self._log((CHANGE, since, kept.token))
             kept.outline = found
@@ -110,18 +112,17 @@ class Keeper:
         self._remove(kept)
 
     @contextlib.contextmanager
-    def releasing(self, time: float) -> Iterator[None]:
-        """Bringing an array up to date is no change."""
-        pending, self.trapped = self.trapped, set()
-        for kept in pending:
+    def updating(self, chosen: list[Kept], time: float) -> Iterator[None]:
+        """What Tessel does to these objects in this context is no change."""
+        for kept in chosen:
             self.sample(kept, time)
-        pending, self.trapped = self.trapped, set()
         try:
             yield
         finally:
-            for kept in pending:
+            for kept in chosen:
                 if kept.instance is not None:
                     kept.outline = None
+                    self.trapped.discard(kept)
                     self.sample(kept, time)
 
     def references_to(self, key: int) -> int:
@@ -150,7 +151,9 @@ class Keeper:
         while count != len(self.by_id):  # One that goes may have held an older one.
             count = len(self.by_id)
             self._bury_unnamed([kept for kept in self.by_id.values() if kept.base is None], time)
-        self.sweep_at = _FIRST_SWEEP + 2 * count
+        for root in self._in_dead_cycles():
+            self._bury(root, time)
+        self.sweep_at = _FIRST_SWEEP + 2 * len(self.by_id)
 
     def _add(self, instance: object) -> Kept:
         kept = Kept(instance, next(self._tokens))
@@ -180,26 +183,46 @@ class Keeper:
             root = kept
             while root.base is not None:
                 root = root.base
-            if root.instance is None or any(map(self._is_named, _family(root))):
-                continue
-            family = list(_family(root))
-            lent = [member for member in family if member.outline is not None]
-            for member in lent:
-                self.sample(member, time)
-            if len(lent) > 1:
-                self._log((ADJOIN, time, {m.token: _extent(m.instance) for m in lent}))
-            for member in lent:
-                self._log((GONE, time, member.token))
-            for member in reversed(family):
-                self._remove(member)
+            if root.instance is not None and not any(map(self._is_named, _family(root))):
+                self._bury(root, time)
 
-    def _is_named(self, kept: Kept) -> bool:
+    def _in_dead_cycles(self) -> list[Kept]:
+        """Return the objects that only each other refer to, as a model and its parts may."""
+        table = self.by_id
+        if all(type(kept.instance) in (dict, list, np.ndarray) for kept in table.values()):
+            return []
+        inside = {
+            kept: [table[key] for key in _referents(kept.instance) if key in table]
+            for kept in table.values()
+        }
+        counts = collections.Counter(itertools.chain.from_iterable(inside.values()))
+        reached = [kept for kept in inside if self._is_named(kept, counts[kept])]
+        alive = set(reached)
+        for kept in reached:
+            new = {*inside[kept], *(kept.views or {}).values(), kept.base or kept} - alive
+            alive |= new
+            reached += new
+        return [kept for kept in inside if kept not in alive and kept.base is None]
+
+    def _bury(self, root: Kept, time: float) -> None:
+        family = list(_family(root))
+        lent = [member for member in family if member.outline is not None]
+        for member in lent:
+            self.sample(member, time)
+        if len(lent) > 1:
+            self._log((ADJOIN, time, {member.token: _extent(member.instance) for member in lent}))
+        for member in lent:
+            self._log((GONE, time, member.token))
+        for member in reversed(family):
+            self._remove(member)
+
+    def _is_named(self, kept: Kept, besides: int = 0) -> bool:
         if kept.is_over_a_buffer and sys.getrefcount(owner_of(kept.instance)) > 2:
             return True
-        own = 2 + len(kept.views or ())  # With that of the call which counts them.
+        own = 2 + besides + len(kept.views or ())  # With that of the call which counts them.
         return sys.getrefcount(kept.instance) > own + self._objects.references_to(id(kept.instance))
 
-    def _outline_of_trapped(self, array: object) -> int:
+    def _outline_of_trapped(self, array: object) -> object:
         """An array that tasks are writing, by this name or another, changes with each of them."""
         block = self._objects.held[id(array)].block
         if block is None:
@@ -209,13 +232,21 @@ class Keeper:
             return hash((rest, *((part.cell.version, len(part.cell.logs)) for part in pending)))
         if (mark := block.unchanged.get(layout := layout_of(array))) is not None:
             return array_outline(layout.shape, layout.dtype, mark.checksum)
-        return int(self._objects.peek(array, None, outline))
+        return self._objects.peek(array, None, outline)
 
 
 def _family(kept: Kept) -> Iterator[Kept]:
     yield kept
     for view in (kept.views or {}).values():
         yield from _family(view)
+
+
+def _referents(holder: object) -> list[int]:
+    """Return the ids of some of the objects that this one refers to, once for each reference."""
+    if is_array(holder) or not is_small(holder):
+        return []
+    names = own_dict(holder)
+    return list(map(id, gc.get_referents(holder) if names is None else names.values()))
 
 
 def _extent(array: object) -> Extent:

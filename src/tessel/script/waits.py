@@ -68,7 +68,10 @@ class Waiter:
         if search.paths:
             self._files.sync_many(search.paths)
             self._output.catch_up()
-        return search.fill(value) if search.met_future else value
+        if not search.met_future:
+            return value
+        with self._lock, self.aliases.filling(search.entered.keys()):
+            return search.fill(value)
 
     def _sync_results(self, items: list[Any], explicit: bool) -> None:
         """If a list has only pending results, do the first round of its search in bulk."""
@@ -77,7 +80,8 @@ class Waiter:
             if {Future}.issuperset(map(type, items)):  # Another thread may have changed it.
                 values = list(map(get_value, items))
                 if ATOMS.issuperset(map(type, values)):
-                    items[: len(values)] = values
+                    with self._lock, self.aliases.filling({id(items)}):
+                        items[: len(values)] = values
 
     def resolve(self, futures: list[Future]) -> None:
         self.update(futures, [])

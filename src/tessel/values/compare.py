@@ -106,7 +106,7 @@ class _Comparison:
         return self._first(
             (f".{name}", old.get(name, _ABSENT), new.get(name, _ABSENT))
             for name in old | new
-            if not _is_cache(cls, str(name), old.get(name))
+            if not is_cache(cls, str(name), old.get(name))
         )
 
     def _reduced(self, old: Any, new: Any) -> str | None:
@@ -131,7 +131,7 @@ def _settle(reduction: Any) -> Any:
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
 
 
-def _is_cache(cls: type, name: str, before: Any) -> bool:
+def is_cache(cls: type, name: str, before: Any) -> bool:
     descriptor = next((vars(c)[name] for c in cls.__mro__ if name in vars(c)), None)
     if before is None and type(descriptor).__name__.lower().replace("_", "") == "cachedproperty":
         return True

@@ -1,19 +1,23 @@
 """Telling whether one object was changed in place, apart from the objects inside it.
 
 An *outline* is a hash of an object's own contents, in which each inner object counts only by its
-identity. So it means nothing to another process. See `tessel.script.copies` for what it is for.
+identity. Reading an object can fill caches in it, so where that may be so, an outline keeps enough
+to tell them from changes. It means nothing to another process. See `tessel.script.copies` for what
+it is for.
 """
 
+import marshal
 import time
 from collections.abc import Callable, Iterable, Sequence
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from tessel.values import arrays, codec, hooks, reducers
 from tessel.values._marshal import dumps
 from tessel.values._walker import is_flat
+from tessel.values.compare import difference, is_cache
 from tessel.values.encoder import CONSTANT_TYPES
 from tessel.values.errors import CannotTravel
 from tessel.values.marks import Ref
@@ -25,7 +29,21 @@ _BURST_SECONDS = 0.1
 _SMALL_BYTES, _SMALL_ITEMS = 32 * 1024, 256
 
 
-def outline(value: Any) -> int:
+class _Fields(NamedTuple):
+    cls: type
+    contents: object  #: The outline of all but the attributes.
+    attributes: bytes
+
+
+class _Sketch(NamedTuple):
+    """A library's object, encoded without its arrays."""
+
+    tree: bytes
+    keys: list[int]  #: Of what the tree leaves out: ids, and the outlines of arrays.
+    definitions: list[Any]
+
+
+def outline(value: Any) -> object:
     cls = type(value)
     parts: Any
     if (cls is dict or cls is list) and is_flat(value):
@@ -36,12 +54,32 @@ def outline(value: Any) -> int:
         parts = _items(value)
     elif issubclass(cls, np.ndarray) and not (plain := _as_plain(value)).dtype.hasobject:
         found = array_outline(plain.shape, plain.dtype, arrays.content_hash(plain))
-        return found if plain is value else hash((found, outline(reducers.attributes(value))))
+        return found if plain is value else _fields(value, found)
     elif _is_open(cls):
-        return hash((cls, outline(reducers.attributes(value)), outline(reducers.items(value))))
+        return _fields(value, outline(reducers.items(value)))
     else:
-        return _whole_outline(value)
+        return _sketch(value, {})
     return hash(dumps(parts))
+
+
+def is_same(old: object, new: object, value: Any) -> bool:
+    """Say whether two outlines of a value differ by caches at most. `new` is its present one."""
+    if old == new:
+        return True
+    if type(old) is _Fields and type(new) is _Fields and old[:2] == new[:2]:
+        before, after = (dict(zip(*marshal.loads(o.attributes), strict=True)) for o in (old, new))
+        return all(
+            dumps([name in before, before.get(name)]) == dumps([name in after, after.get(name)])
+            or is_cache(old.cls, name, before.get(name))
+            for name in before | after
+        )
+    return type(old) is _Sketch and _is_like(old, value)
+
+
+def _fields(value: Any, contents: object) -> _Fields:
+    names = reducers.attributes(value)
+    parts = list(map(str, names)), _items(list(names.values()))
+    return _Fields(type(value), contents, dumps(parts))
 
 
 def array_outline(shape: tuple[int, ...], dtype: np.dtype, content_hash: int) -> int:
@@ -93,17 +131,43 @@ def _is_open(cls: type) -> bool:
     return not reducers.hides_its_state(cls) and (is_users or reducers.is_transparent(cls))
 
 
-def _whole_outline(value: Any) -> int:
+def _sketch(value: Any, left_out: dict[int, Any]) -> _Sketch:
+    definitions = []
+
     def refer(item: Any) -> Ref | None:
+        if item is value:
+            return None
         # Encoding a definition would enter it in the catalog, and so show in later calls.
-        is_definition = issubclass(type(item), type | FunctionType | ModuleType)
-        stops = item is not value and (is_definition or hooks.is_pending(item))
-        return Ref(id(item)) if stops else None
+        if issubclass(type(item), type | FunctionType | ModuleType):
+            definitions.append(item)
+        elif not (hooks.is_pending(item) or codec.is_bare([item])):
+            return None
+        key = hash(outline(item)) if type(item) is np.ndarray else id(item)
+        left_out[key] = item
+        return Ref(key)
 
     try:
-        return codec.fingerprint(value, refer)
+        encoding = codec.Encoding([value], refer, views=False)
     except CannotTravel:
-        return 0
+        return _Sketch(b"", [], [])
+    keys = [*encoding.encoder.positions, *map(codec.checksum, encoding.buffers)]
+    return _Sketch(b"".join(encoding.pieces()[:1]), keys, definitions)
+
+
+def _is_like(old: _Sketch, value: Any) -> bool:
+    """Build the object as it was, from those of its arrays that it still has, and compare."""
+    left_out = {id(definition): definition for definition in old.definitions}
+    _sketch(value, left_out)
+
+    class Rebuilder(codec.GroupDecoder):
+        def member(self, position: int, index: int) -> Any:
+            return left_out[old.keys[position]]
+
+    try:
+        is_whole = all(key in left_out for key in old.keys)
+        return is_whole and difference(Rebuilder(old.tree).group[0], value) is None
+    except Exception:  # Such as a file that has gone, behind a lazy array.
+        return False
 
 
 class Allowance:

@@ -25,7 +25,7 @@ from tessel.values import codec
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.outlines import outline
+from tessel.values.outlines import is_same, outline
 from tessel.values.process import float_error_state
 
 _METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
@@ -46,7 +46,7 @@ class Borrowed(NamedTuple):
     instance: Any
     log: int
     slot: int
-    outline: int  #: As it was logged.
+    outline: object  #: As it was logged.
     outlasted: bool  #: Its own log left it unchanged.
 
 
@@ -211,13 +211,13 @@ def replay(target: Any, *logs: bytes) -> None:
             raise
 
 
-def _note_borrowed(copies: dict[int, tuple[Any, int]], log: int) -> None:
+def _note_borrowed(copies: dict[int, tuple[Any, object]], log: int) -> None:
     for slot in sorted(copies):  # Holders come before what they hold.
         # Not by a variable, whose reference to it the interpreter may borrow and not count.
         is_kept = sys.getrefcount(copies[slot][0]) > 2
-        is_same = outline(copies[slot][0]) == copies[slot][1]
-        if is_kept or not is_same:
-            borrowed.append(Borrowed(copies[slot][0], log, slot, copies[slot][1], is_same))
+        outlasted = is_same(copies[slot][1], outline(copies[slot][0]), copies[slot][0])
+        if is_kept or not outlasted:
+            borrowed.append(Borrowed(copies[slot][0], log, slot, copies[slot][1], outlasted))
         del copies[slot]
 
 
@@ -226,9 +226,9 @@ class _Replay:
         self._handles = [target]
         self._slots: dict[int | None, Any] = {}
         self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
-        self._copies: dict[int, tuple[Any, int]] = {}
+        self._copies: dict[int, tuple[Any, object]] = {}
 
-    def run(self, log: bytes) -> dict[int, tuple[Any, int]]:
+    def run(self, log: bytes) -> dict[int, tuple[Any, object]]:
         """Return the operands that were borrowed, and the outlines that they had, by slot."""
         steps = marshal.loads(log)
         if steps and steps[-1][0] == "borrowed":

@@ -22,7 +22,7 @@ import numpy as np
 from tessel.values import arrays, codec, recorder
 from tessel.values.members import decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.outlines import Allowance, is_small, outline
+from tessel.values.outlines import Allowance, is_same, is_small, outline
 from tessel.values.report import Review, Run, View
 from tessel.values.windows import may_overlap, window_of
 from tessel.wire.work import Call
@@ -41,7 +41,7 @@ class Source(NamedTuple):
     instance: Any
     where: int | None  #: As in a `Review`. None if nothing else can have a copy of it.
     tag: int
-    outline: int | None = None  #: None if no task has had it to write.
+    outline: object = None  #: None if no task has had it to write.
     since: int = 0  #: It was unchanged before this ticket.
 
 
@@ -86,7 +86,8 @@ class Matching:
         self.is_apart = False  #: Two outputs share something.
         self.example: Any = None  #: A shared object.
         for source in followed:
-            if source.outline is None or source.outline == outline(source.instance):
+            item, known = source.instance, source.outline
+            if known is None or is_same(known, outline(item), item):
                 self.same.append(source)
             else:
                 age = ticket - max(since, source.since)
