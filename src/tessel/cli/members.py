@@ -12,16 +12,16 @@ import os
 import resource
 import socket
 import sys
+from importlib import import_module
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from tessel.head.main import run_head
-from tessel.launch import processes
+from tessel.launch import processes, templates
 from tessel.launch.network import own_address
 from tessel.launch.resources import share, usable_cores, usable_memory
 from tessel.launch.supervisor import fork, run_step, supervise
-from tessel.node.main import run_node
+from tessel.values import origin
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 
 
@@ -33,8 +33,12 @@ def serve(
     port: int = 0,
     machine: str | None = None,
     to_log_file: bool = False,
+    expects_job: bool = False,
 ) -> None:
-    """Be one member until SIGTERM. `port` and `machine` are a node's."""
+    """Be one member until SIGTERM. `port` and `machine` are a node's.
+
+    A member imports only its own role. With `expects_job`, a node's workers load beside that.
+    """
     settings = cluster.settings()
     data_dir = (data_dir or cluster.data_dir(plan.name)).absolute()
     processes.claim(cluster, plan.name, "head" if isinstance(plan, HeadPlan) else "node", data_dir)
@@ -51,8 +55,14 @@ def serve(
         raise ClusterError(f"cannot make the data folder {data_dir}: {error.strerror}") from None
     plan = replace(plan, host=plan.host or own_address(_other_hosts(settings)))
     if isinstance(plan, HeadPlan):
+        from tessel.head.main import run_head
+
         run_head(cluster, plan, data_dir)
         return
+    if expects_job:
+        templates.start_spare(origin.for_workers())
+    from tessel.node.main import run_node
+
     sharers = [node.name for node in settings.nodes if node.machine == plan.machine]
     run_node(
         cluster,
@@ -81,9 +91,9 @@ def _redirect_output(log_file: Path) -> None:
         os.dup2(file.fileno(), 2)
 
 
-def _serve_planned(cluster: Cluster, name: str) -> None:
+def _serve_planned(cluster: Cluster, name: str, *, expects_job: bool = False) -> None:
     try:
-        serve(cluster, cluster.settings().members[name], to_log_file=True)
+        serve(cluster, cluster.settings().members[name], to_log_file=True, expects_job=expects_job)
     except ClusterError as error:
         sys.exit(str(error))
 
@@ -96,12 +106,16 @@ def _detach(cluster: Cluster, name: str) -> None:
 def main(action: str, directory: str, *words: str) -> None:
     cluster = Cluster(Path(directory))
     plans, run = cluster.settings().members, functools.partial(_serve_planned, cluster)
+    if action in ("start", "step"):  # Once, for all the members that are forked.
+        import_module("tessel.head.main"), import_module("tessel.node.main")
     if action == "start":
         for name in words:
             if not processes.is_running(cluster, name):
                 fork(functools.partial(_detach, cluster, name))
     elif action == "supervise":
-        supervise(cluster, list(plans), run, owner=int(words[0]))
+        supervise(
+            cluster, list(plans), functools.partial(run, expects_job=True), owner=int(words[0])
+        )
     elif action == "step":
         here = os.environ["SLURMD_NODENAME"]
         run_step(cluster, [name for name in plans if plans[name].machine == here], run)
