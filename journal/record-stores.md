@@ -37,3 +37,15 @@ in use until some later write; with a short lease granted now and then, the test
 **Members are not records.** Each node connects to every head, and a master takes the union of their
 lists, sent as changes. With 800 stand-in nodes and 30 jobs, a head used 5% of a core, or 12% with TLS.
 A new head's list can only add nodes for its first seconds, or its restart would look like 800 deaths.
+
+## The heads under load
+
+On one shared 32-core machine, over loopback, with etcd 3.4.23 and TLS for three heads. The 800 nodes
+and 30 masters were stand-ins that use the real client, and a node left and rejoined every second.
+
+| | One head | Three heads |
+| --- | --- | --- |
+| A 200 B ledger append, p50 / p99 | 0.4 / 0.8 ms | 2.7 / 4.4 ms |
+| A head's share of one core, 800 nodes and 30 idle jobs | 5% | 12%, and etcd 3% |
+| The same, with about 550 appends of 4 kB a second in all | 21% | 25%, and etcd 85% |
+| The same, with every job appending without pause | 94% | 60%, and etcd 250% (2,400 a second) |

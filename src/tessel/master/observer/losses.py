@@ -174,7 +174,8 @@ class Losses:
         if lineage.revived:
             return self._blame(Cause.REMAKING, next(iter(lineage.revived)))
         if graph.count == 1:
-            return Cause.SCRIPT, "", ""
+            is_early = self._master.now - self._began < _FIRST_SECONDS
+            return Cause.START if is_early else Cause.SCRIPT, "", ""
         task = chains.foremost(self._master) or min(graph.settled(), graph.count - 1)
         if graph.ready_count:
             if self._master.dispatcher.space.tight:
@@ -182,7 +183,9 @@ class Losses:
             kind = graph.kinds[graph.tasks.kind[task]]
             if kind.cores > 1 or kind.memory:
                 return self._blame(Cause.CLAIM, task)
-        if self.doing.activity != "running" and self._is_being_copied(first := graph.settled()):
+        # But for a sync in a loop, other tasks would run while an output is copied.
+        is_stalled = self.doing.activity != "running" and not self.doing.repeats
+        if is_stalled and self._is_being_copied(first := graph.settled()):
             return self._blame(Cause.STORING, first)
         return self._blame_script(task)
 
