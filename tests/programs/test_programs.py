@@ -72,6 +72,18 @@ def die_once(fuse):
 @pytest.mark.parametrize("seed", SEEDS[::2])
 def test_random_program_resumes_to_the_same_answer(seed, cluster, tmp_path):
     files = {SCRIPT: DIE_ONCE + DyingProgram(seed).source(length=200)}
+    run_until_it_lives(files, cluster, tmp_path)
+
+
+@pytest.mark.parametrize("seed", SEEDS[::3])
+def test_program_that_shares_resumes_and_repeats_no_task(seed, cluster, tmp_path):
+    source = sharing_program(*range(10 * seed, 10 * seed + 20), harmless=True)
+    # The last line leaves every task done.
+    source = f"import os\n{DIE_ONCE}{source}barrier()\ndie_once('../fuses/end')\n"
+    assert "runs again" not in run_until_it_lives({SCRIPT: source}, cluster, tmp_path).stderr
+
+
+def run_until_it_lives(files, cluster, tmp_path):
     for name in "expected", "work":
         write_files(tmp_path / name, files)
     expected = ORACLE.run(tmp_path / "expected")
@@ -81,3 +93,4 @@ def test_random_program_resumes_to_the_same_answer(seed, cluster, tmp_path):
         if actual.status != -signal.SIGKILL:
             break
     assert_same(expected, actual)
+    return actual

@@ -6,13 +6,14 @@ script has, the script's own is put in its place, and the two are one again.
 
 An object is sampled at each call that gets it, and when it goes. A change between two samples
 counts from the first, which could refuse a script that used a copy in between and only then made
-the change. So calls that read versions sample every object, as far as an allowance goes.
+the change. So calls that read versions sample the likeliest objects too, and as far as an allowance
+goes, all the others.
 """
 
 import functools
 import gc
 import time
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Container, Iterable, Sequence, Set
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -22,7 +23,7 @@ from tessel.script import native
 from tessel.script.by_class import ByClass
 from tessel.script.copies import CALL, DROP, OVERWRITE, SYNC, Copies
 from tessel.script.future import Future
-from tessel.script.kept import TICK, Keeper, Kept
+from tessel.script.kept import HANDFUL, TICK, Keeper, Kept
 from tessel.script.link import Link
 from tessel.script.memory import Region, is_array
 from tessel.script.objects import Objects
@@ -69,6 +70,7 @@ class Aliases:
         #: Large objects have their own, so that they cannot use up that of the small ones.
         self._for_small, self._for_large = Allowance(_SHARE_IN_CASE), Allowance(_SHARE_IN_CASE)
         self._sites_seen = 0
+        self._last_lent = _NO_TOKENS
         self._ticket = 0  # Of the last call.
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self._read: set[int] = set()
@@ -102,10 +104,13 @@ class Aliases:
         if keeper.by_id and (
             written or encoder.sealed or not keeper.by_id.keys() <= encoder.numbers.keys()
         ):
-            self._look_around(ticket, in_full=bool(inputs or writes or self._heals))
+            in_full = bool(inputs or writes or self._heals)
+            self._look_around(ticket, in_full=in_full)
+            if in_full:
+                self._sample_likeliest(ticket, encoder.numbers)
         tokens = _NO_TOKENS
         if encoder.objects:
-            tokens = {}
+            tokens = self._last_lent = {}
             for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
                 # A written object that no call has read has no copies.
                 if _can_be_lent[type(item)] and (number >= written or id(item) in keeper.by_id):
@@ -222,11 +227,29 @@ class Aliases:
         """Note what has become of the script's objects before a call or a sync."""
         keeper, before = self._keeper, now - TICK / 2
         keeper.sweep_young(before)
-        is_shared, small, large = self._copies.has_shared, self._for_small, self._for_large
-        if not (in_full and (small.is_left() or (is_shared and len(keeper.by_id) <= _FEW))):
-            if len(keeper.by_id) > keeper.sweep_at:
-                self.sweep(before)
-            return
+        is_shared, small = self._copies.has_shared, self._for_small
+        if in_full and (small.is_left() or (is_shared and len(keeper.by_id) <= _FEW)):
+            self._sample_all(now, before)
+        elif len(keeper.by_id) > keeper.sweep_at:
+            self.sweep(before)
+
+    def _sample_likeliest(self, now: float, given: Container[int]) -> None:
+        """Sample what the last call got and what keeps changing, as in `g(f(x)); x += 1`.
+
+        `given` has the ids of this call's objects, which are about to be sampled anyway.
+        """
+        keeper = self._keeper
+        tokens = self._last_lent.values() if len(self._last_lent) <= HANDFUL else ()
+        for kept in [*map(keeper.by_token.get, tokens), *keeper.restless]:
+            if kept is None or kept.sampled >= now or id(kept.instance) in given:
+                continue
+            is_due = kept.sampled == kept.lent or kept.token in self._copies.in_script
+            if (is_due and kept in keeper.restless) or _is_cheap(kept.instance):
+                keeper.sample(kept, now)
+
+    def _sample_all(self, now: float, before: float) -> None:
+        keeper, is_shared = self._keeper, self._copies.has_shared
+        small, large = self._for_small, self._for_large
         small.share = large.share = _SHARE_IN_NEED if is_shared else _SHARE_IN_CASE
         began = time.perf_counter()
         self.sweep(before)

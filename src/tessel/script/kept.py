@@ -27,30 +27,21 @@ from tessel.values.windows import Extent
 
 #: The time from one thing that the script does between two calls to the next.
 TICK = 2**-22
+HANDFUL = 8
 _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 
 
 class Kept:
     __slots__ = (
-        "base",
-        "instance",
-        "is_over_a_buffer",
-        "key",
-        "lent",
-        "outline",
-        "sampled",
-        "saw_write",
-        "token",
-        "views",
+        *("base", "instance", "is_over_a_buffer", "key", "lent", "outline", "sampled"),
+        *("saw_write", "token", "views"),
     )
 
     def __init__(self, instance: object, token: int) -> None:
         self.instance, self.token = instance, token
         self.outline: object = None  #: None if it is kept only as the base of a view.
         self.sampled = 0.0  #: It had that outline at this time.
-        self.saw_write = (
-            False  #: That is a call which writes something, which could be this by another name.
-        )
+        self.saw_write = False  #: That is a call which writes, perhaps this by another name.
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.base: Kept | None = None
@@ -67,6 +58,7 @@ class Keeper:
         self.sweep_at = _FIRST_SWEEP
         self._objects, self._log = objects, log
         self.trapped: set[Kept] = set()  #: Arrays that tasks may be writing by another name.
+        self.restless: dict[Kept, None] = {}  #: The last few that were seen to change.
         self.last_writer = 0  #: The ticket of the last call that wrote anything.
         self._tokens = itertools.count(1)
 
@@ -90,6 +82,9 @@ class Keeper:
             if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
                 self._log((CHANGE, since, kept.token))
+                self.restless[kept] = None
+                if len(self.restless) > HANDFUL:
+                    del self.restless[next(iter(self.restless))]
             kept.outline = found
         kept.sampled, kept.saw_write = time, time == self.last_writer
 
@@ -174,6 +169,7 @@ class Keeper:
     def _remove(self, kept: Kept) -> None:
         del self.by_id[id(kept.instance)], self.by_token[kept.token]
         self.trapped.discard(kept)
+        self.restless.pop(kept, None)
         if kept.base is not None and kept.base.views is not None:
             del kept.base.views[kept.key]
         kept.instance = kept.base = kept.key = None
