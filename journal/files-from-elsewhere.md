@@ -30,3 +30,12 @@ for the first call or the first file that Python opened. Compiled code that read
 the last run's update: another wrong answer. It now happens as Tessel is imported, unless the job must be
 new. Six runs of a one-task script on a running cluster took 0.84 to 1.08 s, against 0.92 to 1.51 s before,
 on a loaded machine.
+
+**Every step.** Killing the script after each of its system calls that change a file, about 100 in one
+small program, failed in 7 of 200 cases, all with the home lost. In three it fell between moving a file
+aside and leaving the placeholder, so that nothing said where the file had gone: **a wrong answer** in one.
+A file is now linked into the stash and then replaced by its placeholder, so its path is never empty. A
+folder can't be, so its line is synced first. In the other four a placeholder inside a kept folder made
+that look edited. A second loss during recovery found one more fault in 260 tries: a folder counted as
+the earlier run's after this one had made it again.
+Another, 1 in 300, left a folder half restored, so a run now records what it is about to undo.

@@ -5,12 +5,12 @@ import os
 import pty
 import shlex
 import subprocess
-import tempfile
 import textwrap
 
 import pytest
 
 from tests.support.commands import TIMEOUT_SECONDS, wait_until
+from tests.support.folders import shared_folder, stashes
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 PRELUDE = """
@@ -230,12 +230,11 @@ def test_failure_leaves_the_files_that_a_later_folder_replaced(cluster, tmp_path
 
 
 def test_stash_on_another_file_system(cluster, tmp_path):
-    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        before = set(os.listdir("/dev/shm"))
+    with shared_folder(tmp_path) as folder:
         write_files(folder, script('print(read("old")); write("old"); print(sorted(os.listdir()))'))
-        outcome = cluster.runner.run(folder)
+        outcome = cluster.runner.run(folder, env={"TESSEL_HOME": str(tmp_path)})
         assert outcome.stdout == "old\n['folder', 'old', 'script.py']\n", str(outcome)
-        assert not [n for n in set(os.listdir("/dev/shm")) - before if n.startswith(".tessel")]
+        assert not stashes(tmp_path)
 
 
 def test_scratch_is_freed_while_the_script_runs(cluster, tmp_path):

@@ -18,12 +18,12 @@ from typing import Any
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.journal import exists, refuse_placeholder
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Entry, Table
 from tessel.values._marshal import dumps
 from tessel.values.tree import (

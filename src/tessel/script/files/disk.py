@@ -14,14 +14,7 @@ from functools import cached_property, partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
-from tessel.script.files.journal import (
-    Journal,
-    exists,
-    home_of,
-    is_placeholder,
-    locked,
-    sync_tree,
-)
+from tessel.script.files.journal import Journal, home_of, locked
 from tessel.script.files.leases import Leases
 from tessel.script.files.merge import (
     changed_meanwhile,
@@ -33,8 +26,9 @@ from tessel.script.files.merge import (
 from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
 from tessel.script.files.recovery import Recovery, stop_earlier_runs
+from tessel.script.files.stashes import exists, is_placeholder, sync_tree
 from tessel.script.files.trail import Trail
-from tessel.script.link import Link
+from tessel.script.link import JobStopped, Link
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
@@ -66,7 +60,10 @@ class Disk:
         self._receipts = Receipts(link)
         self._trail = Trail(link, self._receipts.directory)
         if may_resume or exists(self._home):
-            self._recover()
+            try:
+                self._recover()
+            except RuntimeError as error:
+                raise JobStopped(str(error)) from None
 
     @cached_property
     def journal(self) -> Journal:
@@ -276,7 +273,7 @@ class Disk:
         if telling and path not in journal.originals and not exists(old):
             journal.record("made", path)
         self._first_use[hash(path)] = _REPLACED
-        self.made_earlier.discard(path)
+        self.saw_folder_made(path)
         if (
             any(map(self._has_state, parents(path)))
             or self._has_state(path)

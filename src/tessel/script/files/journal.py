@@ -33,52 +33,33 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cached_property
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
-from stat import S_ISLNK
+from stat import S_ISDIR, S_ISLNK
 from typing import Any
 
 import xxhash
 
+from tessel.script.files.stashes import (
+    FIXTURES,
+    LATER,
+    PLACEHOLDER,
+    exists,
+    is_placeholder,
+    item_behind,
+    item_name,
+    leave_placeholder,
+    link_or_copy,
+    move_back,
+    swap_for_placeholder,
+    sync_tree,
+)
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
-PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 _FORMAT = 1
 _DISPENSABLE = ("format", "aside", "settled", "touched")  # Lines that need no sync.
-_LATER = ".later"  # Ends the name of an item whose path has an original in the stash too.
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
 _WATCH = """trap '' HUP INT TERM
 read line || { [ -e "$0" ] && echo '["died"]' >> "$0" && exec "$@"; }"""
-
-
-def exists(path: str) -> bool:
-    return access(path, os.F_OK, follow_symlinks=False)
-
-
-def is_placeholder(path: str) -> bool:
-    try:
-        return readlink(path).endswith(PLACEHOLDER)
-    except OSError:
-        return False
-
-
-def _item_name(path: str) -> str:
-    return f"{xxhash.xxh3_64_hexdigest(os.fsencode(path))}-{os.path.basename(path)[-40:]}"
-
-
-def _item_behind(placeholder: str) -> str:
-    item = f"{readlink(placeholder).removesuffix(PLACEHOLDER)}/{_item_name(placeholder)}"
-    return item + _LATER if exists(item + _LATER) else item
-
-
-def refuse_placeholder(path: str, index: list[tuple[str, int, int]]) -> None:
-    """Raise if a tree that is about to be used holds another job's placeholder."""
-    for name, mode, _ in index:
-        if S_ISLNK(mode) and is_placeholder(path + name):
-            raise RuntimeError(
-                f"another Tessel job is writing {path}{name}, or was cut off while it did; wait "
-                "for that job, run it again, or move the old content back from "
-                + _item_behind(path + name)
-            )
 
 
 def _state(path: str) -> str:
@@ -116,6 +97,7 @@ class Journal:
         self.changing: set[str] = (
             set()
         )  #: Folders that the run may have changed since their states.
+        self.restoring: set[str] = set()  #: Paths of earlier runs that this one began to undo.
         self.stashes: list[str] = []
         self.leases: list[str] = []
         self._unsynced: deque[bytes] = deque()
@@ -188,13 +170,18 @@ class Journal:
         """Replace what is at `path` by a placeholder. Return False if it cannot be moved."""
         for item in self._places(path):
             self.record("aside", path, item)
+            if swap_for_placeholder(path, item):
+                return True
+            # For a moment nothing will be at the path, and only that line can say why.
+            self._unsynced.append(json.dumps(["aside", path, item]).encode() + b"\n")
+            self.sync()
             try:
                 tree.move(path, item)
             except OSError:
                 self.record("settled", path)
                 continue
             try:
-                _leave_placeholder(os.path.dirname(item), path)
+                leave_placeholder(os.path.dirname(item), path)
             except OSError:
                 self.put_back(path)
                 return False
@@ -204,11 +191,8 @@ class Journal:
     def put_back(self, path: str) -> None:
         item = self.aside[path]
         if exists(item):
-            if is_placeholder(path):
-                os.unlink(path)
-            if not exists(path):
-                os.makedirs(os.path.dirname(path), exist_ok=True)
-                tree.move(item, path)
+            if is_placeholder(path) or not exists(path):
+                move_back(item, path)
                 if self.originals.get(path) == item:
                     self.record("returned", path)
             elif self.originals.get(path) != item:
@@ -221,7 +205,7 @@ class Journal:
         if not item and exists(path):
             item = next(self._places(path))
             tree.remove(item)
-            copy: Any = _link_or_copy if leaving else shutil.copy2
+            copy: Any = link_or_copy if leaving else shutil.copy2
             if os.path.isdir(path):
                 shutil.copytree(path, item, symlinks=True, copy_function=copy)
             else:
@@ -235,9 +219,12 @@ class Journal:
             return
         for path in self._litter:
             tree.remove(path)
-        for path in {*self.originals, *self.made} - self.aside.keys():
+        known = {*self.originals, *self.made}
+        tops = (path for path in known if known.isdisjoint(_folders_above(path)))
+        links = {t + name for t in tops for name, s in tree.walk(t) if S_ISLNK(s.st_mode)}
+        for path in links - self.aside.keys():
             if is_placeholder(path) and f"/{self.tag}/" in readlink(path):  # Its line was lost.
-                self.record("aside", path, _item_behind(path))
+                self.record("aside", path, item_behind(path))
         unedited = [
             path
             for path in {*self.originals, *self.made}
@@ -336,7 +323,11 @@ class Journal:
                 tree.remove(item)
             for stash in self.stashes:
                 with suppress(OSError):
-                    if set(os.listdir(stash)) <= {"journal", "placeholder", "lease"}:
+                    for name in set(os.listdir(stash)) - FIXTURES:
+                        status = lstat(f"{stash}/{name}")
+                        if not S_ISDIR(status.st_mode) and status.st_nlink > 1:
+                            os.unlink(f"{stash}/{name}")  # It never left its path.
+                    if set(os.listdir(stash)) <= FIXTURES:
                         tree.remove(stash)
             tree.remove(self.file)
         os.close(self._log)
@@ -375,12 +366,14 @@ class Journal:
         for host in hosts:
             if (stash := f"{host}/{self.tag}") not in self.stashes:
                 self.record("stash", stash)
+                if host != os.path.dirname(self.file):
+                    self.sync()
                 os.mkdir(stash, 0o700)
                 with suppress(OSError):  # With no links, there will be no placeholders either.
                     os.symlink(self.file, f"{stash}/journal")
                     os.symlink(stash + PLACEHOLDER, f"{stash}/placeholder")
                 self.on_stash(stash)
-            yield f"{stash}/{_item_name(path)}{_LATER * (path in self.originals)}"
+            yield f"{stash}/{item_name(path)}{LATER * (path in self.originals)}"
 
     def _apply(self, kind: str, path: Any = "", detail: str = "") -> None:
         match kind:
@@ -401,6 +394,8 @@ class Journal:
                 self.changing.discard(path)
             case "changing":
                 self.changing.add(path)
+            case "restoring":
+                self.restoring.add(path)
             case "lease":
                 self.leases.append(path)
                 self._litter.add(path)
@@ -421,26 +416,6 @@ class Journal:
 def _folders_above(path: str) -> list[str]:
     parts = path.split("/")
     return ["/".join(parts[:count]) for count in range(2, len(parts))]
-
-
-def _leave_placeholder(stash: str, path: str) -> None:
-    try:  # A second name for one link is several times cheaper than a new link.
-        os.link(f"{stash}/placeholder", path, follow_symlinks=False)
-    except OSError:
-        os.symlink(stash + PLACEHOLDER, path)
-
-
-def _link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) -> None:
-    try:
-        os.link(source, target, follow_symlinks=False)
-    except OSError:
-        shutil.copy2(source, target, follow_symlinks=False)
-
-
-def sync_tree(path: str) -> None:
-    for name, status in tree.walk(path):
-        if not S_ISLNK(status.st_mode) and access(path + name, os.R_OK):
-            sync_path(path + name)
 
 
 def home_of(name: str) -> str:
@@ -473,11 +448,10 @@ def seal_dead_run(file: str) -> None:
 def put_back_if_abandoned(placeholder: str) -> None:
     """Undo what another run set aside, if that run has died unseen."""
     with suppress(OSError):
-        item = _item_behind(placeholder)
+        item = item_behind(placeholder)
         file = readlink(f"{os.path.dirname(item)}/journal")
         with suppress(FileNotFoundError), open(file, "rb+") as log:
             fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
         seal_dead_run(file)
         if is_placeholder(placeholder) and exists(item):
-            os.unlink(placeholder)
-            tree.move(item, placeholder)
+            move_back(item, placeholder)

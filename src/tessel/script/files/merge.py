@@ -7,7 +7,7 @@ from contextlib import suppress
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISDIR, S_ISREG
 
-from tessel.script.files.journal import exists
+from tessel.script.files.stashes import exists
 from tessel.values import tree
 
 

@@ -7,7 +7,8 @@ from functools import lru_cache
 from os import access, readlink  # By name, because the ones in `os` get wrapped.
 
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.journal import PLACEHOLDER, put_back_if_abandoned
+from tessel.script.files.journal import put_back_if_abandoned
+from tessel.script.files.stashes import PLACEHOLDER
 from tessel.values import origin
 
 _MAX_CACHED = 8192

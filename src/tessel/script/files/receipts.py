@@ -12,7 +12,7 @@ from typing import Any
 
 import xxhash
 
-from tessel.script.files.journal import exists, is_placeholder
+from tessel.script.files.stashes import exists, is_placeholder
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree

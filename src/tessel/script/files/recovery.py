@@ -15,8 +15,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from tessel.script.files.journal import Journal, exists, seal_dead_run
+from tessel.script.files.journal import Journal, seal_dead_run
 from tessel.script.files.leases import revoke
+from tessel.script.files.stashes import exists
 from tessel.script.files.trail import EarlierRun, Trail
 from tessel.wire.durable import sync_path
 
@@ -40,6 +41,7 @@ class Recovery:
             earlier = Journal.read(f"{self._home}/{name}")
             earlier.seal()
             if name.startswith(job):
+                earlier.changing |= self._half_restored(name)
                 if self._trail.is_latest(name):
                     earlier.refuse_unexplained()
                     self.settled.update(earlier.originals)
@@ -60,6 +62,7 @@ class Recovery:
                         self._adopt(copy.moved(run.directory, directory))
                     elif os.path.basename(run.file) not in self._read:
                         copy.seal()
+                        copy.changing |= self._half_restored(os.path.basename(run.file))
                         self._restore(copy)
             yield
             for copy, run in copies.items():
@@ -82,8 +85,17 @@ class Recovery:
         file.write_bytes(Path(run.file).read_bytes() if exists(run.file) else run.lines)
         return Journal.read(str(file), written_as=run.file)
 
+    def _half_restored(self, name: str) -> set[str]:
+        """Return the paths of a journal that a later run may have been cut off while restoring."""
+        later = (run for run in self._trail.earlier() if os.path.basename(run.file) > name)
+        return {path for run in later for path in Journal.parse(run.file, run.lines).restoring}
+
     def _restore(self, earlier: Journal) -> None:
         self.ours |= earlier.unchanged & earlier.originals.keys()
+        if earlier.originals:
+            for path in earlier.unchanged:
+                self._journal.record("restoring", path)
+            self._journal.sync()
         earlier.restore()
         self._adopt(earlier)
         if earlier.originals:

@@ -7,7 +7,8 @@ from os import lstat
 from stat import S_ISLNK
 
 from tessel.script.files import hooks
-from tessel.script.files.journal import is_placeholder, put_back_if_abandoned, refuse_placeholder
+from tessel.script.files.journal import put_back_if_abandoned
+from tessel.script.files.stashes import is_placeholder, refuse_placeholder
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree

@@ -14,11 +14,11 @@ from typing import Any
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import SPAWNS, Handler, is_asked_by_tooling
-from tessel.script.files.journal import exists
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
 
 #: How much of a folder an operation needs: that it is there, its children, or everything in it.
