@@ -6,6 +6,7 @@ import socket
 import subprocess
 import sys
 import time
+from itertools import islice
 
 import psutil
 
@@ -41,7 +42,8 @@ class LocalCluster:
 
     def _start(self):
         place = ["--cluster", self.path]
-        heads = [f"--head=127.0.0.1:{_port()}:{_port()}:{_port()}" for _ in range(3)]
+        ports = _free_ports()
+        heads = ["--head=127.0.0.1:{}:{}:{}".format(*islice(ports, 3)) for _ in range(3)]
         subprocess.run([*TESSEL, "init", *place, "--tls", *heads], check=True, capture_output=True)
         for number in range(3):
             self.heads.append(self._spawn(*TESSEL, "head", *place, "--name", f"head{number}"))
@@ -67,6 +69,9 @@ class LocalCluster:
             return psutil.Popen(list(map(str, words)), stdout=log, stderr=log)
 
 
-def _port():
-    with socket.create_server(("127.0.0.1", 0)) as sock:
-        return sock.getsockname()[1]
+def _free_ports():
+    """Yield ports below those that the kernel hands out, which nodes could take meanwhile."""
+    for port in range(10_000 + os.getpid() % 1000 * 10, 32_768):
+        with contextlib.suppress(OSError):
+            socket.create_server(("127.0.0.1", port)).close()
+            yield port

@@ -3,7 +3,7 @@
 import json
 
 from tests.promises.test_limits import cramped  # noqa: F401
-from tests.support.commands import tessel
+from tests.support.commands import tessel, wait_until
 from tests.support.scripts import write_files
 
 HOG = """
@@ -41,8 +41,8 @@ def test_a_job_that_fills_the_disks_does_not_stop_another(cramped, testbed, tmp_
 
     write_files(tmp_path / "hog", {"script.py": HOG})
     write_files(tmp_path / "modest", {"script.py": MODEST})
-    with cramped.start(tmp_path / "hog") as hog:
-        hog.wait_for(are_full, "full disks")
+    with cramped.start(tmp_path / "hog"):
+        wait_until(are_full, "full disks")
         modest = cramped.run(tmp_path / "modest")
     assert modest.stdout == "[97, 98]\n", str(modest)
 

@@ -17,7 +17,7 @@ GREEDY = """
     @tessel.task(cores=int(sys.argv[2]))
     def hold(board, user, number):
         began = Path(board, "round").read_text()
-        mark = Path(board, f"{user}.{psutil.Process().parent().ppid()}.{number}")
+        mark = Path(board, f"{user}.{psutil.Process().parent().ppid()}.{os.getpid()}")
         mark.touch()
         while began != "end" and Path(board, "round").read_text() == began:
             time.sleep(0.02)
