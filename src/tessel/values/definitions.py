@@ -8,6 +8,7 @@ running any of the user's code, so no line of a script or of its modules runs a 
 import abc
 import builtins
 import collections.abc
+import contextlib
 import enum
 import functools
 import importlib.util
@@ -53,7 +54,7 @@ _STANDARD_KINDS = [
 #: Made with the skeleton, or by Python as a cache.
 _NOT_PLACES = {"__dict__", "__weakref__", "__module__", "__slotnames__", "_abc_impl", *_IN_SKELETON}
 _NOT_PLACES |= {"__firstlineno__", "__static_attributes__", "__annotate_func__", "__annotate__"}
-_NOT_PLACES |= {"__annotations_cache__", "__tessel__", "__builtins__", "__warningregistry__"}
+_NOT_PLACES |= {"__tessel__", "__builtins__", "__warningregistry__"}
 
 
 def skeleton(definition: Any) -> Recipe:
@@ -94,10 +95,15 @@ def is_wrapper(cls: type) -> bool:
 def place_names(definition: Any) -> list[str]:
     if isinstance(definition, CellType):
         return ["cell_contents"]
+    if isinstance(definition, type) and vars(definition).get("__annotate_func__"):
+        # From Python 3.14, a class has a place for its annotations only once they are asked for.
+        with contextlib.suppress(Exception):
+            definition.__annotations__  # noqa: B018
     names = [
         name
         for name, value in table(definition).items()
         if name not in _NOT_PLACES and type(value).__name__ not in ("member_descriptor", "CField")
+        if name != "__annotations_cache__" or value
     ]
     if isinstance(definition, enum.Flag):
         return [name for name in names if name != "_inverted_"]

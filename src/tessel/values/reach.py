@@ -57,7 +57,7 @@ _STATIC_TYPES = (
     type(vars(collections.namedtuple("Pair", "first"))["first"]),
 )
 #: Tables and caches that Python's own class and function builders make, and no script changes.
-_BOOKKEEPING = ("__dataclass", "__annotations__", "__pydantic", "__attrs", "__protocol", "__signa")
+_BOOKKEEPING = ("__dataclass", "__annotations", "__pydantic", "__attrs", "__protocol", "__signa")
 _BOOKKEEPING += ("_member_", "_value2member", "_unhashable_", "_hashable_", "_field_defaults")  # type: ignore[assignment]
 _PRIVATE_CELLS = {"repr_running", "cache_token"}
 _ANY_GLOBAL = {"globals", "eval", "exec"}
