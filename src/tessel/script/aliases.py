@@ -127,9 +127,10 @@ class Aliases:
                     keeper.hand_over(given, ticket, is_changed=id(given.instance) in bare)
         for version in inputs:
             self._read.add(version)
-        for _ in writes:
+        if len(writes) == 1:
             self._written.add(first)
-            first += 1
+        elif writes:
+            self._written.update(range(first, first + len(writes)))
         if len(self._newest) > _LONG_LOG:
             with self._copies.lock:
                 self._copies.log.compress()

@@ -22,9 +22,10 @@ from tessel.script.sites import Site, Sites
 from tessel.script.submit import Form
 from tessel.script.tasks import Task
 from tessel.script.trap import is_plain_index
-from tessel.values import builtin, generators
+from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
+from tessel.values.generators import untouched
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -83,7 +84,7 @@ class Caller:
             if form is None:
                 form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
                 prepared.forms[key] = form
-            if not generators.untouched():
+            if not untouched():
                 self._waiter.draws.look(self._link.next_ticket)
             ticket, written, must_wait = self._submit(form, site, args, kwargs)
             result: Any

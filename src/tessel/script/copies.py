@@ -172,6 +172,8 @@ class Log:
         self.newest: collections.deque[Any] = collections.deque()
         self.add = self.newest.append
         self._oldest: collections.deque[Any] = collections.deque()
+        self._last_of_oldest = 0  # The ticket of the last call there.
+        #: Each with the ticket of its last call, and whether zlib has packed it.
         self._chunks: collections.deque[tuple[int, bool, bytes]] = collections.deque()
 
     def compress(self) -> None:
@@ -188,14 +190,16 @@ class Log:
 
     def skip(self, ticket: int) -> bool:
         """Drop the chunks whose calls are all before `ticket`. Say whether a chunk comes next."""
+        if self._oldest and self._last_of_oldest < ticket:
+            self._oldest.clear()
         while not self._oldest and self._chunks and self._chunks[0][0] < ticket:
             self._chunks.popleft()
-        return bool(self._chunks and not self._oldest)
+        return bool(self._chunks or self._oldest)
 
     def front(self) -> collections.deque[Any]:
         """Return the part that starts with the oldest event."""
         if not self._oldest and self._chunks:
-            _, is_packed, data = self._chunks.popleft()
+            self._last_of_oldest, is_packed, data = self._chunks.popleft()
             events = marshal.loads(zlib.decompress(data) if is_packed else data)
             self._oldest.extend(events)
         return self._oldest or self.newest
@@ -219,8 +223,11 @@ class Copies:
 
     def advance(self, settled: int) -> float:
         """Go through the log as far as calls have settled. Return a ticket that it has reached."""
-        if not (self.has_shared or self.reviews or self._synced) and self.log.skip(settled):
-            return settled
+        reviews = itertools.chain.from_iterable(self.reviews.values())
+        if not (self.has_shared or self._synced or any(review.shares for review in reviews)):
+            self.reviews.clear()
+            if self.log.skip(settled):
+                return settled
         while events := self.log.front():
             for _ in range(len(events)):
                 event = events[0]

@@ -17,6 +17,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
+from tessel.script._batch import Batch
 from tessel.script.lookahead import Lookahead
 from tessel.store.parts import Buffer, make_part, read_private
 from tessel.wire import script as wire
@@ -52,7 +53,7 @@ def _open(value: bytes | Region | Report | int, reports: dict[int, Report]) -> V
     return reports[value] if isinstance(value, int) else value
 
 
-class Link:
+class Link(Batch):
     """One run of one job. `submit`, `define`, `site` and `put` are for one thread at a time."""
 
     def __init__(
@@ -71,8 +72,7 @@ class Link:
         `on_progress(settled, reports)` is called on a background thread, with the fields of
         `Progress`. `before_blocking()` is called when the window is full, and may drop versions.
         """
-        self.submitted = 0  #: Tasks.
-        self.next_ticket = 1
+        super().__init__(_FIXED_COST, INPUT_BYTES, _OUTPUT_COST, MAX_ARGUMENT_BYTES)
         self.settled = 1  #: Every task with a lower ticket has been through `on_progress`.
         self._on_progress, self._before_blocking = on_progress, before_blocking
         #: Both are called on a background thread.
@@ -83,15 +83,13 @@ class Link:
         self.on_resume: Callable[[], None] = lambda: None
         #: Called on any thread, with the versions that a batch drops.
         self.on_dropped: list[Callable[[list[int]], None]] = []
-        self._calls: list[tuple[int, int, bytes, list[int], int]] = []
         self._dropped: deque[int] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
         #: only after the last `submit` that reads it. Safe in `__del__` and on any thread.
         self.drop: Callable[[int], None] = self._dropped.append
         self._sent: Counter[type] = Counter()
         self._requests = itertools.count()
-        self._window, self._taken, self._released = window, 0, 0
-        self._flush_at = 0  # The value of `_taken` at which the batch must leave.
+        self._window, self._released = window, 0
         self._ready: wire.Ready | None = None
         self._summary: Summary | None = None
         self._stopped: str | None = None
@@ -102,6 +100,7 @@ class Link:
         self._changed = threading.Condition()
         self._sending = threading.RLock()
         self._unsent = threading.Event()
+        self._on_first_call = self._unsent.set
 
         ours, theirs = socket.socketpair()
         # As much as the system allows, so that calls go on while the master forms large units.
@@ -138,31 +137,6 @@ class Link:
         part = make_part(buffers, self.ready().spool)
         self._flush_at = 0  # Blobs count against the window too, so look at it again.
         return -1 - self._send(wire.Put(part))
-
-    def submit(
-        self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int
-    ) -> int:
-        """Submit a call, waiting first if the window is full. Return its ticket.
-
-        Its outputs are the versions `ticket + 1` to `ticket + outputs`; drop each in time.
-        `arguments` should name inputs by position, and must be the same on every run of an
-        unchanged script. `inputs` may repeat a version, and belongs to the link from now on.
-        """
-        if self._taken >= self._flush_at:
-            self._make_room()
-        size = len(arguments)
-        if size > MAX_ARGUMENT_BYTES:
-            raise ValueError(f"a call's arguments are limited to {MAX_ARGUMENT_BYTES} bytes")
-        cost = _FIXED_COST + size + INPUT_BYTES * len(inputs) + _OUTPUT_COST * outputs
-        # A signal handler can raise only after a call, so none can come between these lines.
-        calls, ticket = self._calls, self.next_ticket
-        self.next_ticket = ticket + outputs + 1
-        self.submitted += 1
-        self._taken += cost
-        calls.append((kind, site, arguments, inputs, outputs))
-        if len(calls) == 1:
-            self._unsent.set()
-        return ticket
 
     def fetch(self, versions: list[int], *, partial: bool = False) -> list[Value]:
         """Wait until the versions are done and return their bytes.

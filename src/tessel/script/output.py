@@ -87,7 +87,10 @@ class Output:
         """Note where in the output the task that is about to be submitted belongs."""
         if (not self._diverted or sys.stdout is not self._base) and not self._prepare():
             return
-        self._flush()
+        try:
+            self._base.flush()  # type: ignore[union-attr]
+        except (AttributeError, ValueError):  # Asking first if it is open would take as long again.
+            self._flush()
         if (length := file_length(self._spool)) != self._marked:
             self._marked = length
             self._enqueue(length)

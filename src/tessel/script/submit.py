@@ -62,7 +62,8 @@ class Form:
     """A task, and one shape of call."""
 
     def __init__(self, packed: PackedTask, results: int, shape: Shape) -> None:
-        self.packed, self.results, self.shape = packed, results, shape
+        self.packed, self.shape = packed, shape
+        self.first_written = 1 + results  #: That version, counted from the ticket.
         self.paths = [
             (use.key, _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated))
             for use in shape.paths
@@ -132,7 +133,7 @@ class Submitter:
                 if mode is _ACCUMULATE:
                     return None
                 ticket = self._send(form, site, args, kwargs, (version,), files, form.continuing)
-                set_version(item, ticket + 1 + form.results)
+                set_version(item, ticket + form.first_written)
                 self._drop(version)
                 return ticket, (item,), False
             item = unwrap(item)
@@ -141,7 +142,7 @@ class Submitter:
             return None
         if mode is _ACCUMULATE and cell.logs:  # With logs waiting, no read of it can go unseen.
             ticket = self._send(form, site, args, kwargs, _RECORDING, files, form.replacing)
-            if self.replays.add(cell, ticket + 1 + form.results, site):
+            if self.replays.add(cell, ticket + form.first_written, site):
                 self.replays.submit_due([cell])
         elif mode is _ACCUMULATE or cell.logs:
             return None
@@ -156,7 +157,7 @@ class Submitter:
                 ticket = self._send(form, site, args, kwargs, ([blank],), files, form.replacing)
             if mode is not _READ_WRITE:
                 self._waiter.aliases.note_overwrite(cell.version)
-            version, cell.version = cell.version, ticket + 1 + form.results
+            version, cell.version = cell.version, ticket + form.first_written
             self._drop(version)
             if catalog.is_tracking and cell.is_plain:
                 self.packer.holdings.forget([cell.version])
@@ -172,7 +173,7 @@ class Submitter:
                     ticket, plan = self._try_plan(form, site, args, kwargs, aliased)
                 finally:
                     self._reader.end_call()
-                return ticket, plan.items, self._rename(plan, ticket + 1 + form.results, site)
+                return ticket, plan.items, self._rename(plan, ticket + form.first_written, site)
             except NeedsReplay:
                 self.replays.submit()
             except NeedsRelease as need:

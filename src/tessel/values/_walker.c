@@ -10,6 +10,7 @@
 /* Marshal refuses any tree that is deeper, and the C stack must hold whatever the recursion limit.
  */
 #define MAX_DEPTH 2000
+#define CALL_PARTS 11
 
 typedef struct {
     PyObject_HEAD
@@ -188,6 +189,17 @@ static int extend(Walker *self, PyObject *nodes, PyObject *values) {
     return PyErr_Occurred() ? -1 : 0;
 }
 
+/* Make the list of a call's parts, with room for those that the caller adds too. */
+static int start_call(Walker *self) {
+    PyObject *parts = PyList_New(CALL_PARTS);
+    if (parts == NULL) {
+        return -1;
+    }
+    Py_SET_SIZE(parts, 0);
+    Py_SETREF(self->parts, parts);
+    return 0;
+}
+
 /* Start the next part of a call. Return it, borrowed. */
 static PyObject *next_part(Walker *self, PyObject *part) {
     return append_new(self->parts, part) < 0 ? NULL : part;
@@ -247,7 +259,7 @@ static PyObject *walk_call(Walker *self, PyObject *const *given, Py_ssize_t coun
         return PyErr_Format(PyExc_TypeError, "wrong arguments for Walker.call");
     }
     PyObject *bound, *known = given[5];
-    if (open_field(&self->parts) || walk_writes(self, given[0]) < 0 ||
+    if (start_call(self) < 0 || walk_writes(self, given[0]) < 0 ||
         (bound = next_part(self, PyList_New(0))) == NULL || extend(self, bound, given[1]) < 0 ||
         append_new(self->parts, node_of(self, given[2])) < 0 ||
         walk_positional(self, given[3], known) < 0 || walk_keywords(self, given[4], known) < 0) {

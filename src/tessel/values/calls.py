@@ -49,7 +49,7 @@ class Link(Protocol):
     def define(self, kind: Kind) -> int: ...
     def put(self, buffers: Sequence[codec.Buffer]) -> int: ...
     def submit(
-        self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int
+        self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int, /
     ) -> int: ...
 
 
@@ -197,12 +197,12 @@ class PackedTask:
             data = codec.dumps(call)
         if blobs:
             inputs += [blob.version for blob in blobs]
-        outputs = program.options.results + len(writes) + file_outputs
+        results = program.options.results
+        outputs = results + len(writes) + file_outputs
         ticket = self._send(program.kind, site, data, inputs, outputs)
         if catalog.is_tracking:
             self.packer.holdings.add(range(ticket + 1, ticket + 1 + outputs), program.tracked())
-        first = ticket + 1 + program.options.results
-        self._note(ticket, site, inputs, writes, first, encoder, checksums)
+        self._note(ticket, site, inputs, writes, ticket + (1 + results), encoder, checksums)
         return ticket
 
     def _strand_or_raise(
