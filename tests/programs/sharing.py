@@ -23,7 +23,8 @@ class Part:
         return f"Part({self.items})"
 
 def box(n):
-    shared = {"field": np.full(4, float(n)), "log": [n], "part": Part(n)}
+    field = np.full(6, float(n))[1:5] if n else np.zeros(4)
+    shared = {"field": field, "log": [n], "part": Part(n)}
     return shared | {"own": np.full(4, float(n))}
 
 def grow(part, n):
@@ -196,11 +197,19 @@ SHARING = [
     "assign({x}, {y}, {key})",
     "{x}[{key}] = {y}[{key}]",
     "{x} = {y}",
+    "part = {x}[{key}]",
 ]
 WHOLE_SHARING = ["{x} = pick([{x}, {y}], 1)"]
 OTHERS = [
     *("show({x})", "show({x}[{key}])", "measure({x})", "print({x})", "sync({x})", "barrier()"),
-    *("{x} = make({n})", "{x} = box({n})", "{x} = put({y})"),
+    *(
+        "show(part)",
+        "print(part)",
+        "part = None",
+        "{x} = make({n})",
+        "{x} = box({n})",
+        "{x} = put({y})",
+    ),
 ]
 ENDINGS = ["print(sync([a, b, c]))", "show([a, b, c])", "print(sync(a))", "show(b)"]
 KEYS = ["field", "field", "log", "part"]
@@ -229,7 +238,7 @@ def sharing_function(seed, *, harmless=False):
             lines += [f"for _ in range({pick([2, 20])}):", f"    {statement()}; {statement()}"]
         else:
             lines.append(statement())
-    lines = ["global COMMON", "COMMON = box(0)", *lines, pick(ENDINGS)]
+    lines = ["global COMMON", "COMMON = box(0)", "part = None", *lines, pick(ENDINGS)]
     return f"\ndef program_{seed}():\n" + "".join(f"    {line}\n" for line in lines)
 
 

@@ -10,18 +10,18 @@ the change. So calls that read versions sample the likeliest objects too, and as
 goes, all the others.
 """
 
+import contextlib
 import functools
 import gc
 import time
-from collections.abc import Container, Iterable, Sequence, Set
-from contextlib import AbstractContextManager
+from collections.abc import Container, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import numpy as np
 
 from tessel.script import native
 from tessel.script.by_class import ByClass
-from tessel.script.copies import CALL, DROP, OVERWRITE, SYNC, Copies
+from tessel.script.copies import CALL, DROP, OVERWRITE, SWEPT, SYNC, WAKE, Copies
 from tessel.script.future import Future
 from tessel.script.kept import HANDFUL, TICK, Keeper, Kept
 from tessel.script.link import Link
@@ -113,10 +113,12 @@ class Aliases:
             tokens = self._last_lent = {}
             for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
                 # A written object that no call has read has no copies.
-                if _can_be_lent[type(item)] and (number >= written or id(item) in keeper.by_id):
+                if _can_be_lent[type(item)] and (
+                    number >= written or id(item) in keeper.by_id or keeper.has_relatives(item)
+                ):
                     kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
                     tokens[number] = kept.token
-                    if kept.views and number < written:
+                    if number < written:
                         keeper.absorb_views(kept)
         carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
         self._log((CALL, ticket, site, inputs, carried, first, tokens))
@@ -124,7 +126,7 @@ class Aliases:
             bare = {id(g[0]) for g in writes if type(g) is list and codec.is_bare(g)}
             for number, token in tokens.items():
                 if number < written and (given := keeper.by_token.get(token)):
-                    keeper.hand_over(given, ticket, is_changed=id(given.instance) in bare)
+                    keeper.hand_over(given, ticket, is_changed=id(encoder.objects[number]) in bare)
         for version in inputs:
             self._read.add(version)
         if len(writes) == 1:
@@ -138,6 +140,10 @@ class Aliases:
     def note_trapped(self, array: object) -> None:
         if (kept := self._keeper.by_id.get(id(array))) is not None:
             self._keeper.trapped.add(kept)
+
+    def note_member(self, version: int) -> None:
+        """A member of this version is used, and not by way of its argument."""
+        self._log((WAKE, 0, version))
 
     def note_overwrite(self, version: int) -> None:
         """The last call writes over the memory of this version, and does not carry on from it."""
@@ -170,13 +176,17 @@ class Aliases:
         self._log((SYNC, now, version, tokens, healed))
         return group
 
-    def releasing(self) -> AbstractContextManager[None]:
+    @contextlib.contextmanager
+    def releasing(self) -> Iterator[None]:
         """Return a context in which to bring written objects up to date."""
-        return self._keeper.updating(
-            [k for k in self._keeper.trapped if k.outline is not None], self._now()
-        )
+        keeper = self._keeper
+        with keeper.updating([k for k in keeper.trapped if k.outline is not None], self._now()):
+            yield
+        if self._heals:
+            keeper.sweep_young(self._now())
+        self._log((SWEPT, self._now()))
 
-    def filling(self, containers: Set[int]) -> AbstractContextManager[None]:
+    def filling(self, containers: Set[int]) -> contextlib.AbstractContextManager[None]:
         """Return a context in which to put values in place of futures. It takes ids."""
         kept = self._keeper.by_id
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())

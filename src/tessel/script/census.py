@@ -118,8 +118,9 @@ def search_heap(classes: set[type]) -> list[Any]:
 def _running_locals() -> list[object]:
     """Return the variables of running functions, which the collector does not report."""
     values: list[object] = []
-    for top in sys._current_frames().values():
-        frame: Any = top
+    frame: Any
+    # A second name would leave this frame in a cycle, and so keep the variables of its callers.
+    for frame in sys._current_frames().values():
         while frame is not None:
             if frame.f_code.co_flags & inspect.CO_OPTIMIZED and frame.f_globals is not globals():
                 variables = frame.f_locals

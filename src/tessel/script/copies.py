@@ -19,149 +19,19 @@ import marshal
 import threading
 import zlib
 from collections.abc import Iterable, Iterator
-from typing import Any, NamedTuple
+from typing import Any
 
+from tessel.script.originals import Cause, Copy, Fault, Form, Holder, Original, Place
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
 from tessel.values.nodes import MARSHAL_VERSION
-from tessel.values.report import Review, Run, View, Window
-from tessel.values.windows import Extent, may_overlap, phantom, within
+from tessel.values.report import Review, Run, Window
+from tessel.values.windows import Extent, may_overlap, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, DROP = range(8)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP = range(10)
 _CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
 _LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
-
-
-class Cause(NamedTuple):
-    """The call that made a copy."""
-
-    site: int
-    parameter: str
-
-
-Fault = tuple[Cause, ...]  #: The calls behind a stale copy.
-
-
-class Original:
-    """One object, or array's memory, of the line-by-line run."""
-
-    __slots__ = ("cause", "home", "neighbours", "views", "whole")
-
-    def __init__(self, cause: Cause) -> None:
-        self.cause, self.whole = cause, Form(self, None)
-        self.home = Copy(cause)  #: The one that the first copy was made from.
-        self.views: dict[View, Form] = {}
-        self.neighbours: tuple[Original, ...] = ()  #: Other views of the script's that overlap it.
-
-    def overlapping(self, form: "Form") -> Iterator["Form"]:
-        yield self.whole
-        yield from filter(form.may_overlap, self.views.values())
-        reached, seen = [self], {self}
-        for original in reached:
-            reached += set(original.neighbours) - seen
-            seen.update(original.neighbours)
-        for neighbour in reached[1:]:
-            yield from (neighbour.whole, *neighbour.views.values())
-
-
-class Copy:
-    """One copy of an original's memory. The views that lie in it see each other's changes."""
-
-    __slots__ = ("cause",)
-
-    def __init__(self, cause: Cause) -> None:
-        self.cause = cause
-
-
-class Holder:
-    """The copies in a version. It passes on to the version that a task makes by writing that."""
-
-    __slots__ = ("fault", "places", "ticket", "used", "version")
-
-    def __init__(self, version: int, ticket: int) -> None:
-        self.version, self.ticket = version, ticket  #: The latest, and a call that had it.
-        self.places: dict[int, Place] = {}  #: By tag.
-        self.used = 0  #: When a task last got it.
-        self.fault: Fault = ()  #: Set if a copy in it is stale.
-
-    def add(self, tag: int, copy: Copy, form: "Form") -> None:
-        self.places.setdefault(tag, []).append((copy, form))
-        form.holders[copy] = self
-        if form.changer not in (None, copy):
-            self.fault = form.blame(copy, form.changer)
-
-    def empty(self) -> None:
-        for copy, form in itertools.chain.from_iterable(self.places.values()):
-            if form.holders.get(copy) is self:  # It may have moved on.
-                del form.holders[copy]
-            form.note_end(copy, self.used)
-        self.places, self.fault = {}, ()
-
-
-class Form:
-    """An original itself, or one view of it, and what has become of its copies."""
-
-    __slots__ = (
-        *("changer", "heir", "holders", "last_user", "layout", "leaver", "memory", "named"),
-        *("original", "used", "used_by_another", "view"),
-    )
-
-    def __init__(self, original: Original, view: View) -> None:
-        self.original, self.view = original, view
-        self.layout = view and view[:2]  #: That of the copy from which the view was taken.
-        self.memory = phantom(view[2:]) if view else None
-        self.changer: Copy | None = None  #: If there is one, every other copy is stale.
-        self.leaver: Copy | None = None  #: It changed this very form, and is an original now.
-        self.holders: dict[Copy, Holder] = {}  #: The copies in versions.
-        self.named: dict[int, Copy] = {}  #: The copies in the script, by token.
-        self.heir = 0  #: The token of one that a sync can use in place of a copy.
-        self.last_user: Copy | None = None
-        self.used = self.used_by_another = (
-            0.0  #: When it, and any other, was last used before it went.
-        )
-
-    def may_overlap(self, other: "Form") -> bool:
-        if self.memory is None or other.memory is None or self.layout != other.layout:
-            return True
-        return may_overlap(self.memory, other.memory)
-
-    def seen_through(self, view: View) -> "Form":
-        if view is None:
-            return self
-        if self.view is not None:
-            view = within(self.view, view) if self.view and view else ()
-        views = self.original.views
-        return views.get(view) or views.setdefault(view, Form(self.original, view))
-
-    def note_end(self, copy: Copy, used: float) -> None:
-        if used >= self.used:
-            if self.last_user is not copy:
-                self.last_user, self.used_by_another = copy, self.used
-            self.used = used
-        elif self.last_user is not copy:
-            self.used_by_another = max(self.used_by_another, used)
-
-    def note_change(self, copy: Copy, since: float) -> Copy | None:
-        """Make the other copies stale. Return one that may have been used since, if any."""
-        # If two copies have each changed a part of it, then none is right.
-        self.changer = copy if self.changer in (None, copy) else Copy(copy.cause)
-        rivals = [other for other in self.named.values() if other is not copy]
-        for other, holder in self.holders.items():
-            if other is not self.changer:
-                holder.fault = self.blame(other, copy)
-            if other is not copy and holder.used >= since:
-                rivals.append(other)
-        if (self.used_by_another if self.last_user is copy else self.used) >= since:
-            return self.last_user
-        return rivals[0] if rivals else None
-
-    def blame(self, copy: Copy, other: Copy | None) -> Fault:
-        return self.original.cause, (other or copy).cause, copy.cause
-
-
-#: What one object is a copy of. It is several things only if it overlaps several arrays.
-Place = list[tuple[Copy, Form]]
 Tokens = dict[int, int]  #: By tag.
 
 
@@ -216,9 +86,11 @@ class Copies:
         self.fault: Fault = ()  #: For the first stale copy that was used.
         self._holders: dict[int, Holder] = {}  # By version.
         self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
+        self._suspects: dict[int, Place] = {}  # Synced copies that were set aside, by token.
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
-            *(self._gone, self._merged, self._adjoined, self._overwritten, self._dropped),
+            *(self._gone, self._merged, self._adjoined, self._overwritten),
+            *(self._woken, self._swept, self._dropped),
         ]
 
     def advance(self, settled: int) -> float:
@@ -315,6 +187,9 @@ class Copies:
             for source, form in place or self._originate(ticket, version, key, cause):
                 copy = made.setdefault((source, to), Copy(cause))
                 self._enter(ticket, to, tag, copy, form.seen_through(view))
+        for where, first_tag in review.aside:
+            if holder := self._holders.get(ticket + where):
+                holder.set_aside(first_tag)
 
     def _originate(self, ticket: int, version: int, key: int, cause: Cause) -> Place:
         """Enter an object that is copied for the first time since it last changed."""
@@ -348,7 +223,10 @@ class Copies:
         places = self._places(version)
         for tag in places.keys() - healed:
             for copy, form in places[tag]:
-                self._refuse_if_stale(copy, form)
+                if tag in tokens and copy in self._holders[version].aside:
+                    self._suspects.setdefault(tokens[tag], []).append((copy, form))
+                else:
+                    self._refuse_if_stale(copy, form)
                 if tag not in tokens:
                     form.note_end(copy, time)
                 elif form.leaver is not copy:
@@ -359,8 +237,10 @@ class Copies:
         self._change(self.in_script.get(token, []), since)
 
     def _gone(self, time: float, token: int) -> None:
+        was_unseen = self._suspects.pop(token, None)
         for copy, form in self.in_script.pop(token, ()):
-            form.note_end(copy, time)
+            if not was_unseen:
+                form.note_end(copy, time)
             form.named.pop(token, None)
 
     def _merged(self, time: float, view: int, base: int) -> None:
@@ -387,6 +267,18 @@ class Copies:
             self._change(place, time)
             self._holders[version].empty()
 
+    def _woken(self, time: float, version: int) -> None:
+        """The script has a way to a member of this version."""
+        if (holder := self._holders.get(version)) is not None and holder.aside:
+            holder.set_aside(float("inf"))
+
+    def _swept(self, time: float) -> None:
+        """Written objects are up to date, and the members that only they held have gone."""
+        for place in self._suspects.values():
+            for copy, form in place:
+                self._refuse_if_stale(copy, form)
+        self._suspects.clear()
+
     def _dropped(self, time: float, versions: Iterable[int]) -> None:
         for version in versions if self._holders else ():
             if holder := self._holders.pop(version, None):
@@ -401,7 +293,7 @@ class Copies:
             form.leaver = copy
 
     def _refuse_if_stale(self, copy: Copy, form: Form) -> None:
-        if form.changer not in (None, copy):
+        if form.is_stale(copy):
             self.fault = self.fault or form.blame(copy, form.changer)
 
 

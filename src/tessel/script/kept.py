@@ -28,6 +28,7 @@ from tessel.values.windows import Extent
 #: The time from one thing that the script does between two calls to the next.
 TICK = 2**-22
 HANDFUL = 8
+_MAX_SIBLINGS = 64  # Among more, a write counts as a change to each view that it overlaps.
 _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 
 
@@ -91,9 +92,18 @@ class Keeper:
     def sampled(self) -> list[Kept]:
         return [kept for kept in self.by_id.values() if kept.outline is not None]
 
+    def has_relatives(self, instance: object) -> bool:
+        return is_array(instance) and id(_base_of(instance)) in self.by_id
+
     def absorb_views(self, kept: Kept) -> None:
-        """Let an array that a task is about to write answer for its views."""
-        for view in reversed(list(_family(kept))[1:]):
+        """Let an array that a task is about to write answer for the views that lie inside it."""
+        views = list(_family(kept))[1:]
+        siblings = kept.base.views.values() if kept.base and kept.base.views else ()
+        if 1 < len(siblings) <= _MAX_SIBLINGS:
+            memory = Region(kept.instance)
+            others = (other for other in siblings if other is not kept and not other.views)
+            views += [other for other in others if memory.contains(Region(other.instance))]
+        for view in reversed(views):
             if view.outline is not None:
                 self.sample(view, kept.sampled)
                 self._log((MERGE, kept.sampled, view.token, kept.token))

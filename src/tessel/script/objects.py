@@ -166,6 +166,8 @@ class Objects:
         from_cell = [held for held in cell.members if held is not None]
         into = [_receiver(held) for held in cell.members]
         blocks = {region.block for region in cell.regions}
+        if any(cell.members[region.index] is None for region in cell.regions):
+            self.aliases.note_member(cell.version)
         if cell.is_plain and into[0] is None and self.aliases.is_involved(cell.version, data):
             # The script has the memory though not the array, and may change it under a copy.
             into[0] = cell.regions[0].block.view(cell.regions[0])

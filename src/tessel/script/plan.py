@@ -114,6 +114,8 @@ class Reader:
             return self._refer_to_memory(held)
         if cell.logs:
             raise NeedsReplay
+        if held.index:
+            self._objects.aliases.note_member(cell.version)
         return _new(Ref, (cell.version, held.index))
 
     def end_call(self) -> None:
@@ -134,6 +136,9 @@ class Reader:
                 return Ref(cell.version)
         wanted = Region(held.instance)
         if regions := pending_under(held, wanted):
+            for region in regions:
+                if region.index:
+                    self._objects.aliases.note_member(region.cell.version)
             return assembled(wanted, regions)
         self.lent.append((held.instance, type(held.instance)))
         disarm(held.instance)

@@ -93,6 +93,11 @@ def identities(group: list[Any]) -> dict[int, Any]:
     return {WHOLE: group[0]} if is_bare(group) else numbered(_walk(group, None))
 
 
+def count_inside(root: Any) -> int:
+    """Return how many numbers the first member of a group takes up."""
+    return len(_walk([root], None).objects)
+
+
 def decoded_identities(group: list[Any], objects: Sequence[Any]) -> dict[int, Any]:
     """Do as `identities` for a group that was just decoded, from the decoder's objects."""
     if is_bare(group):

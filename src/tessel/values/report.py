@@ -3,6 +3,7 @@
 import builtins
 import functools
 import marshal
+from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from tessel.values.nodes import MARSHAL_VERSION
@@ -29,6 +30,8 @@ class Review(NamedTuple):
     shares: list[Run]  #: Objects that their source still holds.
     replaced: list[int]  #: Outputs that hold nothing from before, apart from the above.
     parameter: str  #: The name of a source.
+    #: Outputs with members that their argument no longer holds, and the first tag of those.
+    aside: Sequence[tuple[int, int]] = ()
 
 
 class Failure(NamedTuple):

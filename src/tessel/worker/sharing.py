@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tessel.values import arrays, codec, recorder
-from tessel.values.members import decoded_identities, identities, mutable_objects
+from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import Allowance, is_same, is_small, outline
 from tessel.values.report import Review, Run, View
@@ -83,6 +83,7 @@ class Matching:
         #: By `where` and then by tag: what the outputs took over, and what of that is shared.
         self.taken: dict[int, dict[int, Any]] = defaultdict(dict)
         self.shared: dict[int, set[int]] = defaultdict(set)
+        self.aside: list[tuple[int, int]] = []  #: As in a `Review`.
         self.is_apart = False  #: Two outputs share something.
         self.example: Any = None  #: A shared object.
         for source in followed:
@@ -240,6 +241,8 @@ class Sharing:
             mutable.sort(key=lambda at: at <= program.results)
             matching.search({at: _contents(groups[at - 1]) for at in mutable}, reads)
         for at in mutable:
+            if len(groups[at - 1]) > 1 and (matching.taken[at] or matching.shared[at]):
+                matching.aside.append((at, count_inside(groups[at - 1][0])))
             if matching.shared[at] and type(groups[at - 1][0]) is not recorder.Handle:
                 versions.marked.add(ticket + at)
         for at in live:
@@ -250,9 +253,10 @@ class Sharing:
 
     def report(self, matching: Matching, arguments: Arguments) -> Review | None:
         review = matching.conclude(self._continued)
-        if review is not None and review.shares:
-            return review._replace(parameter=arguments.holder_of(matching.example))
-        return review
+        if review is None:
+            return None
+        name = arguments.holder_of(matching.example) if review.shares else ""
+        return review._replace(parameter=name, aside=matching.aside)
 
     def unused(self) -> list[int]:
         """Return the versions that have trails, and whose readers have not run."""
