@@ -11,6 +11,9 @@ from tessel.master.hosts import Host
 from tessel.master.writers import Writers
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Extent, Seal
+from tests.support.clusters import running_cluster
+from tests.support.commands import Command
+from tests.support.scripts import write_files
 
 BUGGY_MEMBER = """
 import asyncio
@@ -41,3 +44,20 @@ def test_a_cancelled_unit_may_report_after_its_draining_node_was_told_to_seal():
     writers.tick(1.0)
     writers.wrote(hosts[0], [Extent(sent[0].pack, 0, 1, 1)])
     assert sent[1:] == [Seal()]
+
+
+def test_a_node_with_over_a_thousand_open_files_can_start_workers(tmp_path):
+    crowded = (
+        "import os, resource, runpy;"
+        "resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096));"
+        "[os.open('/dev/null', os.O_RDONLY) for _ in range(1100)];"
+        "runpy.run_module('tessel', run_name='__main__')"
+    )
+    script = "import tessel\nprint(tessel.sync(tessel.task(cores=3)(lambda: 7)()))"
+    write_files(tmp_path / "work", {"script.py": script})
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        words = "node", "--cluster", cluster.folder, "--name", "wide", "--slots", 3
+        with Command([sys.executable, "-c", crowded, *words]) as node:
+            node.wait_for(lambda: len(cluster.status()["nodes"]) == 3, "the node to join")
+            outcome = cluster.runner.run(tmp_path / "work")
+    assert outcome.stdout == "7\n" and "Traceback" not in outcome.stderr, str(outcome)

@@ -220,6 +220,7 @@ class Connection(asyncio.Protocol):
     def _beat(self) -> None:
         # Beats are counted, not timed, so that our own pause isn't taken for the peer's silence.
         self._silent_beats += 1
+        _Pulse.due = time.monotonic() + KEEP_ALIVE_SECONDS  # The loop is keeping up by itself.
         if self._silent_beats > SILENCE_LIMIT_BEATS:
             self.abort(TimeoutError(f"{self.peer} has gone silent"))
             return

@@ -35,13 +35,16 @@ class Template:
     def serve(self) -> None:
         signal.set_wakeup_fd(self._waker.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
+        sockets = select.poll()  # The node's socket keeps its number, which select may not take.
+        for sock in self._node, self._wake:
+            sockets.register(sock, select.POLLIN)
         try:
             while True:
-                readable, _, _ = select.select([self._node, self._wake], [], [])
-                if self._wake in readable:
+                readable = dict(sockets.poll())
+                if self._wake.fileno() in readable:
                     self._wake.recv(4096)
                     self._reap()
-                if self._node in readable and not self._obey():
+                if self._node.fileno() in readable and not self._obey():
                     return
         except ConnectionError:
             return
