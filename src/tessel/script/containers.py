@@ -11,11 +11,13 @@ import os
 import sys
 import types
 from collections.abc import Iterable
+from itertools import repeat
 from typing import Any
 
 from tessel.script import native
+from tessel.script._future import is_plain_data
 from tessel.script.by_class import ByClass
-from tessel.script.future import PENDING, Future
+from tessel.script.future import PENDING, Future, get_value, get_version
 from tessel.script.sources import is_users
 
 _NUMBERS = frozenset({bool, int, float, complex, types.NoneType})
@@ -75,7 +77,7 @@ class Search:
         self.paths: list[Any] = []
         self.met_future = False
         self._skipped = _NUMBERS if paths else ATOMS
-        self._wants_paths = paths
+        self._wants_paths, self._is_thorough = paths, thorough
         self._nested_left = sys.maxsize if thorough else _NESTED_OBJECTS
         self.entered: dict[int, object] = {}
         self._filled: dict[int, object] = {}
@@ -109,6 +111,23 @@ class Search:
                     inside = _contents(item, kind)
                     if not skipped.issuperset(map(type, inside)):
                         unvisited.append((inside, is_nested or kind == _INSTANCE))
+
+    def finish_with(self, futures: list[Future]) -> bool:
+        """Search these futures' values now, and return whether that is the end of them.
+
+        It is if nothing inside waits or needs filling. Then nothing is kept about their parts.
+        """
+        values = list(map(get_value, futures))
+        if any(map(get_version, futures)) or any(map(operator.is_, values, repeat(PENDING))):
+            return False
+        if not self._wants_paths and is_plain_data(values):
+            return True
+        inner = Search(paths=self._wants_paths, thorough=self._is_thorough)
+        inner.add(values)
+        if inner.met_future or inner.trapped:
+            return False
+        self.paths += inner.paths
+        return True
 
     def fill(self, item: Any) -> Any:
         """Return `item` with each future that was found replaced by its value, once it has one."""

@@ -9,7 +9,7 @@ from typing import Any
 from tessel.script.aliases import Aliases
 from tessel.script.calls import Caller
 from tessel.script.cell import Cell
-from tessel.script.containers import ATOMS, Search
+from tessel.script.containers import Search
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
@@ -18,6 +18,7 @@ from tessel.script.future import (
     Future,
     get_value,
     get_version,
+    pending_version,
     set_value,
     set_version,
     value_of,
@@ -30,7 +31,7 @@ from tessel.script.submit import Submitter
 from tessel.values.codec import decode_atoms
 from tessel.wire.script import Report
 
-_FETCH_AT_ONCE = 65536
+_FETCH_AT_ONCE = 16384
 #: Fewer futures than this are quicker to handle one by one.
 _MANY = 8
 
@@ -55,16 +56,14 @@ class Waiter:
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
-        items = value[0] if type(value) is tuple and len(value) == 1 else value
-        if type(items) is list and len(items) >= _MANY:
-            self._sync_results(items, explicit)
         search = Search(paths=paths and self._files.active, thorough=explicit)
-        search.add((value,))
-        while waiting := [*search.futures, *search.trapped]:
+        items = value[0] if type(value) is tuple and len(value) == 1 else value
+        if not (type(items) is list and self._sync_results(items, search, explicit)):
+            search.add((value,))
+        while search.futures or search.trapped:
             futures, trapped = search.futures, search.trapped
             search.futures, search.trapped = [], []
-            self.update(futures, trapped, partial=explicit)
-            search.add(waiting)
+            search.add([*self.update(futures, trapped, partial=explicit, search=search), *trapped])
         if search.paths:
             self._files.sync_many(search.paths)
             self._output.catch_up()
@@ -73,15 +72,18 @@ class Waiter:
         with self._lock, self.aliases.filling(search.entered.keys()):
             return search.fill(value)
 
-    def _sync_results(self, items: list[Any], explicit: bool) -> None:
-        """If a list has only pending results, do the first round of its search in bulk."""
-        if {Future}.issuperset(map(type, items)) and all(map(get_version, items)):
-            self.update(items[:], [], partial=explicit)
-            if {Future}.issuperset(map(type, items)):  # Another thread may have changed it.
-                values = list(map(get_value, items))
-                if ATOMS.issuperset(map(type, values)):
-                    with self._lock, self.aliases.filling({id(items)}):
-                        items[: len(values)] = values
+    def _sync_results(self, items: list[Any], search: Search, explicit: bool) -> bool:
+        """Sync a list of only pending results in bulk. Return whether it needs no more search."""
+        if len(items) < _MANY or not all(map(pending_version, items)):
+            return False
+        futures = items[:]
+        if self.update(futures, [], partial=explicit, search=search):
+            return False
+        with self._lock, self.aliases.filling({id(items)}):
+            # Another thread may have changed it.
+            if is_same := len(items) == len(futures) and all(map(operator.is_, items, futures)):
+                items[:] = map(get_value, futures)
+        return is_same
 
     def resolve(self, futures: list[Future]) -> None:
         self.update(futures, [])
@@ -90,14 +92,25 @@ class Waiter:
         self.update([], trapped)
 
     def update(
-        self, futures: list[Future], trapped: list[object], *, partial: bool = False
-    ) -> None:
+        self,
+        futures: list[Future],
+        trapped: list[object],
+        *,
+        partial: bool = False,
+        search: Search | None = None,
+    ) -> list[Future]:
         """Sync futures and release objects. Raise the earliest failure that prevents one.
 
         An object whose task raised stays trapped, so that a library that swallows the exception
         cannot go on with old contents. With `partial`, it gets what the task left in it.
+        Return the futures that `search` could not finish with while later ones were awaited.
         """
-        failed = self._fetch_futures(futures)
+        failed: list[Report] = []
+        unfinished: list[Future] = []
+        for start in range(0, len(futures), _FETCH_AT_ONCE):
+            self._fetch_futures(batch := futures[start : start + _FETCH_AT_ONCE], failed)
+            if search is None or len(futures) < _MANY or not search.finish_with(batch):
+                unfinished += batch
         if held := self.objects.held:
             trapped = [*trapped, *(f for f in futures if id(f) in held)]
         if trapped:
@@ -114,6 +127,7 @@ class Waiter:
             self._failures.raise_error(
                 min(failed, key=lambda report: report.ticket), implicit=not partial
             )
+        return unfinished
 
     def update_everything(self) -> None:
         self.submitter.replays.submit()
@@ -166,16 +180,13 @@ class Waiter:
         values = list(map(value_of, futures))
         return tuple(values) if type(result) is tuple else values[0]
 
-    def _fetch_futures(self, futures: list[Future]) -> list[Report]:
-        failed: list[Report] = []
-        for start in range(0, len(futures), _FETCH_AT_ONCE):
-            batch = list(filter(get_version, futures[start : start + _FETCH_AT_ONCE]))
-            if versions := list(map(get_version, batch)):
-                values = self._link.fetch(versions)
-                with self._lock:
-                    if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
-                        self._settle(batch, versions, values, failed)
-        return failed
+    def _fetch_futures(self, futures: list[Future], failed: list[Report]) -> None:
+        batch = list(filter(get_version, futures))
+        if versions := list(map(get_version, batch)):
+            values = self._link.fetch(versions)
+            with self._lock:
+                if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
+                    self._settle(batch, versions, values, failed)
 
     def _settle_atoms(
         self, futures: list[Future], versions: list[int], values: list[Value]

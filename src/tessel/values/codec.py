@@ -28,6 +28,7 @@ ATOM_FORM, _TREE_FORM, _SHARED_TREE_FORM, ARRAY_FORM = b"\x01", b"\x02", b"\x03"
 WHOLE = -1
 #: By tag, a function from a decoded object to the one that is to take its place.
 StandIns = dict[int, Callable[[Any], Any]]
+_TREE_FORMS = _TREE_FORM + _SHARED_TREE_FORM
 _ALIGNMENT = 64
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
 _MAPPED_BYTES = 64 * 1024
@@ -82,22 +83,27 @@ class Encoding:
         self.tree = dumps((rewrite(members), *rest))
 
 
+def _last_blocks(view: memoryview, sizes: list[int]) -> list[memoryview]:
+    blocks: list[memoryview] = []
+    end = len(view)
+    for size in reversed(sizes):
+        end -= (-size % _ALIGNMENT) if blocks else 0
+        blocks.append(view[end - size : end])
+        end -= size
+    return blocks[::-1]
+
+
 class GroupDecoder(Decoder):
     __slots__ = ("_buffers", "group")
 
     def __init__(self, data: Buffer, into: Sequence[Any] = ()) -> None:
-        view = memoryview(data)
-        if view[:1] not in (_TREE_FORM, _SHARED_TREE_FORM):
-            raise ValueError(f"unknown value format {view[0]}; is this another version of Tessel?")
-        members, numbers, table, blocks, sizes = marshal.loads(view[1:])
+        if data[0] not in _TREE_FORMS:
+            raise ValueError(f"unknown value format {data[0]}; is this another version of Tessel?")
+        # Copying a short value is quicker than making a view of it.
+        rest = data[1:] if len(data) < arrays.INLINE_BYTES else memoryview(data)[1:]
+        members, numbers, table, blocks, sizes = marshal.loads(rest)
         Decoder.__init__(self, table, blocks)
-        self._buffers: list[memoryview] = []
-        end = len(view)
-        for size in reversed(sizes):
-            end -= (-size % _ALIGNMENT) if self._buffers else 0
-            self._buffers.append(view[end - size : end])
-            end -= size
-        self._buffers.reverse()
+        self._buffers = _last_blocks(memoryview(data), sizes) if sizes else []
         if into:
             pairs = zip(numbers, into, strict=False)
             self.targets = {
