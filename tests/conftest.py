@@ -8,6 +8,8 @@ pytest.register_assert_rewrite("tests.support")
 
 from tests.support.clusters import running_cluster  # noqa: E402 (after the line above)
 
+_SHARED_CLUSTER = "shared-cluster"
+
 
 @pytest.fixture(scope="session", autouse=True)
 def private_environment(tmp_path_factory, request):
@@ -34,6 +36,17 @@ def files_kept_only_after_a_failure(tmp_path, request):
         _empty(tmp_path)
 
 
+@pytest.fixture(scope="module", autouse=True)
+def folders_kept_only_after_a_failure(tmp_path_factory, request, private_environment):
+    """The same for what a module's fixtures make. Each etcd member takes over 100 MB."""
+    base, failures = tmp_path_factory.getbasetemp(), request.session.testsfailed
+    older = set(base.iterdir())
+    yield
+    for folder in set(base.iterdir()) - older if request.session.testsfailed == failures else ():
+        if not folder.is_symlink() and not folder.name.startswith(_SHARED_CLUSTER):
+            _empty(folder)
+
+
 def _empty(folder):
     for path in folder.iterdir():
         with contextlib.suppress(OSError):  # A process that is ending may still write there.
@@ -43,5 +56,5 @@ def _empty(folder):
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory, private_environment):
     """Two nodes of two slots, shared by all tests of one pytest process. Do not harm it."""
-    with running_cluster(tmp_path_factory.mktemp("cluster"), nodes=2, slots=2) as running:
+    with running_cluster(tmp_path_factory.mktemp(_SHARED_CLUSTER), nodes=2, slots=2) as running:
         yield running
