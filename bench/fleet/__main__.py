@@ -38,14 +38,16 @@ class Rows:
         return self._one(out, shape="chains", members=4 * self._slots, steps=steps, seconds=0.05)
 
     def long(self, out):
-        """Independent tasks of 2 to 4 s."""
-        tasks = int(self._slots * self._seconds / 3)
-        return self._one(out, shape="independent", members=tasks, seconds=2, spread=1)
+        """Independent tasks, of --long seconds to twice that."""
+        length = self._options.long
+        tasks = round(self._slots * self._seconds / (1.5 * length))
+        return self._one(out, shape="independent", members=tasks, seconds=length, spread=1)
 
     def long_chains(self, out):
         """Member-major chains of ten such steps."""
-        members = int(self._slots * self._seconds / 30)
-        return self._one(out, shape="chains", members=members, steps=10, seconds=2, spread=1)
+        length = self._options.long
+        members = round(self._slots * self._seconds / (15 * length))
+        return self._one(out, shape="chains", members=members, steps=10, seconds=length, spread=1)
 
     def numpy(self, out):
         """Real work, with a 1 MB output from each step. Give each slot a real core."""
@@ -116,6 +118,7 @@ def main():
     parser.add_argument("--nodes", type=int, required=True)
     parser.add_argument("--slots", type=int, required=True, help="on each node")
     parser.add_argument("--seconds", type=float, default=60, help="a row's ideal time")
+    parser.add_argument("--long", type=float, default=2, help="the least of `long` tasks, in s")
     parser.add_argument("--shortest", type=float, default=0.25, help="of a crowd's tasks, in s")
     parser.add_argument("--stand-ins", type=int, default=0, help="processes; see standins.py")
     parser.add_argument("--version-bytes", type=int, default=2 * 10**9)

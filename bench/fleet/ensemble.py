@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 import tessel
 from tessel import ReadWrite
@@ -120,6 +121,11 @@ def fields(members, steps, cells, sweeps):
     yield [span for _, span in sums]
 
 
+def master_peak_mb():
+    statuses = [Path(f"/proc/{one.pid}/status").read_text() for one in psutil.Process().children()]
+    return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 977
+
+
 def busy_by_second(starts, lengths):
     """Return the slots in use in each whole second, from the one in which the first task began."""
     edges = np.arange(int(starts.min()), int((starts + lengths).max()) + 2)
@@ -147,8 +153,9 @@ figures = {
     "called": called,
     "last_call": submitted,
     "first_start": starts.min(),
-    "last_start": starts.max(),
+    "last_end": (starts + lengths).max(),
     "synced": synced,
+    "master_peak_mb": master_peak_mb(),
     "busy": busy_by_second(starts, lengths),
 }
 out.write_text(json.dumps(figures))

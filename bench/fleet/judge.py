@@ -20,6 +20,8 @@ def judge_one(run, slots):
         "launch_s": round(run["called"] - run["launched"], 1),
         "first_task_s": round(run["first_start"] - run["called"], 2),
         "submit_s": round(run["last_call"] - run["called"], 1),
+        "last_sync_s": round(run["synced"] - run["last_end"], 1),
+        "master_mb": run["master_peak_mb"],
         "script_and_master_mb": run["master_peak_bytes"] // 10**6,
         "busy_pct": _course(np.array(run["busy"]) / slots),
     }
