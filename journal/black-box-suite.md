@@ -50,4 +50,5 @@ contract alone, mostly before any script could run, and compares each run with a
 **Cost.** On a busy 32-core machine a trivial case took 2.1 s of CPU in the script and its master,
 and 0.8 s with one OpenBLAS thread: the other threads only spin. The tests now shorten that spin. What
 is left is starting five interpreters for each case: 0.2 s for the oracle, 0.8 s for the script and its
-master, and 0.3 s on each node.
+master, and 0.3 s on each node. The whole suite took 31 minutes of CPU on two cores of that busy machine.
+Putting several cases in one job would cut that, and let one case's state hide another's fault.
