@@ -216,6 +216,11 @@ class Describer:
             related = [*table.above(path), *table.inside(path)]
             with unwatched:
                 self._publisher.publish([p for p in related if entries[p].ticket in caught])
+        if mode & WRITE and (above := table.above(path)) and above[-1] != path:  # noqa: SIM102
+            # Only the pending folder can tell whether that file is still there.
+            if self._old_permissions(path, above[-1]):
+                with unwatched:
+                    self._publisher.publish(above[-1:])
         top = path if path in entries else None
         if top is None and not entries.keys().isdisjoint(name.parents):
             top = table.above(path)[0]
@@ -225,10 +230,7 @@ class Describer:
             mode = found
         elif mode & WRITE:
             mode |= REPLACES | entries[top].mode & _MERGING
-            outermost = table.above(path)[-1]
-            if entries[outermost].mode & (READ | _MERGING) == READ:  # It descends from the disk.
-                old = self._disk.old_content(outermost) + path[len(outermost) :]
-                mode |= self._disk.unusual_permissions(old) << PERMISSIONS_SHIFT
+            mode |= self._old_permissions(path, table.above(path)[-1]) << PERMISSIONS_SHIFT
             mode |= entries[top].mode & _PERMISSIONS if top == path else 0
         # Line by line, the task would find other tasks' files in its folder, and might leave them.
         if path in self._below or (mode & DIRECTORY and top not in (None, path)):
@@ -241,6 +243,13 @@ class Describer:
                 times = tuple((part, status.st_mtime_ns) for part, status in walk(path, entries))
             return mode, form, spelling, name.route, sources, times
         return mode, form, spelling, name.route, sources
+
+    def _old_permissions(self, path: str, outermost: str) -> int:
+        """Return the unusual permissions of a file on disk that a pending path descends from."""
+        if self._entries[outermost].mode & (READ | _MERGING) != READ:
+            return 0
+        old = self._disk.old_content(outermost) + path[len(outermost) :]
+        return self._disk.unusual_permissions(old)
 
     def _mode_on_disk(self, mode: int, name: Name) -> int | None:
         """Adjust a mode to what is at a path that is not pending. None for a device."""
