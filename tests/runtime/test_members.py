@@ -11,6 +11,7 @@ from tessel.master.hosts import Host
 from tessel.master.writers import Writers
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Extent, Seal
+from tests.simulator.world import World, scaled_down
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command
 from tests.support.scripts import write_files
@@ -44,6 +45,24 @@ def test_a_cancelled_unit_may_report_after_its_draining_node_was_told_to_seal():
     writers.tick(1.0)
     writers.wrote(hosts[0], [Extent(sent[0].pack, 0, 1, 1)])
     assert sent[1:] == [Seal()]
+
+
+@scaled_down()
+def test_a_node_that_lost_its_grant_through_a_spell_of_trouble_is_asked_for_again(tmp_path):
+    world = World(0, tmp_path, nodes=3)
+    world.start_run()
+    clock, master = world.clock, world.run.master
+    clock.run_until(lambda: master.roster.all_connected, 10)
+    host = master.copies.hosts["0"]
+    world.run.do(lambda: world.run.take_grant({"1": 1, "2": 1}))
+    clock.run_until(lambda: False, clock.now + 30)
+
+    while not master.roster.demand(master.now).avoid:
+        clock.run_until(lambda: not host.benched_until, clock.now + 10)
+        host.bench(master.now)
+    clock.run_until(lambda: False, clock.now + 30)
+
+    assert not master.roster.demand(master.now).avoid
 
 
 def test_a_node_with_over_a_thousand_open_files_can_start_workers(tmp_path):

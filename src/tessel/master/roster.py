@@ -13,7 +13,7 @@ from tessel.wire.nodes import Attached, Usage
 _GATHER_SECONDS = 0.5  # Work waits this long for every member, so that partners are well chosen.
 _SURVEY_SECONDS = 10.0  # Repair waits this long: a pack's holders may simply not have connected.
 _NOTICE_SECONDS = 10.0
-_STRIKES_TO_AVOID = 4
+_STRIKES_TO_AVOID = 4  # Only while it is benched: without work, it could never clear them.
 
 
 class Roster:
@@ -57,7 +57,7 @@ class Roster:
             name
             for name, host in self._hosts.items()
             if host.unfit
-            or host.strikes >= _STRIKES_TO_AVOID
+            or (host.strikes >= _STRIKES_TO_AVOID and now < host.benched_until)
             or (host.low_on_space and not self._all_low)
         ]
         if self.surveyed(now):
