@@ -81,10 +81,7 @@ class Session:
             case wire.Free():
                 self.data.free(message)
             case wire.Cancel(unit):
-                for booked in self._bundles.cancel(unit):
-                    if booked in self._bookings:
-                        self._abandon(booked)
-                self._cores.fill()
+                self._cancel(self._bundles.cancel(unit))
             case wire.Recall(cores, widest):
                 self._give_back(cores, widest)
             case Define(number, kind):
@@ -95,6 +92,8 @@ class Session:
                 self._gist = ()  # The master has put a guess in place of our last report.
                 self._cores.fill()
             case wire.Seal():
+                # A piece may be left, if its Split has crossed the Cancel of its bundle.
+                self._cancel(list(self._bookings))
                 self._seal()
             case wire.Open():
                 self._seal()
@@ -192,9 +191,7 @@ class Session:
             extents = self._writer.append(parts)
         except OSError as error:
             remove_files(parts)
-            if unit in self._bookings:
-                self._abandon(unit)
-                self._cores.fill()
+            self._cancel([unit])
             self._return(Returned(unit, Cause.FULL, str(error)))
             return
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
@@ -220,10 +217,12 @@ class Session:
             self._return(Returned(booking.run.unit, Cause.RECALLED))
         self._cores.fill()
 
-    def _abandon(self, unit: int) -> None:
-        if self._bookings[unit].started:
-            self._workers.kill(unit)
-        self._release(unit)
+    def _cancel(self, units: list[int]) -> None:
+        for unit in filter(self._bookings.__contains__, units):
+            if self._bookings[unit].started:
+                self._workers.kill(unit)
+            self._release(unit)
+        self._cores.fill()
 
     def _release(self, unit: int) -> None:
         self.feeds.ended(unit)
