@@ -97,7 +97,7 @@ class Keeper:
 
     def absorb_views(self, kept: Kept) -> None:
         """Let an array that a task is about to write answer for the views that lie inside it."""
-        views = list(_family(kept))[1:]
+        views = _family(kept)[1:]
         siblings = kept.base.views.values() if kept.base and kept.base.views else ()
         if 1 < len(siblings) <= _MAX_SIBLINGS:
             memory = Region(kept.instance)
@@ -211,7 +211,7 @@ class Keeper:
         return [kept for kept in inside if kept not in alive and kept.base is None]
 
     def _bury(self, root: Kept, time: float) -> None:
-        family = list(_family(root))
+        family = _family(root)
         lent = [member for member in family if member.outline is not None]
         for member in lent:
             self.sample(member, time)
@@ -241,10 +241,12 @@ class Keeper:
         return self._objects.peek(array, None, outline)
 
 
-def _family(kept: Kept) -> Iterator[Kept]:
-    yield kept
-    for view in (kept.views or {}).values():
-        yield from _family(view)
+def _family(kept: Kept) -> list[Kept]:
+    """Return an object, and then its views and theirs."""
+    family = [kept]
+    for view in kept.views.values() if kept.views else ():
+        family += _family(view)
+    return family
 
 
 def _referents(holder: object) -> list[int]:
