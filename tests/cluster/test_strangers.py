@@ -37,6 +37,10 @@ def copy_of(heads, folder):
     return Cluster(shutil.copytree(heads.cluster.path, folder / "copy"))
 
 
+def address_of(heads):
+    return heads.cluster.head_address(heads.cluster.settings().heads[0])
+
+
 def assert_logged_and_carries_on(heads, text):
     wait_until(lambda: text in heads.commands[0].stderr, f"the head to log {text!r}")
     assert heads.state(0).ready
@@ -74,7 +78,7 @@ def test_a_key_that_others_can_read(plain, tmp_path):
 
 
 def test_another_protocol(plain):
-    with socket.create_connection(plain.cluster.head_addresses()[0]) as stranger:
+    with socket.create_connection(address_of(plain)) as stranger:
         stranger.sendall(b"GET / HTTP/1.1\r\n\r\n")
         assert_logged_and_carries_on(plain, "not a Tessel member")
 
@@ -89,7 +93,7 @@ def test_another_protocol(plain):
 )
 def test_a_bad_frame_from_a_holder_of_the_key(plain, frame, complaint):
     async def send():
-        address, credentials = plain.cluster.head_addresses()[0], plain.cluster.credentials()
+        address, credentials = address_of(plain), plain.cluster.credentials()
         peer = await connection.connect(address, credentials, wire.FromHead, lambda _: None)
         peer._transport.write(frame)
         await until(lambda: peer.closed)
@@ -116,7 +120,7 @@ def test_a_client_whose_certificate_is_another_clusters(encrypted, tmp_path):
 
 def test_only_one_end_uses_tls(plain, encrypted):
     async def dial(heads, other):
-        address, credentials = heads.cluster.head_addresses()[0], other.cluster.credentials()
+        address, credentials = address_of(heads), other.cluster.credentials()
         await connection.connect(address, credentials, wire.FromHead, lambda _: None)
 
     for pair in (plain, encrypted), (encrypted, plain):

@@ -148,11 +148,6 @@ class Cluster:
                 self._credentials = Credentials(self._key())
         return self._credentials
 
-    def head_addresses(self) -> list[Address]:
-        """Return where the heads are, or last were. It may be empty while a head starts."""
-        addresses = map(self.head_address, self.settings().heads)
-        return [address for address in addresses if address is not None]
-
     def head_address(self, head: HeadPlan) -> Address | None:
         if head.port:
             return head.host, head.port

@@ -1,7 +1,8 @@
 """How masters, nodes and commands use the heads.
 
 The client stays connected to every head. A question goes to the head that answered last, and to
-the next if that one fails or is slow, until one gives the outcome. Soft state goes to all of them.
+the next if that one fails or is slow, until one gives the outcome. Soft state goes to all of them
+(see `head_roles`).
 """
 
 import asyncio
@@ -9,19 +10,16 @@ import contextlib
 import logging
 import os
 import random
-import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
-import msgspec
-
+from tessel.wire import head_roles as roles
 from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_link import HeadLink
 from tessel.wire.heads import Fenced, JobRecord, JobStatus, Member, NodeStatus
-from tessel.wire.membership import Membership
 
 __all__ = ["Fenced", "HeadClient"]
 
@@ -29,7 +27,6 @@ FIRST_ANSWER_SECONDS = 30.0
 REPORT_SECONDS = 1.0
 _PATIENCE_SECONDS = 0.25  # Before asking again. It grows with each request still unanswered.
 _RETRY_SECONDS = 0.05
-_DEMAND_SECONDS = 0.05
 _WARNING_SECONDS = 15.0
 
 log = logging.getLogger(__name__)
@@ -42,7 +39,7 @@ class HeadClient:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._links: list[HeadLink] = []  # The one to ask first comes first.
-        self._roles: list[_Role] = []
+        self._roles: list[roles.Role] = []
         self._changed = asyncio.Event()
         self._appending = asyncio.Lock()
         self._answered = False
@@ -84,7 +81,7 @@ class HeadClient:
 
     async def finish(self, job: JobRecord) -> None:
         """End the job, so that its ledger and data go. Raises Fenced."""
-        self._roles = [role for role in self._roles if not isinstance(role, _Reporter)]
+        self._roles = [role for role in self._roles if not isinstance(role, roles.Reporter)]
         await self.ask(wire.FinishJob(job))
 
     async def local_host(self) -> str:
@@ -95,13 +92,13 @@ class HeadClient:
 
     def watch_members(self, on_change: Callable[[list[Member]], None]) -> None:
         """Pass on the live nodes as soon as a head names them, and at each change."""
-        self._play(_Watcher(on_change))
+        self._play(roles.Watcher(on_change))
 
     def report_job(
         self, job: JobRecord, status: Callable[[], JobStatus], on_fenced: Callable[[Fenced], None]
     ) -> None:
         """Keep telling the heads that the job has a master, and how far it is."""
-        self._play(_Reporter(job, status, on_fenced))
+        self._play(roles.Reporter(job, status, on_fenced))
 
     def seek_grants(
         self,
@@ -111,7 +108,7 @@ class HeadClient:
     ) -> None:
         """Keep telling the heads what a job needs, and pass on the cores that it is granted."""
         self._start()
-        self._play(_Applicant(user, needs, on_grant, self._links))
+        self._play(roles.Applicant(user, needs, on_grant, self._links))
 
     def join(
         self,
@@ -122,7 +119,7 @@ class HeadClient:
     ) -> None:
         """Keep a node in the cluster. `on_finished` gets those of its jobs that have ended."""
         presence = wire.Presence(member, time.time(), os.getpid(), str(data_dir))
-        self._play(_Node(presence, status, on_finished))
+        self._play(roles.Resident(presence, status, on_finished))
 
     async def ask(self, question: wire.Question) -> wire.Answer:
         """Ask until a head gives the outcome. Raises Fenced if that is a refusal."""
@@ -212,7 +209,7 @@ class HeadClient:
             self._links = [HeadLink(self._cluster, h, self._on_link, self._take) for h in heads]
             random.shuffle(self._links)  # Spreads the masters over the heads.
 
-    def _play(self, role: "_Role") -> None:
+    def _play(self, role: roles.Role) -> None:
         self._start()
         self._roles.append(role)
         for link in self._links:
@@ -238,150 +235,3 @@ class HeadClient:
     def _take(self, link: HeadLink, message: wire.FromHead) -> None:
         for role in self._roles:
             role.take(link, message)
-
-
-class _Role:
-    """Something that the client keeps up with every head."""
-
-    def connected(self, link: HeadLink) -> None:
-        pass
-
-    def lost(self, link: HeadLink) -> None:
-        pass
-
-    def take(self, link: HeadLink, message: wire.FromHead) -> None:
-        pass
-
-    def tick(self, links: list[HeadLink]) -> None:
-        pass
-
-
-class _Watcher(_Role):
-    def __init__(self, on_change: Callable[[list[Member]], None]) -> None:
-        self._on_change = on_change
-        self._membership = Membership()
-
-    def connected(self, link: HeadLink) -> None:
-        link.send(wire.Watch())
-
-    def lost(self, link: HeadLink) -> None:
-        if self._membership.lose(link.name):
-            self._on_change(self._membership.members())
-
-    def take(self, link: HeadLink, message: wire.FromHead) -> None:
-        if isinstance(message, wire.Members) and self._membership.update(link.name, message):
-            self._on_change(self._membership.members())
-
-
-class _Reporter(_Role):
-    def __init__(
-        self, job: JobRecord, status: Callable[[], JobStatus], on_fenced: Callable[[Fenced], None]
-    ) -> None:
-        self._job, self._status, self._on_fenced = job, status, on_fenced
-        self._fenced = False
-
-    def connected(self, link: HeadLink) -> None:
-        self.tick([link])
-
-    def take(self, link: HeadLink, message: wire.FromHead) -> None:
-        if isinstance(message, wire.Refused) and not self._fenced:
-            self._fenced = True
-            self._on_fenced(Fenced(message.reason))
-
-    def tick(self, links: list[HeadLink]) -> None:
-        report = wire.JobReport(self._job, self._status())
-        for link in links:
-            link.send(report)
-
-
-class _Applicant(_Role):
-    """All masters ask the first head in reach, by name, so that their grants fit together."""
-
-    def __init__(
-        self,
-        user: str,
-        needs: Callable[[], wire.Needs],
-        on_grant: Callable[[dict[str, float]], None],
-        links: list[HeadLink],
-    ) -> None:
-        self._user, self._needs, self._on_grant = user, needs, on_grant
-        self._links = sorted(links, key=lambda link: link.name)
-        self._claims: dict[str, float] = {}
-        self._told: dict[HeadLink, wire.Demand] = {}
-        self._poll()
-
-    def connected(self, link: HeadLink) -> None:
-        self._told.pop(link, None)
-        self._tell()
-
-    def take(self, link: HeadLink, message: wire.FromHead) -> None:
-        if isinstance(message, wire.Grant) and link in self._told and self._told[link].asking:
-            self._claims = message.claims
-            self._on_grant(message.claims)
-
-    def _poll(self) -> None:
-        asyncio.get_running_loop().call_later(_DEMAND_SECONDS, self._poll)
-        self._tell()
-
-    def _tell(self) -> None:
-        needs, reachable = self._needs(), [link for link in self._links if link.connection]
-        for link in reachable:
-            demand = wire.Demand(self._user, needs, self._claims, link is reachable[0])
-            if demand != self._told.get(link):
-                self._told[link] = demand
-                link.send(demand)
-
-
-class _Node(_Role):
-    def __init__(
-        self,
-        presence: wire.Presence,
-        status: Callable[[], NodeStatus],
-        on_finished: Callable[[list[str]], None],
-    ) -> None:
-        self._presence, self._status, self._on_finished = presence, status, on_finished
-        self._joined: dict[HeadLink, wire.Presence] = {}  # What each head has been told.
-        self._reported = b""
-        self._last_warning: dict[HeadLink, str] = {}
-
-    def connected(self, link: HeadLink) -> None:
-        self._joined[link] = self._presence
-        link.send(wire.Join(self._presence))
-        link.send(wire.NodeReport(self._status(), 0))
-
-    def lost(self, link: HeadLink) -> None:
-        if self._joined.pop(link, None) is not None or link.foreign:
-            self._warn(link, link.problem)
-
-    def take(self, link: HeadLink, message: wire.FromHead) -> None:
-        match message:
-            case wire.Probe(number):
-                link.send(wire.NodeReport(self._status(), number))
-                self._reported = b""  # The heads now differ in what they heard last.
-            case wire.JobsEnded(ids):
-                if ended := [job for job in self._status().jobs if job in ids]:
-                    self._on_finished(ended)
-            case wire.NameTaken(by):
-                self._joined.pop(link, None)
-                self._warn(link, f"process {by.pid} on {by.member.machine} has this node's name")
-            case wire.DrainNode(stop=False):
-                member = msgspec.structs.replace(self._presence.member, draining=True)
-                self._presence = msgspec.structs.replace(self._presence, member=member)
-                self.connected(link)
-            case wire.DrainNode(stop=True) if self._presence.member.draining:
-                log.info("drained, so stopping")
-                signal.raise_signal(signal.SIGTERM)
-
-    def tick(self, links: list[HeadLink]) -> None:
-        report = wire.NodeReport(self._status(), 0)
-        previous, self._reported = self._reported, msgspec.msgpack.encode(report)
-        for link in links:
-            if link.connection is not None and self._joined.get(link) != self._presence:
-                self.connected(link)
-            elif self._reported != previous:
-                link.send(report)
-
-    def _warn(self, link: HeadLink, problem: str) -> None:
-        if self._last_warning.get(link) != problem:
-            self._last_warning[link] = problem
-            log.warning("%s: %s", link.name, problem)
