@@ -4,11 +4,14 @@ import os
 import re
 import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psutil
 import pytest
 
+from tessel.script.files import journal
 from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT, read_files, write_files
 
@@ -168,6 +171,26 @@ pause()
             running.wait()
         (tmp_path / "paused").rename(tmp_path / "further")
     assert finish(cluster, work, env=homes[0]).files["state"][1] == b"012"
+
+
+def test_a_run_that_ends_cannot_take_the_home_from_one_that_starts(tmp_path):
+    home, inside = str(tmp_path / "home"), []
+
+    def come_and_go():
+        for _ in range(300):
+            with journal.locked(home):
+                inside.append(1)
+                time.sleep(0)
+                assert inside == [1]
+                inside.pop()
+                journal.remove_if_unused(home)
+
+    with ThreadPoolExecutor(3) as pool:
+        for run in [pool.submit(come_and_go) for _ in range(3)]:
+            run.result()
+    starting = journal.Journal(f"{home}/job.1.log")
+    starting.litter(str(tmp_path / "scratch"))
+    starting.close(delete=True)
 
 
 def test_other_job_is_told_where_the_old_file_is(cluster, work):

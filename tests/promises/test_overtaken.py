@@ -8,7 +8,9 @@ import time
 import psutil
 import pytest
 
+from tests.cluster.heads import is_alive
 from tests.promises.testbed import send
+from tests.support.commands import wait_until
 from tests.support.scripts import read_files, write_files
 
 SCRIPT = """
@@ -134,3 +136,45 @@ def test_a_script_paused_as_it_publishes_leaves_nothing_stale(before, cluster, t
     assert {name: data for name, (_, data) in read_files(work).items() if name != "script.py"} == {
         "out.txt": b"final"
     }
+
+
+SCRATCH = """
+    import os, sys, time
+    from pathlib import Path
+    import tessel
+
+    @tessel.task
+    def extend(path: tessel.ReadWriteFile):
+        Path(path).write_text(Path(path).read_text() + "+")
+
+    name, path = sys.stdin.read(), tessel.scratch()
+    path.write_text("kept")
+    extend("input.txt")
+    tessel.barrier()
+    Path(f"../{name} waits").touch()
+    while not os.access(f"../{name} goes on", os.F_OK):
+        time.sleep(0.02)
+    print(path.read_text())
+"""
+
+
+@pytest.mark.parametrize("end", ["woken", "killed"])
+def test_an_overtaken_script_leaves_its_successors_scratch_files(end, cluster, tmp_path):
+    def start(name):
+        write_files(tmp_path / name, {"script.py": SCRATCH, "input.txt": "0"})
+        env, job = {"TESSEL_HOME": str(tmp_path / name / "home")}, ["--job", str(tmp_path)]
+        return cluster.runner.start(tmp_path / name, stdin=name, env=env, options=job)
+
+    with start("old") as old:
+        old.wait_for((tmp_path / "old waits").exists, "the old run")
+        family = psutil.Process(old.pid).children()
+        send([psutil.Process(old.pid)], signal.SIGSTOP)
+        with start("new") as new:
+            new.wait_for((tmp_path / "new waits").exists, "the new run")
+            (tmp_path / "old goes on").touch()
+            send([psutil.Process(old.pid)], signal.SIGCONT if end == "woken" else signal.SIGKILL)
+            old.wait()
+            wait_until(lambda: not any(map(is_alive, family)), "its watcher to end")
+            (tmp_path / "new goes on").touch()
+            outcome = new.finish()
+    assert (outcome.status, outcome.stdout) == (0, "kept\n"), str(outcome)

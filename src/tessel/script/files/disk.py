@@ -14,7 +14,7 @@ from functools import cached_property, partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
-from tessel.script.files.journal import Journal, home_of, locked
+from tessel.script.files.journal import Journal, home_of, locked, remove_if_unused
 from tessel.script.files.leases import Leases
 from tessel.script.files.merge import (
     changed_meanwhile,
@@ -68,7 +68,6 @@ class Disk:
     @cached_property
     def journal(self) -> Journal:
         ready = self._link.ready()
-        os.makedirs(self._home, 0o700, exist_ok=True)
         journal = Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
         journal.on_sync = partial(self._trail.extend, journal.file)
         return journal
@@ -212,8 +211,7 @@ class Disk:
         with locked(self._home):
             journal.seal()
             journal.close(delete=finished or not journal.needed())
-            if os.listdir(self._home) == ["lock"]:
-                tree.remove(self._home)
+            remove_if_unused(self._home)
 
     def _recover(self) -> None:
         """This comes before the script's next line, since compiled code may read files unseen."""

@@ -70,15 +70,41 @@ def _state(path: str) -> str:
 @contextmanager
 def locked(home: str) -> Iterator[None]:
     """Exclude the job's other runs."""
-    if not exists(home):
-        os.makedirs(home, 0o700, exist_ok=True)
-    descriptor = os.open(f"{home}/lock", os.O_RDWR | os.O_CREAT)
+    while True:
+        descriptor = _create(f"{home}/lock", os.O_RDWR)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            if _is_still_named(descriptor, f"{home}/lock"):
+                yield
+                return
+        finally:
+            fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+            os.close(descriptor)
+
+
+def remove_if_unused(home: str) -> None:
+    """Call it last under `locked`. Another run may be starting, or awaiting the lock."""
+    if os.listdir(home) == ["lock"]:
+        os.unlink(f"{home}/lock")
+        with suppress(OSError):
+            os.rmdir(home)
+
+
+def _create(file: str, flags: int) -> int:
+    """Open a file in a home, which a run that is ending may remove at any moment."""
+    while True:
+        try:
+            return os.open(file, flags | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+        except FileNotFoundError:
+            with suppress(FileExistsError):
+                os.makedirs(os.path.dirname(file), 0o700)
+
+
+def _is_still_named(descriptor: int, path: str) -> bool:
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
-        os.close(descriptor)
+        return os.path.samestat(os.fstat(descriptor), lstat(path))
+    except OSError:
+        return False
 
 
 class Journal:
@@ -213,11 +239,12 @@ class Journal:
             sync_tree(item)
         self.record("original", path, item)
 
-    def seal(self) -> None:
+    def seal(self, *, taking_over: bool = False) -> None:
         """Undo what was left half done, and note what the script itself went on to change."""
         if self._log is None or self._sealed or not exists(self.file):
             return
-        for path in self._litter:
+        # Once its lease is gone, so is its litter, and the scratch folder may be a later run's.
+        for path in self._litter if taking_over or all(map(exists, self.leases[:1])) else ():
             tree.remove(path)
         known = {*self.originals, *self.made}
         tops = (path for path in known if known.isdisjoint(_folders_above(path)))
@@ -336,7 +363,7 @@ class Journal:
             self._watcher.communicate(b"\n")
 
     def _start(self) -> None:
-        self._log = os.open(self.file, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o600)
+        self._log = _create(self.file, os.O_WRONLY | os.O_APPEND)
         fcntl.flock(self._log, fcntl.LOCK_EX)  # Shows other jobs that this run is alive.
         self.record("format", _FORMAT)
         sync_path(os.path.dirname(self.file))
@@ -433,15 +460,14 @@ def forget(name: str, job_id: str) -> None:
                     journal = Journal.read(f"{home}/{file}")
                     journal.seal()
                     journal.close(delete=True)
-            if os.listdir(home) == ["lock"]:
-                tree.remove(home)
+            remove_if_unused(home)
 
 
-def seal_dead_run(file: str) -> None:
+def seal_dead_run(file: str, *, taking_over: bool = False) -> None:
     if exists(file):
         with locked(os.path.dirname(file)), suppress(FileNotFoundError):
             journal = Journal.read(file)
-            journal.seal()
+            journal.seal(taking_over=taking_over)
             journal.close(delete=not journal.needed())
 
 

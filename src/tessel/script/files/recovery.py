@@ -39,7 +39,7 @@ class Recovery:
             if not name.endswith(".log"):
                 continue
             earlier = Journal.read(f"{self._home}/{name}")
-            earlier.seal()
+            earlier.seal(taking_over=True)
             if name.startswith(job):
                 earlier.changing |= self._half_restored(name)
                 if self._trail.is_latest(name):
@@ -61,7 +61,7 @@ class Recovery:
                     if run.directory != directory:
                         self._adopt(copy.moved(run.directory, directory))
                     elif os.path.basename(run.file) not in self._read:
-                        copy.seal()
+                        copy.seal(taking_over=True)
                         copy.changing |= self._half_restored(os.path.basename(run.file))
                         self._restore(copy)
             yield
@@ -124,4 +124,4 @@ def stop_earlier_runs(runs: list[EarlierRun]) -> None:
     for run in runs:
         for lease in Journal.parse(run.file, run.lines).leases:
             revoke(lease)
-        seal_dead_run(run.file)
+        seal_dead_run(run.file, taking_over=True)

@@ -178,9 +178,10 @@ class Scratch:
     def _make_root(self) -> None:
         temporary = os.path.realpath(tempfile.gettempdir())
         root = f"{temporary}/tessel-scratch-{self._link.ready().job_id}"
-        self._disk.journal.litter(root)
-        tree.remove(root)
-        os.mkdir(root, 0o700)
+        with self._disk.publishing():  # Every run of the job uses this name.
+            self._disk.journal.litter(root)
+            tree.remove(root)
+            os.mkdir(root, 0o700)
         self.root = root + "/"
 
 
