@@ -28,7 +28,12 @@ class Rows:
         self._slots, self._seconds = options.nodes * options.slots, options.seconds
 
     def short(self, out):
-        """Independent tasks of 50 ms."""
+        """Independent tasks of 50 ms, which each return a number."""
+        tasks = int(self._slots * self._seconds / 0.05)
+        return self._one(out, shape="numbers", members=tasks, seconds=0.05)
+
+    def short_tuples(self, out):
+        """The same, but they return nested tuples, which cost the script more to take in."""
         tasks = int(self._slots * self._seconds / 0.05)
         return self._one(out, shape="independent", members=tasks, seconds=0.05)
 

@@ -53,6 +53,12 @@ def alone(member, seconds):
 
 
 @tessel.task
+def alone_in_one_number(member, seconds):
+    began, _ = timed_sleep(seconds)
+    return int(began * 1000) * 2**20 + mix(member, 0) % 2**20
+
+
+@tessel.task
 def spin_up(member):
     timed_sleep(0)
     return {"digest": member, "spans": []}
@@ -83,6 +89,15 @@ def independent(members, seconds, spread=0):
     yield
     assert [digest for digest, _ in results] == [mix(member, 0) for member in range(members)]
     yield [span for _, span in results]
+
+
+def numbers(members, seconds):
+    futures = [alone_in_one_number(member, seconds) for member in range(members)]
+    yield
+    results = tessel.sync(futures)
+    yield
+    assert all((result - mix(member, 0)) % 2**20 == 0 for member, result in enumerate(results))
+    yield [(result // 2**20 / 1000, seconds) for result in results]
 
 
 def chains(members, steps, seconds, spread=0):
