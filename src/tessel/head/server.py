@@ -8,9 +8,8 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from tessel.head.caretakers import Caretakers
 from tessel.head.grants import Grants
@@ -18,6 +17,7 @@ from tessel.head.roster import Roster
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
 from tessel.wire import heads as wire
+from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster
 from tessel.wire.connection import Connection
 from tessel.wire.head_client import HeadClient
@@ -46,7 +46,6 @@ class Head:
         self._peers = HeadClient(cluster)
         self._masters: dict[Connection, wire.JobReport] = {}
         self._strays: list[str] = []
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def accept(self, connection: Connection) -> None:
         connection.on_message = lambda message: self._take(connection, message)
@@ -71,7 +70,7 @@ class Head:
     def _take(self, connection: Connection, message: wire.ToHead) -> None:
         match message:
             case wire.Ask():
-                self._spawn(self._reply(connection, message))
+                spawn(self._reply(connection, message))
             case wire.NodeReport():
                 self._roster.report(connection, message)
             case wire.JobReport():
@@ -89,11 +88,6 @@ class Head:
             log.info("job %s: its script left, last at %d/%d done", report.job.id, done, submitted)
         self._grants.drop(connection)
         self._roster.drop(connection)
-
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
 
     async def _reply(self, connection: Connection, ask: wire.Ask) -> None:
         try:
@@ -128,7 +122,7 @@ class Head:
             case wire.FinishJob(job):
                 await (await self._records()).finish(job)
                 log.info("job %s: finished", job.id)
-                self._spawn(self._release(job.id))
+                spawn(self._release(job.id))
             case wire.CancelJob(job_id, epoch, discard):
                 await (await self._records()).cancel(job_id, epoch, discard)
                 log.info("job %s: %s", job_id, "discarded" if discard else "cancelled")

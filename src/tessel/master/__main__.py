@@ -26,6 +26,7 @@ from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 from tessel.wire import nodes, script
+from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.connection import Connection, adopt, listen
 from tessel.wire.framing import Message, ProtocolError
@@ -49,7 +50,6 @@ class MasterProcess:
         self._advancing = self._stopped = False
         self._departures = 0  # The heads' count, when we last made sure of the nodes.
         self._heard_at = 0.0
-        self._tasks: set[asyncio.Task[None]] = set()
 
     async def serve(self, sock: socket.socket) -> None:
         gone = asyncio.Event()
@@ -231,15 +231,12 @@ class MasterProcess:
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:
-            self._tasks.discard(task)
             try:
                 task.result()
             except _STOPPING as error:
                 self._stop(error)
 
-        task = asyncio.create_task(work)
-        self._tasks.add(task)
-        task.add_done_callback(finished)
+        spawn(work).add_done_callback(finished)
 
 
 def _consume(entries: list[bytes]) -> Iterator[bytes]:

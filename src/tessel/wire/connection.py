@@ -18,10 +18,11 @@ import ssl
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any, ClassVar, cast
 
+from tessel.wire.background import spawn
 from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
 
 PROTOCOL_VERSION = 2
@@ -39,7 +40,6 @@ _SLICE_BYTES = 256 * 1024
 _LOG_SECONDS = 60  # A refused member keeps trying.
 
 log = logging.getLogger(__name__)
-_tasks: set[asyncio.Task[None]] = set()
 
 
 @dataclass(frozen=True)
@@ -295,19 +295,12 @@ async def listen(
         with door:
             while True:
                 try:
-                    _spawn(admit(*await loop.sock_accept(door)))
+                    spawn(admit(*await loop.sock_accept(door)))
                 except OSError as error:
                     log.warning("cannot accept a connection: %s", error)
                     await asyncio.sleep(KEEP_ALIVE_SECONDS)
 
-    return _spawn(accept_forever()), door.getsockname()[1]
-
-
-def _spawn(work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-    task = asyncio.create_task(work)
-    _tasks.add(task)
-    task.add_done_callback(_tasks.discard)
-    return task
+    return spawn(accept_forever()), door.getsockname()[1]
 
 
 def _explain_tls(error: OSError) -> str:
