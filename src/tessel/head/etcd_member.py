@@ -10,8 +10,8 @@ from pathlib import Path
 
 from tessel.launch import etcd
 from tessel.launch.lifetime import start_child
-from tessel.wire.cluster import Cluster, HeadPlan, write_durably
-from tessel.wire.durable import sync_path
+from tessel.wire.cluster import Cluster, HeadPlan
+from tessel.wire.durable import sync_path, write_durably
 
 # etcd has no call that works without a majority, but it logs these as it starts.
 _LOG_END = re.compile(rb"newRaft .*lastindex: (\d+), lastterm: (\d+)")

@@ -21,7 +21,8 @@ from tessel.records.etcd import EtcdStore
 from tessel.records.gateway import Gateway
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
-from tessel.wire.cluster import Cluster, HeadPlan, write_durably
+from tessel.wire.cluster import Cluster, HeadPlan
+from tessel.wire.durable import write_durably
 from tessel.wire.head_client import HeadClient
 from tessel.wire.heads import AskStanding, Recover, Standing
 from tessel.wire.tls import client_context

@@ -10,7 +10,8 @@ from tessel.launch import processes
 from tessel.launch.etcd import find_etcd
 from tessel.launch.launcher import Launcher
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import Cluster, ClusterError, write_durably
+from tessel.wire.cluster import Cluster, ClusterError
+from tessel.wire.durable import write_durably
 
 VERSION = 1
 

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from tessel.wire.cluster import write_durably
+from tessel.wire.durable import write_durably
 from tessel.wire.tls import AUTHORITY, CERTIFICATE, KEY
 
 # Valid at any date: a wrong clock or an expiry must not stop a cluster.

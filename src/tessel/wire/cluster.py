@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from tessel.wire.durable import sync_path
+from tessel.wire.durable import write_durably
 from tessel.wire.framing import Address
 
 if TYPE_CHECKING:
@@ -185,13 +185,3 @@ class Cluster:
         if len(key) < 32:
             raise ClusterError(f"{file} is too short to be a cluster key")
         return key
-
-
-def write_durably(path: Path, content: bytes) -> None:
-    """Replace a private file, whole or not at all, even across a loss of power."""
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(content)
-    sync_path(draft)
-    draft.replace(path)
-    sync_path(path.parent)

@@ -2,6 +2,7 @@
 
 import os
 from contextlib import suppress
+from pathlib import Path
 
 
 def sync_path(path: str | os.PathLike[str], *, data_only: bool = False) -> None:
@@ -15,3 +16,13 @@ def sync_path(path: str | os.PathLike[str], *, data_only: bool = False) -> None:
             (os.fdatasync if data_only else os.fsync)(descriptor)
         finally:
             os.close(descriptor)
+
+
+def write_durably(path: Path, content: bytes) -> None:
+    """Replace a private file, whole or not at all, even across a loss of power."""
+    draft = path.with_name(f".{path.name}.{os.getpid()}")
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(content)
+    sync_path(draft)
+    draft.replace(path)
+    sync_path(path.parent)
