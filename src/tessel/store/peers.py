@@ -6,6 +6,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tessel.store.transfer import Answer
+from tessel.wire.background import spawn
 from tessel.wire.connection import Connection, Credentials, connect
 from tessel.wire.framing import Address, ProtocolError
 from tessel.wire.nodes import Keep, Read, Relay, Reply
@@ -37,7 +38,6 @@ class Peers:
         self._credentials, self._on_answer = credentials, on_answer
         self._peers: dict[Address, _Peer] = {}
         self._requests = itertools.count()
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
         peer = self._peer(address)
@@ -58,9 +58,7 @@ class Peers:
         peer = self._peers.get(address)
         if peer is None:
             peer = self._peers[address] = _Peer()
-            task = asyncio.create_task(self._serve(address, peer))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
+            spawn(self._serve(address, peer))
         return peer
 
     async def _serve(self, address: Address, peer: _Peer) -> None:
