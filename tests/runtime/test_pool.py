@@ -1,11 +1,14 @@
 """How a head divides the nodes between jobs."""
 
+import asyncio
 from collections import Counter
+from unittest import mock
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from tessel.head.grants import Grants
 from tessel.head.pool import allocate
 from tessel.wire.heads import Demand, Needs
 
@@ -100,3 +103,13 @@ def test_every_job_gets_something_and_grants_come_to_rest(sizes, needs):
     before = [one.claims for one in jobs]
     grant(nodes, jobs)
     assert [one.claims for one in jobs] == before
+
+
+def test_a_head_that_is_cut_off_from_every_node_takes_no_claims_away():
+    async def answers(nodes):
+        master, roster = mock.Mock(), mock.Mock(settled=True, working_cores=lambda: nodes)
+        Grants(roster).on_demand(master, job("ada"))
+        await asyncio.sleep(0.001)  # Timers run in order, and the round's is due already.
+        return master.send.call_count
+
+    assert [asyncio.run(answers(cluster(count))) for count in (2, 0)] == [1, 0]

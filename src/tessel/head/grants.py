@@ -50,6 +50,8 @@ class Grants:
             for connection, demand in self._demands.items()
         ]
         nodes = self._roster.working_cores()
+        if not nodes:  # This head may be cut off from them, so the jobs keep what they have.
+            return
         grants = allocate(nodes, demands)
         for (connection, demand), claims in zip(self._demands.items(), grants, strict=True):
             # A head that has just started may not have heard from the job's nodes yet.
