@@ -17,6 +17,7 @@ from tessel.store.holes import Holes
 from tessel.store.layout import PAGE_BYTES, pages
 from tessel.store.parts import checksum_all
 from tessel.wire.connection import pulse
+from tessel.wire.durable import sync_path
 from tessel.wire.nodes import Extent
 from tessel.wire.work import LARGE_BYTES
 
@@ -29,16 +30,6 @@ _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int6
 # Apart, so that checking a restarted node's whole disk never holds up a commit.
 _syncers, _readers, _cleaner = ThreadPoolExecutor(8), ThreadPoolExecutor(2), ThreadPoolExecutor(1)
 _writers = ThreadPoolExecutor(4)
-
-
-def sync_path(path: str | Path) -> None:
-    """Make a file, or a folder's list of names, durable. It may have been erased meanwhile."""
-    with contextlib.suppress(FileNotFoundError):
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
-            os.fdatasync(descriptor)
-        finally:
-            os.close(descriptor)
 
 
 def _grow_for_tiny(descriptor: int, offset: int, size: int) -> None:
@@ -155,11 +146,11 @@ class Disk:
 
         def work() -> None:
             for path in paths:
-                sync_path(path)
+                sync_path(path, data_only=True)
             if new:
-                sync_path(self._folder)
+                sync_path(self._folder, data_only=True)
             if first:
-                sync_path(os.path.dirname(self._folder))
+                sync_path(os.path.dirname(self._folder), data_only=True)
 
         def finish(_: None) -> None:
             self._named.update(path for path in new if path.endswith(".log"))
