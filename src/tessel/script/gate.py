@@ -8,6 +8,7 @@ function that only prepares the call, and the rewritten code then calls what `fi
 
 import bisect
 import collections
+import contextlib
 import functools
 import heapq
 import itertools
@@ -20,6 +21,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import loader, native, text
+from tessel.script._calling import calling_frame, code_of, make_finish
 from tessel.script.by_class import ByClass
 from tessel.script.containers import ATOMS, is_users_class
 from tessel.script.forwarding import ARITHMETIC
@@ -79,12 +81,15 @@ _CONVERSIONS = frozenset(
         "str",
     )
 ) | {"__array__", "__fspath__"}
+_CACHING = {
+    maker.__code__ for maker in (functools.cache, functools.lru_cache, functools.lru_cache())
+}
 _LOOK_AHEAD = 65536
 _FUNCTION, _METHOD, _BUILTIN = types.FunctionType, types.MethodType, types.BuiltinFunctionType
 #: Arguments whose futures, or rewritten code, only turn up later.
 _LATE = _ITERATORS | {types.GeneratorType, _FUNCTION, type}
 _all_atoms = ATOMS.issuperset
-_repeat, _partial, _trap_classes = itertools.repeat, functools.partial, native.real_types
+_partial, _trap_classes = functools.partial, native.real_types
 
 
 class _PreparedCall(functools.partial):  # type: ignore[type-arg]
@@ -160,6 +165,8 @@ def _joins(item: Any) -> bool:
 
 
 def patching(owner: Any, name: str) -> Any:
+    if owner is sys and name == "stdout":
+        hooks.before_redirect()
     patches.note(owner, name)
     return owner
 
@@ -198,8 +205,8 @@ def callee(function: Any) -> Any:
     return _partial(_prepare, function)
 
 
-def finish(result: Any) -> Any:
-    return result if type(result) is _PreparedCall else _repeat(result).__next__
+#: Returns a prepared call as it is, and for any other result a function that gives it.
+finish = make_finish(_PreparedCall)
 
 
 def sorting(function: Any) -> Any:
@@ -214,15 +221,19 @@ def decorator(function: Any) -> Any:
         hooks.state_changed()
     if _package_of(function) == "numba":
         return lambda decorated: function(loader.restore(decorated))
+    if type(function) is _FUNCTION and function.__code__ in _CACHING:
+        from tessel.values import caches
+
+        return _partial(caches.decorate, function)
     return function
 
 
 def returned(item: Any) -> Any:
     """Sync what a function returns or yields if it goes to a library, or to Python itself."""
     if type(item) in _MAY_HOLD_FUTURES:
-        frame = sys._getframe(1)
-        is_callback = frame.f_back is not None and NAME not in frame.f_back.f_globals
-        if is_callback or (type(item) is Future and frame.f_code.co_name in _CONVERSIONS):
+        frame = calling_frame()
+        is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
+        if is_callback or (type(item) is Future and code_of(frame).co_name in _CONVERSIONS):
             return deep(item)
     return item
 
@@ -336,6 +347,9 @@ def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
         args = (*map(known, args[:2]), *args[2:])
         if function is setattr and len(args) > 1:
             patches.note(args[0], args[1])
+    elif function is contextlib.redirect_stdout:
+        hooks.before_redirect()
+        args = tuple(map(known, args))
     elif key in _SHALLOW_RELEASING:
         args = tuple(map(value, args))
     elif key in _EVALUATORS and args and not kwargs and (code := _gated_text(function, args)):

@@ -94,6 +94,17 @@ class _Finder:
 def gate_imports() -> None:
     finders: list[Any] = sys.meta_path
     finders.insert(finders.index(importlib.machinery.PathFinder), _Finder())
+    importlib.machinery.SourceFileLoader.create_module = _gate_loader  # type: ignore[method-assign,assignment]
+
+
+def _gate_loader(loader: Any, spec: importlib.machinery.ModuleSpec) -> types.ModuleType | None:
+    """A module that is loaded from its path, as by `spec_from_file_location`, meets no finder."""
+    is_plain = type(loader) is importlib.machinery.SourceFileLoader
+    if not is_plain or not sources.is_users(str(loader.path)):
+        return None
+    loader.__class__, module = _Loader, types.ModuleType(spec.name)
+    add_gate(vars(module))
+    return module
 
 
 def users_modules() -> list[types.ModuleType]:
@@ -107,16 +118,14 @@ def users_modules() -> list[types.ModuleType]:
     ]
 
 
-def imported_libraries() -> list[str]:
-    return list(_imported_libraries(len(sys.modules)))
-
-
 @functools.lru_cache(maxsize=1)
-def _imported_libraries(module_count: int) -> list[str]:
+def _survey(module_count: int) -> tuple[list[str], list[str]]:
     files = [str(module.__file__) for module in users_modules()] if has_script else []
     names = {name for file in files for name in sources.imports_at_load(file)}
-    loaded = {name: sys.modules.get(name) for name in sorted(names)}
-    return [n for n, m in loaded.items() if type(m) is types.ModuleType and not is_user_module(m)]
+    loaded = [(name, sys.modules.get(name)) for name in sorted(names)]
+    libraries = [n for n, m in loaded if type(m) is types.ModuleType and not is_user_module(m)]
+    variables = {name for file in files for name in sources.variables_set_in_functions(file)}
+    return libraries, sorted(variables)
 
 
 def globals_of_functions() -> list[Any]:
@@ -234,4 +243,4 @@ def restore(item: Any) -> Any:
 
 
 hooks.original_code = functools.partial(original_code, for_tasks=True)
-hooks.libraries = imported_libraries
+hooks.survey = lambda: _survey(len(sys.modules))

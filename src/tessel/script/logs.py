@@ -15,6 +15,7 @@ from typing import Any
 
 from tessel.script.files import hooks
 from tessel.script.output import Output
+from tessel.values import hooks as value_hooks
 from tessel.values import logs
 
 _LOOKS = ("open", "os.remove", "os.rename", "tessel.stat", "tessel.lstat")
@@ -25,15 +26,22 @@ _MEMORIES = (list, collections.deque, io.StringIO)
 class Logs:
     def __init__(self, output: Output) -> None:
         self._output = output
+        self._finished: collections.deque[logging.Handler] = collections.deque()  # To be closed.
         self._stems: set[str] = set()
         self._folders: set[str] = set()
         logs.on_handler = self._adopt
+        output.on_close = self._close_finished
         output.listeners["log"] = self._take_record
 
     def _take_record(self, name: str, number: int, fields: dict[str, Any]) -> None:
         # A resumed script may no longer have the handler.
         if (handler := logs.handlers.get((name, number))) is not None:
-            _handle(handler, logging.makeLogRecord(fields))
+            self._handle(handler, logging.makeLogRecord(fields))
+
+    def _handle(self, handler: logging.Handler, record: logging.LogRecord) -> None:
+        if not self._output.is_muted:
+            with hooks.unwatched:
+                type(handler).handle(handler, record)
 
     def _adopt(self, handler: logging.Handler) -> None:
         in_turn = self._output.in_turn
@@ -42,23 +50,44 @@ class Logs:
         has_memory = any(isinstance(value, _MEMORIES) for value in held)
 
         def handle(record: logging.LogRecord) -> bool:
-            if has_memory:
-                self._output.drain()
-            in_turn(functools.partial(_handle, handler, record if has_memory else _frozen(record)))
+            if has_memory and not hooks.unwatched.depth:
+                self._output.drain_past_failure()
+            in_turn(
+                functools.partial(self._handle, handler, record if has_memory else _frozen(record))
+            )
             return True
 
-        vars(handler).update(handle=handle, close=functools.partial(in_turn, handler.close))
+        vars(handler).update(handle=handle, close=functools.partial(self._close, handler))
+        # With two locks, `logging.shutdown` would take them in one order and a replay in the other.
+        handler.lock = self._output.lock
         if isinstance(handler, logging.FileHandler):
             if not self._folders:
                 self._listen()
             path = os.path.realpath(handler.baseFilename)
             self._stems.add(_stem(path))
             self._folders.add(os.path.dirname(path))
+        else:  # It may print, to whatever `sys.stdout` is when its turn comes.
+            value_hooks.before_redirect = self._output.drain
+
+    def _close(self, handler: logging.Handler) -> None:
+        """Closing takes a lock that the script may hold while it waits, so no replay does it."""
+
+        def finish() -> None:
+            handler.flush()
+            self._finished.append(handler)
+
+        self._output.in_turn(finish)
+        self._close_finished()
+
+    def _close_finished(self) -> None:
+        while self._finished and not self._output.is_replaying():
+            finished = self._finished.popleft()
+            type(finished).close(finished)
 
     def _listen(self) -> None:
         hooks.listen(dict.fromkeys(_LOOKS, lambda event: self._before_look(event[0], ())))
         hooks.listen(dict.fromkeys(_LISTINGS, self._before_listing))
-        hooks.listen(dict.fromkeys(hooks.SPAWNS, lambda _: self._output.drain()))
+        hooks.listen(dict.fromkeys(hooks.SPAWNS, lambda _: self._output.drain_past_failure()))
         hooks.before_snapshot = lambda path: self._before_look(path, self._folders)
 
     def _before_listing(self, event: tuple[Any, ...]) -> None:
@@ -72,7 +101,7 @@ class Logs:
         path = os.fsdecode(path)
         is_log = _stem(path) in self._stems or bool(folders and os.path.realpath(path) in folders)
         if is_log:
-            self._output.drain()
+            self._output.drain_past_failure()
         return is_log
 
 
@@ -89,7 +118,3 @@ def _frozen(record: logging.LogRecord) -> logging.LogRecord:
     except Exception:
         return record  # The handler will report it.
     return frozen
-
-
-def _handle(handler: logging.Handler, record: logging.LogRecord) -> None:
-    type(handler).handle(handler, record)

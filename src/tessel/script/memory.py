@@ -18,7 +18,7 @@ from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.census import owner_of
 from tessel.script.layout import Layout, assemble
-from tessel.values.marks import Apply, Ref
+from tessel.values.marks import Apply, Blank, Ref, can_blank
 
 Array = np.ndarray[Any, Any]
 _OVERLAP_EFFORT: Any = 100_000
@@ -62,7 +62,9 @@ class Region:
     """
 
     __slots__ = (
+        "_blank",
         "_window",
+        "anchor",
         "block",
         "cell",
         "high",
@@ -86,10 +88,16 @@ class Region:
         self.layout = layout = layout_of(array)
         self.is_plain = native.real_type(array) is np.ndarray and not layout.dtype.hasobject
         self.writeable = native.is_writeable(array)
-        self.owner = id(owner_of(array))
+        while is_array(base := native.array_base(array)):
+            array = base
+        self.anchor, self.owner = (
+            id(array),
+            id(owner_of(array)),
+        )  #: The outermost array, and beyond.
         self.low, self.high = layout.bounds() if all(layout.shape) else (0, 0)
         self.period, self.start, self.width = 0, self.low, self.high - self.low
         self._window: Array | None = None
+        self._blank: Blank | None = None
         if self.width > _THIN * self.nbytes:
             axes = zip(map(abs, layout.strides), layout.shape, strict=True)
             period, length = max(axis for axis in axes if axis[1] > 1)
@@ -112,6 +120,12 @@ class Region:
         )
         window = np.asarray(_Pointer(interface, owner))
         return window if dtype.hasobject else window.view(dtype)
+
+    @property
+    def blank(self) -> Blank | None:
+        if self._blank is None and self.writeable and can_blank(self.window):
+            self._blank = Blank(self.window)
+        return self._blank
 
     @property
     def nbytes(self) -> int:
@@ -192,6 +206,11 @@ class Block:
             del self._by_period[region.period]
         if self._by_layout.get(region.layout) is region:
             del self._by_layout[region.layout]
+
+    def view(self, region: Region) -> Array | None:
+        """Return a new array for a region, unless the script has no array around it."""
+        held = self.trapped.get(region.anchor)
+        return None if held is None else region.view_of(held.instance)
 
     def exactly(self, layout: Layout) -> Cell | None:
         """Return the cell whose version is, as it stands, the ordinary array with this layout."""

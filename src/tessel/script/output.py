@@ -6,30 +6,30 @@ tasks settle, their output and the stretches of the spool between them go to the
 When no task is unfinished, descriptor 1 is given back, and printing costs nothing extra.
 
 If `sys.stdout` is some other object at a call (`redirect_stdout`, a notebook), what the task prints
-through `sys.stdout` goes to that object, which a `_Redirect` wraps to keep the script's writes in
+through `sys.stdout` goes to that object, which a `Redirect` wraps to keep the script's writes in
 turn. Each change of stream waits for the tasks that print to the old one.
 
 Other effects take their turn in the same queue: a task's *events*, such as its log records, and the
 script's *actions*. They are *replayed* on whichever thread finds them due.
 """
 
-import io
 import marshal
 import os
 import select
-import signal
 import sys
 import tempfile
 import threading
 import time
-import weakref
 from collections import deque
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from tessel.script import redirect
 from tessel.script.files import hooks
-from tessel.script.link import JobStopped, Link
+from tessel.script.link import Link
+from tessel.script.redirect import Redirect
+from tessel.values._guard import file_length
 
 #: A length of the spool, text for the redirected stream, or an action.
 Item = int | str | Callable[[], object]
@@ -47,37 +47,6 @@ def _raise_mark() -> None:
     """Stands in the queue where a failure was raised."""
 
 
-class _Redirect:
-    """Stands in for a `sys.stdout` that is not descriptor 1."""
-
-    def __init__(self, output: "Output", stream: Any) -> None:
-        self._output, self._stream = output, stream
-
-    def write(self, text: str) -> int:
-        if not isinstance(text, str):
-            raise TypeError(f"write() argument must be str, not {type(text).__name__}")
-        self._output.write_in_turn(self._stream, text)
-        return len(text)
-
-    def writelines(self, lines: Any) -> None:
-        for line in lines:
-            self.write(line)
-
-    def __getattr__(self, name: str) -> Any:
-        return getattr(self._stream, name)
-
-    def __del__(self) -> None:
-        if hooks.unwatched.depth or isinstance(sys.exception(), KeyboardInterrupt):
-            return
-        try:
-            self._output.drain()
-        except JobStopped:
-            pass  # The next call or sync says so.
-        except KeyboardInterrupt:
-            # A finalizer cannot raise, so Ctrl-C has to come again once this one has returned.
-            threading.Timer(_POLL_SECONDS, os.kill, (os.getpid(), signal.SIGINT)).start()
-
-
 class Output:
     """One run's standard output."""
 
@@ -85,12 +54,13 @@ class Output:
         #: By the name of an event. Listeners are part of the output, and notices only hear of it.
         self.listeners: dict[str, Callable[..., None]] = {}
         self.notices: dict[str, Callable[..., None]] = {}
-        self.is_muted = False  #: While it is, tasks' output is dropped.
+        self.on_close: Callable[[], None] = lambda: None
+        self.is_muted = False  #: While it is, output is dropped.
         self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
-        self._site = 0  # Of the task whose output is being shown.
+        self.site = 0  #: Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
         self._link = link
-        self._lock = threading.RLock()
+        self.lock = threading.RLock()
         self._base = sys.__stdout__
         self._spool = self._real = -1
         self._diverted = False
@@ -118,8 +88,7 @@ class Output:
         if (not self._diverted or sys.stdout is not self._base) and not self._prepare():
             return
         self._flush()
-        length = os.lseek(self._spool, 0, 2)
-        if length != self._marked:
+        if (length := file_length(self._spool)) != self._marked:
             self._marked = length
             self._enqueue(length)
 
@@ -128,19 +97,25 @@ class Output:
         if not self.is_replaying() and self._spool >= 0 and os.getpid() == self._process:
             if self._diverted and sys.stdout is self._base:
                 self.before_call()
-            with self._lock:
+            with self.lock:
                 self._advance()
                 if not self._is_due():
                     self._queue.append((self._link.next_ticket, action))
                     return
         action()
 
+    def tell(self, name: str, *arguments: Any) -> None:
+        """Give notice of an event of the script's own, in its turn."""
+        if not (self._closed or self.is_replaying()) and os.getpid() == self._process:
+            self.before_call()  # Only what goes through the spool can be muted.
+            self.in_turn(partial(self.notices[name], *arguments))
+
     def is_replaying(self) -> bool:
         return self._replayer == threading.get_ident()
 
-    def object_to(self, error: BaseException) -> None:
-        """Blame the task whose events are being replayed."""
-        self.objection = self.objection or (error, self._site)
+    def object_to(self, error: BaseException, site: int) -> None:
+        """Have the next barrier, or the script's end, raise an error that blames a task."""
+        self.objection = self.objection or (error, site)
 
     def progress(
         self, settled: int, printed: list[tuple[int, int, bytes]], failed: list[int]
@@ -149,7 +124,7 @@ class Output:
 
         What follows a failure waits for `release`.
         """
-        with self._lock:
+        with self.lock:
             self._printed += printed
             self._failed += failed
             self._settled = settled
@@ -157,21 +132,21 @@ class Output:
 
     def release(self, ticket: int) -> None:
         """The script has survived this task's failure."""
-        with self._lock:
+        with self.lock:
             self._released.add(ticket)
             self._advance()
 
     def note_raise(self, ticket: int) -> None:
         """A task's failure is being raised. What handlers print is shown even if it is fatal."""
         self._flush()
-        with self._lock:
+        with self.lock:
             if ticket == self._held():
                 self._raised = ticket, os.lseek(self._spool, 0, 2)
                 self._queue.append((self._link.next_ticket, _raise_mark))
 
     def release_all(self) -> None:
         """The script goes on after every failure so far."""
-        with self._lock:
+        with self.lock:
             self._released.update(self._failed)
             self._advance()
 
@@ -183,7 +158,7 @@ class Output:
         """Show all that can be shown, and give descriptor 1 back if no task is unfinished."""
         if self._diverted and self._idle() and not self.is_replaying():
             self._flush()
-            with self._lock:
+            with self.lock:
                 self._give_back()
                 self._advance()
                 if self._copied > _CHUNK_BYTES:
@@ -198,10 +173,16 @@ class Output:
             self._link.wait()
             self.catch_up()
 
+    def drain_past_failure(self) -> None:
+        """The same, for a script that has met a failure and is about to look at what it logged."""
+        if self._raised[0] == self._held():
+            self.release(self._raised[0])
+        self.drain()
+
     def write_in_turn(self, stream: Any, text: str) -> None:
-        with self._lock:
+        with self.lock:
             if self._is_due() or self.is_replaying() or stream is not self._stream:
-                stream.write(text)
+                stream.write("" if self.is_muted and stream is self._stream else text)
                 return
         self._enqueue(text)
 
@@ -213,7 +194,7 @@ class Output:
         hooks.stop_listening(self._handlers)
         if self._spool >= 0:
             self._flush()
-        with self._lock:
+        with self.lock:
             self._advance()
             items, due = [item for _, item in self._queue], bytearray()
             if self._held() is None:  # A log should not lose the script's lines to an interrupt.
@@ -228,7 +209,9 @@ class Output:
             self._write(due)
             self._give_back()
             self._closed = True
-        if type(sys.stdout) is _Redirect:
+        self.on_close()
+        redirect.unguard(self._stream)
+        if type(sys.stdout) is Redirect:
             sys.stdout = sys.stdout._stream
 
     def _idle(self) -> bool:
@@ -250,30 +233,26 @@ class Output:
         if self._spool < 0:
             self._start()
         current: Any = sys.stdout
-        stream = current._stream if type(current) is _Redirect else current
+        stream = current._stream if type(current) is Redirect else current
         if stream is self._base:
             stream = None
         if stream is not self._stream:
             self.drain()
             self._flush()
-            with self._lock:
+            with self.lock:
                 self._advance()
+                redirect.unguard(self._stream)
                 self._stream = stream
+                redirect.guard(stream, self.drain)
         if stream is None:
             self._divert()
         elif stream is current:
-            sys.stdout = _Redirect(self, stream)
-            if type(stream) is io.StringIO:
-                stream.getvalue = partial(self._finished_text, weakref.ref(stream))  # type: ignore[method-assign]
+            sys.stdout = Redirect(self, stream)
         return stream is None
-
-    def _finished_text(self, stream: Callable[[], Any]) -> str:
-        self.drain()
-        return io.StringIO.getvalue(stream())
 
     def _divert(self) -> None:
         self._flush()
-        with self._lock:
+        with self.lock:
             if not self._is_spool(1):
                 os.dup2(1, self._real, inheritable=False)
                 os.dup2(self._spool, 1)
@@ -309,12 +288,12 @@ class Output:
         """Show what the script prints after its last task has settled."""
         while not self._closed:
             time.sleep(_POLL_SECONDS)
-            with self._lock:
+            with self.lock:
                 self._advance()
 
     def _held(self) -> int | None:
         """Return the first failure that the script has not survived."""
-        with self._lock:
+        with self.lock:
             while self._failed and self._failed[0] in self._released:
                 self._released.remove(self._failed.popleft())
             return self._failed[0] if self._failed else None
@@ -325,7 +304,7 @@ class Output:
         held = self._held()
         turn = held or self._settled  # Everything that precedes this task is due, and its own.
         # The length is read first: a call that is made meanwhile then has its mark in the queue.
-        length = os.lseek(self._spool, 0, 2)
+        length = file_length(self._spool)
         idle = not held and turn >= self._link.next_ticket
         queue, printed, due = self._queue, self._printed, bytearray()
         while True:
@@ -334,7 +313,7 @@ class Output:
                 self._take_turn(queue.popleft()[1], due)
             if not printed or printed[0][0] > turn:
                 break
-            _, self._site, pieces = printed.popleft()
+            _, self.site, pieces = printed.popleft()
             self._show(marshal.loads(pieces), due)
         if idle:
             self._copy(length, due)
@@ -344,7 +323,7 @@ class Output:
         if isinstance(item, int):
             self._copy(item, due)
         elif isinstance(item, str):
-            self._write_text(item, due)
+            self._write_text("" if self.is_muted else item, due)
         else:
             self._replay(item, due)
 
@@ -382,7 +361,7 @@ class Output:
             with hooks.unwatched:
                 action()
         except Exception as error:
-            self.object_to(error)
+            self.object_to(error, self.site)
         finally:
             self._replayer = None
             if catches:
@@ -402,7 +381,7 @@ class Output:
         while self._copied < end:
             data = os.pread(self._spool, min(end - self._copied, _CHUNK_BYTES), self._copied)
             self._copied = self._copied + len(data) if data else end
-            due += data
+            due += b"" if self.is_muted else data
             if len(due) >= _CHUNK_BYTES:
                 self._write(due)
 

@@ -10,8 +10,9 @@ in_worker = False
 #: Maps a code object that the gate rewrote to the one that the user wrote.
 original_code: Callable[[CodeType], CodeType] = lambda code: code  # noqa: E731
 
-#: Returns the libraries that the user's modules imported as they were loaded.
-libraries: Callable[[], list[str]] = list
+#: Returns the libraries that the user's modules imported as they were loaded, and the environment
+#: variables that their functions set.
+survey: Callable[[], tuple[list[str], list[str]]] = lambda: ([], [])  # noqa: E731
 
 #: Told of each large read array that a call had to hash, with an `Unchanged` mark for it.
 large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731
@@ -25,8 +26,11 @@ kept_references: Callable[[int], int] = lambda key: 0  # noqa: E731
 #: Says whether an object is a future or is trapped, so that looking at it would wait.
 is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
-#: In a worker: puts an event, a name and then atoms, among what the running task prints.
+#: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
+
+#: Told that the user's code is about to give `sys.stdout` another stream.
+before_redirect: Callable[[], None] = lambda: None  # noqa: E731
 
 #: Told that the script is changing something in the state of its process.
 state_changed: Callable[[], None] = lambda: None  # noqa: E731
