@@ -8,7 +8,6 @@ import shutil
 import signal
 import socket
 import subprocess
-import tempfile
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -16,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from tessel.launch import templates
+from tessel.node.folders import make_pool_folder
 from tessel.node.memory import private_bytes
 from tessel.node.session import Session
 from tessel.store.parts import remove_files
@@ -135,7 +135,7 @@ class WorkerPool:
     def _start_template(self) -> socket.socket:
         setup = self._session.attach.setup
         assert setup is not None
-        folder = self._folder = Path(tempfile.mkdtemp(dir=self._root))
+        folder = self._folder = make_pool_folder(self._root)
         (folder / "setup").write_bytes(msgspec.msgpack.encode(setup))
         process, ours, _ = templates.start(setup.environment)
         with contextlib.suppress(ConnectionError):  # If it has died, reading its socket will tell.

@@ -1,0 +1,25 @@
+"""Where workers keep their files."""
+
+import contextlib
+import fcntl
+import os
+import struct
+import tempfile
+from pathlib import Path
+
+# From linux/fs.h.
+_GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
+
+
+def make_pool_folder(root: Path) -> Path:
+    """Return a new folder whose subfolders ext4 will place far apart, as `chattr +T` would.
+
+    Otherwise all workers take inodes from one group, and queue for its lock with each new file.
+    """
+    folder = tempfile.mkdtemp(dir=root)
+    descriptor = os.open(folder, os.O_RDONLY)
+    with contextlib.suppress(OSError):  # Other file systems have no such flag.
+        (flags,) = struct.unpack("i", fcntl.ioctl(descriptor, _GET_FLAGS, bytes(4)))
+        fcntl.ioctl(descriptor, _SET_FLAGS, struct.pack("i", flags | _TOP_OF_HIERARCHY))
+    os.close(descriptor)
+    return Path(folder)
