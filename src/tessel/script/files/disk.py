@@ -5,7 +5,6 @@ whole or not at all. That happens only while the run holds its leases, so a run 
 cannot overwrite its successor's files.
 """
 
-import ctypes
 import os
 import time
 from collections.abc import Iterator, Sequence
@@ -15,11 +14,13 @@ from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
 from tessel.script.files.journal import (
+    MAX_SEPARATE_SYNCS,
     Journal,
     exists,
     home_of,
     is_placeholder,
     locked,
+    sync_file_system,
     sync_tree,
 )
 from tessel.script.files.leases import Leases
@@ -38,7 +39,6 @@ from tessel.script.link import Link
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
-_MAX_SEPARATE_SYNCS = 200
 # What first happened to the content that a path had when the run started.
 _REPLACED, _READ_BY_SCRIPT, _READ_BY_TASK = range(3)
 
@@ -200,9 +200,9 @@ class Disk:
 
     def flush(self) -> None:
         """Make what was published durable."""
-        if len(self._unsynced) > _MAX_SEPARATE_SYNCS:
+        if len(self._unsynced) > MAX_SEPARATE_SYNCS:
             for folder in self._devices.values():
-                _sync_file_system(folder)
+                sync_file_system(folder)
             return
         for path in self._unsynced:
             if exists(path) and not os.path.islink(path) and access(path, os.R_OK):
@@ -318,7 +318,7 @@ class Disk:
     def _remember_to_sync(self, path: str, layers: list[tuple[str, tree.Tree]]) -> None:
         folder = os.path.dirname(path)
         self._devices[lstat(folder).st_dev] = folder
-        if len(self._unsynced) <= _MAX_SEPARATE_SYNCS:
+        if len(self._unsynced) <= MAX_SEPARATE_SYNCS:
             self._unsynced.add(folder)
             for place, layer in layers:
                 self._unsynced.update(path + place + name for name, _, _ in layer.items)
@@ -341,14 +341,3 @@ def _create(staged: str, path: str) -> None:
         raise changed_meanwhile(path) from None
     except OSError:  # It is a folder, or the file system has no links.
         os.rename(staged, path)
-
-
-def _sync_file_system(folder: str) -> None:
-    while not exists(folder):
-        folder = os.path.dirname(folder)
-    descriptor = os.open(folder, os.O_RDONLY)
-    try:
-        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
-            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), folder)
-    finally:
-        os.close(descriptor)

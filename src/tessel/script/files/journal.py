@@ -19,6 +19,7 @@ them: a placeholder names its stash, an item there is named after its path, and 
 never deleted. What is synced also goes to the ledger: see `tessel.script.files.trail`.
 """
 
+import ctypes
 import fcntl
 import json
 import math
@@ -42,6 +43,7 @@ from tessel.values import tree
 from tessel.wire.durable import sync_path
 
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
+MAX_SEPARATE_SYNCS = 200  #: For more files than this, `sync_file_system` is quicker.
 _FORMAT = 1
 _DISPENSABLE = ("format", "aside", "settled", "touched")  # Lines that need no sync.
 _LATER = ".later"  # Ends the name of an item whose path has an original in the stash too.
@@ -437,8 +439,23 @@ def _link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) ->
         shutil.copy2(source, target, follow_symlinks=False)
 
 
+def sync_file_system(folder: str) -> None:
+    while not exists(folder):
+        folder = os.path.dirname(folder)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), folder)
+    finally:
+        os.close(descriptor)
+
+
 def sync_tree(path: str) -> None:
-    for name, status in tree.walk(path):
+    items = tree.walk(path)
+    if len(items) > MAX_SEPARATE_SYNCS:
+        sync_file_system(path)
+        return
+    for name, status in items:
         if not S_ISLNK(status.st_mode) and access(path + name, os.R_OK):
             sync_path(path + name)
 
