@@ -97,7 +97,11 @@ class Layout:
                 last, last_lane = arrival, lane
             elif arrival > other and lane != last_lane:
                 other = arrival
-        lane, start = self._choose(savings, last_lane, last, other)
+        if self._sizes and last < math.inf and self._makes_large(task):
+            lane = self._freest()  # Its readers will be tied to the lane, so it must not crowd one.
+            start = max(self.ends[lane], other if lane == last_lane else last)
+        else:
+            lane, start = self._choose(savings, last_lane, last, other)
         seconds = self._seconds[tasks.kind[task]]
         end = start + sum(savings.values()) - savings.get(lane, 0.0) + seconds
         if end > self._budget:
@@ -110,18 +114,17 @@ class Layout:
             self.couplings += tasks.waiting[task] > 1
         self._room -= tasks.arguments[task + 1] - tasks.arguments[task]
         if self._sizes:
-            self._room -= self._output_bytes(task)
+            self._room -= self._held_bytes(task, lane)
         return True
 
     def _choose(
         self, savings: dict[int, float], last_lane: int, last: float, other: float
     ) -> tuple[int, float]:
         """Return the best lane for a task, and when it could start there."""
-        ends, heap = self.ends, self._by_end
+        ends = self.ends
         if not savings and ends[self._latest] < FEED_SECONDS:
             return self._latest, ends[self._latest]
-        while heap[0][0] != ends[best := heap[0][1]]:
-            heapq.heapreplace(heap, (ends[best], best))
+        best = self._freest()
         start = cost = max(ends[best], last)
         for lane, saving in savings.items():
             possible = max(ends[lane], other if lane == last_lane else last)
@@ -129,12 +132,24 @@ class Layout:
                 best, start, cost = lane, possible, possible - saving
         return best, start
 
+    def _freest(self) -> int:
+        ends, heap = self.ends, self._by_end
+        while heap[0][0] != ends[lane := heap[0][1]]:
+            heapq.heapreplace(heap, (ends[lane], lane))
+        return lane
+
+    def _makes_large(self, task: int) -> bool:
+        return any(self._size(task, v) >= LARGE_BYTES for v in self._graph.outputs(task))
+
     def _size(self, task: int, version: int) -> int:
         tasks = self._graph.tasks
         return self._sizes.get((tasks.kind[task], version - tasks.ticket[task]), 0)
 
-    def _output_bytes(self, task: int) -> int:
-        """An output that only one task can read is likely to stay in its worker's memory."""
-        references, read = self._graph.versions.references, self._graph.versions.last_edge
-        kept = [v for v in self._graph.outputs(task) if references[v] > bool(read[v])]
-        return sum([self._size(task, version) for version in kept])
+    def _held_bytes(self, task: int, lane: int) -> int:
+        """A version with just one reader counts only if that turns out to be in another lane."""
+        graph, versions = self._graph, self._graph.versions
+        references, read, producer = versions.references, versions.last_edge, versions.producer
+        held = [v for v in graph.outputs(task) if references[v] > bool(read[v])]
+        sole = [v for v in graph.inputs(task) if v > 0 and references[v] == 1]
+        held += [v for v in sole if self.placed.get(producer[v], (lane,))[0] != lane]
+        return sum([self._size(producer[version], version) for version in held])
