@@ -42,6 +42,9 @@ class _NoDisk:
     def write_behind(self, *arguments: Any) -> None:
         arguments[-1](None)
 
+    def spare(self, extent: Extent) -> None:
+        pass
+
     def erase_large(self, extent: Extent) -> None:
         pass
 

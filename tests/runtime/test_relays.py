@@ -1,7 +1,10 @@
 """The tree that a hot version flows through: the master's plan, carried out by real stores."""
 
 import random
+import subprocess
+import sys
 from collections import Counter, deque
+from pathlib import Path
 
 import pytest
 
@@ -203,3 +206,10 @@ def test_with_every_holder_dead_each_reader_is_told(tree):
     tree.deliver()
     tree.wait(60)
     assert tree.missing == {node: [EXTENT] for node in READERS}
+
+
+def test_in_virtual_time_a_broadcast_takes_under_three_copies():
+    command = [sys.executable, "-m", "bench.relay_model", "10"]
+    lines = subprocess.check_output(command, cwd=Path(__file__).parents[2], text=True).splitlines()
+    copies = [float(line.split(" copies")[0].split()[-1]) for line in lines]
+    assert len(copies) == 3 and max(copies) < 3
