@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 import tessel
 from tessel import ReadWrite
@@ -52,6 +53,12 @@ def alone(member, seconds):
 
 
 @tessel.task
+def alone_in_one_number(member, seconds):
+    began, _ = timed_sleep(seconds)
+    return int(began * 1000) * 2**20 + mix(member, 0) % 2**20
+
+
+@tessel.task
 def spin_up(member):
     timed_sleep(0)
     return {"digest": member, "spans": []}
@@ -82,6 +89,15 @@ def independent(members, seconds, spread=0):
     yield
     assert [digest for digest, _ in results] == [mix(member, 0) for member in range(members)]
     yield [span for _, span in results]
+
+
+def numbers(members, seconds):
+    futures = [alone_in_one_number(member, seconds) for member in range(members)]
+    yield
+    results = tessel.sync(futures)
+    yield
+    assert all((result - mix(member, 0)) % 2**20 == 0 for member, result in enumerate(results))
+    yield [(result // 2**20 / 1000, seconds) for result in results]
 
 
 def chains(members, steps, seconds, spread=0):
@@ -120,6 +136,11 @@ def fields(members, steps, cells, sweeps):
     yield [span for _, span in sums]
 
 
+def master_peak_mb():
+    statuses = [Path(f"/proc/{one.pid}/status").read_text() for one in psutil.Process().children()]
+    return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 977
+
+
 def busy_by_second(starts, lengths):
     """Return the slots in use in each whole second, from the one in which the first task began."""
     edges = np.arange(int(starts.min()), int((starts + lengths).max()) + 2)
@@ -147,8 +168,9 @@ figures = {
     "called": called,
     "last_call": submitted,
     "first_start": starts.min(),
-    "last_start": starts.max(),
+    "last_end": (starts + lengths).max(),
     "synced": synced,
+    "master_peak_mb": master_peak_mb(),
     "busy": busy_by_second(starts, lengths),
 }
 out.write_text(json.dumps(figures))

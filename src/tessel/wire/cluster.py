@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from tessel.wire.durable import sync_path
+from tessel.wire.durable import write_durably
 from tessel.wire.framing import Address
 
 if TYPE_CHECKING:
@@ -148,11 +148,6 @@ class Cluster:
                 self._credentials = Credentials(self._key())
         return self._credentials
 
-    def head_addresses(self) -> list[Address]:
-        """Return where the heads are, or last were. It may be empty while a head starts."""
-        addresses = map(self.head_address, self.settings().heads)
-        return [address for address in addresses if address is not None]
-
     def head_address(self, head: HeadPlan) -> Address | None:
         if head.port:
             return head.host, head.port
@@ -190,13 +185,3 @@ class Cluster:
         if len(key) < 32:
             raise ClusterError(f"{file} is too short to be a cluster key")
         return key
-
-
-def write_durably(path: Path, content: bytes) -> None:
-    """Replace a private file, whole or not at all, even across a loss of power."""
-    draft = path.with_name(f".{path.name}.{os.getpid()}")
-    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(content)
-    sync_path(draft)
-    draft.replace(path)
-    sync_path(path.parent)

@@ -13,16 +13,7 @@ from functools import cached_property, partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 
-from tessel.script.files.journal import (
-    MAX_SEPARATE_SYNCS,
-    Journal,
-    exists,
-    home_of,
-    is_placeholder,
-    locked,
-    sync_file_system,
-    sync_tree,
-)
+from tessel.script.files.journal import Journal, home_of, locked, remove_if_unused
 from tessel.script.files.leases import Leases
 from tessel.script.files.merge import (
     changed_meanwhile,
@@ -34,8 +25,15 @@ from tessel.script.files.merge import (
 from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
 from tessel.script.files.recovery import Recovery, stop_earlier_runs
+from tessel.script.files.stashes import (
+    MAX_SEPARATE_SYNCS,
+    exists,
+    is_placeholder,
+    sync_file_system,
+    sync_tree,
+)
 from tessel.script.files.trail import Trail
-from tessel.script.link import Link
+from tessel.script.link import JobStopped, Link
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
@@ -66,12 +64,14 @@ class Disk:
         self._receipts = Receipts(link)
         self._trail = Trail(link, self._receipts.directory)
         if may_resume or exists(self._home):
-            self._recover()
+            try:
+                self._recover()
+            except RuntimeError as error:
+                raise JobStopped(str(error)) from None
 
     @cached_property
     def journal(self) -> Journal:
         ready = self._link.ready()
-        os.makedirs(self._home, 0o700, exist_ok=True)
         journal = Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
         journal.on_sync = partial(self._trail.extend, journal.file)
         return journal
@@ -215,8 +215,7 @@ class Disk:
         with locked(self._home):
             journal.seal()
             journal.close(delete=finished or not journal.needed())
-            if os.listdir(self._home) == ["lock"]:
-                tree.remove(self._home)
+            remove_if_unused(self._home)
 
     def _recover(self) -> None:
         """This comes before the script's next line, since compiled code may read files unseen."""
@@ -276,7 +275,7 @@ class Disk:
         if telling and path not in journal.originals and not exists(old):
             journal.record("made", path)
         self._first_use[hash(path)] = _REPLACED
-        self.made_earlier.discard(path)
+        self.saw_folder_made(path)
         if (
             any(map(self._has_state, parents(path)))
             or self._has_state(path)

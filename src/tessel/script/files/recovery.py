@@ -15,8 +15,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from tessel.script.files.journal import Journal, exists, seal_dead_run
+from tessel.script.files.journal import Journal, seal_dead_run
 from tessel.script.files.leases import revoke
+from tessel.script.files.stashes import exists
 from tessel.script.files.trail import EarlierRun, Trail
 from tessel.wire.durable import sync_path
 
@@ -38,8 +39,9 @@ class Recovery:
             if not name.endswith(".log"):
                 continue
             earlier = Journal.read(f"{self._home}/{name}")
-            earlier.seal()
+            earlier.seal(taking_over=True)
             if name.startswith(job):
+                earlier.changing |= self._half_restored(name)
                 if self._trail.is_latest(name):
                     earlier.refuse_unexplained()
                     self.settled.update(earlier.originals)
@@ -59,7 +61,8 @@ class Recovery:
                     if run.directory != directory:
                         self._adopt(copy.moved(run.directory, directory))
                     elif os.path.basename(run.file) not in self._read:
-                        copy.seal()
+                        copy.seal(taking_over=True)
+                        copy.changing |= self._half_restored(os.path.basename(run.file))
                         self._restore(copy)
             yield
             for copy, run in copies.items():
@@ -82,8 +85,17 @@ class Recovery:
         file.write_bytes(Path(run.file).read_bytes() if exists(run.file) else run.lines)
         return Journal.read(str(file), written_as=run.file)
 
+    def _half_restored(self, name: str) -> set[str]:
+        """Return the paths of a journal that a later run may have been cut off while restoring."""
+        later = (run for run in self._trail.earlier() if os.path.basename(run.file) > name)
+        return {path for run in later for path in Journal.parse(run.file, run.lines).restoring}
+
     def _restore(self, earlier: Journal) -> None:
         self.ours |= earlier.unchanged & earlier.originals.keys()
+        if earlier.originals:
+            for path in earlier.unchanged:
+                self._journal.record("restoring", path)
+            self._journal.sync()
         earlier.restore()
         self._adopt(earlier)
         if earlier.originals:
@@ -112,4 +124,4 @@ def stop_earlier_runs(runs: list[EarlierRun]) -> None:
     for run in runs:
         for lease in Journal.parse(run.file, run.lines).leases:
             revoke(lease)
-        seal_dead_run(run.file)
+        seal_dead_run(run.file, taking_over=True)
