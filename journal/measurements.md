@@ -20,10 +20,25 @@ are listed in order. A change counts only if the medians differ by more than the
 
 ## Which commit gave which figure
 
-In `docs/performance.md`, the table beside the peers, `heavy-tail`, `call-cost` and the
-three-million rows are from `a03c617`. The other scheduling rows, data, faults, etcd and TLS are from
-`b9f158d`, before the last work on call cost and scheduling. `resume` is from `e349838`, with its
-three runs side by side.
+| Rows of `docs/performance.md` | Commit |
+| --- | --- |
+| Data but for `steady`, other paths, `broadcast`, `roundtrip` with and without etcd and TLS | `2216107` |
+| The ensembles, `stencil`, `equal-chains`, `heavy-tail`, `steady`, `shared-mean`, `halo` | `ad0f2a1` |
+| `flat`, the chains, `startup`, `call-cost`, three million tasks | `a03c617` |
+| `resume`, with its three runs side by side | `e349838` |
+| `overwrite`, `accumulate`, faults, `flat` with etcd and TLS | `b9f158d` |
+
+Against `1425837`, alternately, in the order run:
+
+| Case | `1425837` | `8d4f6e0` (slices and lanes) | `8d4f6e0`, a later sitting | `459d0b0` |
+| --- | --- | --- | --- | --- |
+| `outputs-objects-tls`, MB/s | 335, 405, 534 | 530, 807, 808 | 561, 908, 762 | 1,075, 1,089, 899 |
+| `broadcast`, s | 4.36, 3.97, 3.53 | 4.01, 3.15, 3.39 | 3.11, 3.12, 3.47 | 2.18, 2.66, 2.18 |
+| `hot-version`, s | 20.8, 13.2, 16.6 | 10.1, 11.1, 12.3 | | |
+
+`hot-version` then took 13.9, 14.1 and 11.3 s on `2216107`, so its gain is not established. In one
+sitting `roundtrip` had a p50 of 4.48 ms on `ad0f2a1` and 4.81 on `1425837`: most of the distance
+to the page's 3.5 ms is the machine.
 
 ## What went against expectation
 
