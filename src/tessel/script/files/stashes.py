@@ -1,5 +1,6 @@
 """Stashes, where the user's old files wait, and the placeholders that stand for them."""
 
+import ctypes
 import os
 import shutil
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
@@ -13,6 +14,7 @@ from tessel.wire.durable import sync_path
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 FIXTURES = {"journal", "placeholder", "next", "lease"}  # What a stash holds besides items.
 LATER = ".later"  # Ends the name of an item whose path has an original in the stash too.
+MAX_SEPARATE_SYNCS = 200  #: For more files than this, `sync_file_system` is quicker.
 
 
 def exists(path: str) -> bool:
@@ -84,7 +86,22 @@ def link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) -> 
         shutil.copy2(source, target, follow_symlinks=False)
 
 
+def sync_file_system(folder: str) -> None:
+    while not exists(folder):
+        folder = os.path.dirname(folder)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        if ctypes.CDLL(None, use_errno=True).syncfs(descriptor):
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), folder)
+    finally:
+        os.close(descriptor)
+
+
 def sync_tree(path: str) -> None:
-    for name, status in tree.walk(path):
+    items = tree.walk(path)
+    if len(items) > MAX_SEPARATE_SYNCS:
+        sync_file_system(path)
+        return
+    for name, status in items:
         if not S_ISLNK(status.st_mode) and access(path + name, os.R_OK):
             sync_path(path + name)
