@@ -81,6 +81,7 @@ class Search:
         self._nested_left = sys.maxsize if thorough else _NESTED_OBJECTS
         self.entered: dict[int, object] = {}
         self._filled: dict[int, object] = {}
+        self._unfilled: list[tuple[Any, int]] = []  # With the kind of each.
 
     def add(self, items: Iterable[Any]) -> None:
         unvisited = [(items, False)]
@@ -131,6 +132,12 @@ class Search:
 
     def fill(self, item: Any) -> Any:
         """Return `item` with each future that was found replaced by its value, once it has one."""
+        item = self._replacement(item)
+        while self._unfilled:  # Not by recursion, since a chain of objects may be of any length.
+            self._fill_inside(*self._unfilled.pop())
+        return item
+
+    def _replacement(self, item: Any) -> Any:
         while type(item) is Future:
             item = item._tessel_value
         if type(item) in ATOMS or id(item) not in self.entered:
@@ -139,18 +146,22 @@ class Search:
             return self._filled[id(item)]
         filled = self._filled[id(item)] = item
         kind = _kind[type(item)]
-        if not ATOMS.issuperset(map(type, _contents(item, kind))):
+        if ATOMS.issuperset(map(type, _contents(item, kind))):
+            return item
+        if kind in (_TUPLE, _SET):  # These may have to be built again.
             filled = self._filled[id(item)] = self._fill_inside(item, kind)
+        else:
+            self._unfilled.append((item, kind))
         return filled
 
     def _fill_inside(self, item: Any, kind: int) -> Any:
         if kind == _INSTANCE:
             for name, old in _fields(item).items():
-                if (new := self.fill(old)) is not old:
+                if (new := self._replacement(old)) is not old:
                     object.__setattr__(item, name, new)
             return item
         olds = list(_contents(item, kind))
-        news = list(map(self.fill, olds))
+        news = list(map(self._replacement, olds))
         if kind == _VIEW or all(map(operator.is_, olds, news)):
             return item
         if kind == _TUPLE:
@@ -161,7 +172,7 @@ class Search:
                 olds_in_order = list(item)  # An OrderedDict's order is not its dict's.
                 pairs = dict(zip(news[:count], news[count:], strict=True))
                 item.clear()
-                item.update({key: pairs[key] for key in map(self.fill, olds_in_order)})
+                item.update({key: pairs[key] for key in map(self._replacement, olds_in_order)})
             dict.update(item, zip(news[:count], news[count:], strict=True))
         elif type(item) is list:
             item[:] = news

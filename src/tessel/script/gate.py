@@ -8,11 +8,13 @@ function that only prepares the call, and the rewritten code then calls what `fi
 
 import contextlib
 import functools
+import heapq
 import itertools
 import math
 import operator
 import sys
 import types
+from collections import deque
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
@@ -51,6 +53,8 @@ _ITERATORS = frozenset(
     {map, filter, zip, enumerate, reversed, itertools.chain, itertools.islice}
     | {type(iter([])), type(iter(())), type(reversed([]))}
 )
+#: These want an iterator itself, and not its items.
+_ASKING_OF_ITERATORS = frozenset({"copy", "contextlib", "inspect", "_operator"})
 _MAY_HOLD_FUTURES = frozenset({Future, list, tuple, dict})
 _SEQUENCES = frozenset({list, tuple})
 #: Special methods whose result must have an exact type.
@@ -165,6 +169,10 @@ def filling(owner: Any, name: str) -> Any:
     return owner
 
 
+def first(result: Any, _: Any) -> Any:
+    return result
+
+
 def before_resize(item: Any) -> None:
     """`ndarray.resize` refuses an array that anything else refers to."""
     if _waiter is not None and native.real_type(item).__name__ == "ndarray":
@@ -190,8 +198,17 @@ def callee(function: Any) -> Any:
         if NAME in function.__globals__:
             return function
     elif passes_futures(function, cls) or not callable(function):
-        return function
+        return _EXACTING.get(id(function), function)
     return _partial(_prepare, function)
+
+
+#: These move futures about, but refuse a stand-in for their list or their limits.
+_EXACTING = {
+    id(heapq.heappush): lambda heap, item, /: heapq.heappush(value(heap), item),
+    id(heapq.heappop): lambda heap, /: heapq.heappop(value(heap)),
+    id(deque): lambda iterable=(), maxlen=None: deque(iterable, known(maxlen)),
+    id(itertools.islice): lambda items, /, *limits: itertools.islice(items, *map(known, limits)),
+}
 
 
 #: Returns a prepared call as it is, and for any other result a function that gives it.
@@ -363,6 +380,8 @@ def _wrap(function: Any, item: Any) -> Any:
     if cls in _ITERATORS or (
         cls is types.GeneratorType and (item.__name__ == "<genexpr>" or is_compiled(function))
     ):
+        if package_of(function) in _ASKING_OF_ITERATORS:
+            return item
         exhausts = id(function) in _EXHAUSTING or getattr(function, "__name__", "") == "join"
         return _looking_ahead(item) if exhausts else map(deep, item)
     return item

@@ -393,7 +393,9 @@ class Output:
             try:
                 del due[: os.write(self._real, due)]
             except BlockingIOError:
-                select.select([], [self._real], [])
+                writable = select.poll()
+                writable.register(self._real, select.POLLOUT)
+                writable.poll()
             except OSError as error:
                 self._fail(error)
         due.clear()

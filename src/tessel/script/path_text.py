@@ -137,7 +137,8 @@ class _Rewriter(ast.NodeTransformer):
         keywords = {keyword.arg for keyword in node.keywords}
         if not self._has_path(*node.args, *(keyword.value for keyword in node.keywords)):
             return self.generic_visit(node)
-        key = self._key(node.args.pop(0), owner) if name == "get" and node.args else None
+        is_lookup = name == "get" and node.args and not isinstance(node.args[0], ast.Starred)
+        key = self._key(node.args.pop(0), owner) if is_lookup else None
         self.generic_visit(node)
         if key is not None:
             node.args.insert(0, key)

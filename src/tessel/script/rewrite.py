@@ -136,6 +136,13 @@ def _plain_resize(call: ast.Call, array: ast.expr) -> ast.expr:
     return ast.copy_location(ast.BoolOp(ast.Or(), [through("before_resize", array), call]), call)
 
 
+def _notice_in(function: ast.expr) -> ast.expr | None:
+    """Return the call of `changing` or `filling` that a dotted name has been given, if any."""
+    while isinstance(function, ast.Attribute):
+        function = function.value
+    return function if isinstance(function, ast.Call) else None
+
+
 def look_up(witness: str, frame: FrameType) -> Any:
     """Evaluate what `_witness` gave, or return None."""
     variables = frame.f_locals
@@ -200,7 +207,11 @@ class Rewriter(ast.NodeTransformer):
     def visit_Call(self, node: ast.Call) -> ast.AST:
         name = getattr(node.func, "attr", "") or getattr(node.func, "id", "")
         is_named = name == "resize" and root_name(node.func) not in (None, *self._imported)
+        may_call_first = root_name(node.func) and any(
+            isinstance(part, ast.Call) and part is not node for part in ast.walk(node)
+        )
         self.generic_visit(node)
+        notice = _notice_in(node.func) if may_call_first else None
         if is_named and isinstance(node.func, ast.Attribute):
             return _plain_resize(node, node.func.value)
         values = [*node.args, *(keyword.value for keyword in node.keywords)]
@@ -210,7 +221,9 @@ class Rewriter(ast.NodeTransformer):
         ):
             return node
         node.func = through(_CALLEES.get(name, "callee"), node.func)
-        return ast.copy_location(ast.Call(through("finish", node), [], []), node)
+        call = ast.copy_location(ast.Call(through("finish", node), [], []), node)
+        # A task among the arguments is called between the notice of a change and the change.
+        return call if notice is None else through("first", call, notice)
 
     def visit_Compare(self, node: ast.Compare) -> ast.AST:
         self.generic_visit(node)

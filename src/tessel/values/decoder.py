@@ -11,7 +11,7 @@ import numpy as np
 
 from tessel.values import arrays, nodes, reducers
 from tessel.values.catalog import catalog
-from tessel.values.encoder import ArrayTable, Encoder
+from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, Node
@@ -22,12 +22,14 @@ _NO_TARGETS: dict[int, Any] = {}
 class Decoder:
     """Decodes the nodes of one encoder, in the same order. Subclasses say where the rest is."""
 
-    __slots__ = ("blocks", "borrowed", "flat", "objects", "table", "targets")
+    __slots__ = ("blocks", "borrowed", "flat", "objects", "table", "targets", "wrappers")
 
     def __init__(self, table: ArrayTable, blocks: list[Any]) -> None:
         self.table, self.blocks = table, blocks
         self.objects: list[Any] = []  #: By number.
         self.borrowed: list[Any] = []  #: Objects that belong to an input.
+        #: Tuples and the like, which have no number. Whoever keeps one keeps the objects in it.
+        self.wrappers: list[Any] = []
         self.flat = 0  #: How many of the objects are lists and dicts of atoms.
         self.targets = _NO_TARGETS  #: Objects to fill instead of making new ones, by number.
 
@@ -68,6 +70,14 @@ class Decoder:
     def _reserve(self) -> int:
         self.objects.append(None)
         return len(self.objects) - 1
+
+    def _wrap(self, wrapper: Any) -> Any:
+        self.wrappers.append(wrapper)
+        return wrapper
+
+    def _constant(self, node: Node) -> Any:
+        value = self.value(node[1])(*self.each(node[2]))
+        return self._wrap(value) if type(value) in METHOD_TYPES else value
 
     def _list(self, node: Node) -> Any:
         value = self._begin([])
@@ -126,6 +136,7 @@ class Decoder:
         self.objects[number] = value
         names = object.__getattribute__(value, "__dict__")
         names.clear()
+        self.wrappers.append(names)
         # One by one, since a later attribute may hold a set that needs this object's hash.
         for key, item in zip(*node[2], strict=True):
             names[sys.intern(key)] = item if type(item) in ATOMS else self.value(item)
@@ -222,16 +233,16 @@ _by_tag: dict[int, Callable[[Decoder, Node], Any]] = {
     nodes.SLOT: lambda self, node: self.path(node[1]),
     nodes.SPILLED: lambda self, node: self.value(marshal.loads(self.buffer(node[1]).data)),
     nodes.ATOM_TUPLE: lambda self, node: node[1],
-    nodes.TUPLE: lambda self, node: tuple(self.each(node[1])),
+    nodes.TUPLE: lambda self, node: self._wrap(tuple(self.each(node[1]))),
     nodes.LIST: Decoder._list,
     nodes.DICT: Decoder._dict,
     nodes.SET: Decoder._set,
-    nodes.FROZENSET: lambda self, node: frozenset(self.each(node[1])),
+    nodes.FROZENSET: lambda self, node: self._wrap(frozenset(self.each(node[1]))),
     nodes.SCALAR: lambda self, node: arrays.dtype_of(node[1]).type(node[2]),
     nodes.ARRAY: Decoder._array,
     nodes.INSTANCE: Decoder._instance,
     nodes.OBJECT: Decoder._object,
-    nodes.CONSTANT: lambda self, node: self.value(node[1])(*self.each(node[2])),
+    nodes.CONSTANT: Decoder._constant,
     nodes.APPLY: Decoder._apply,
     nodes.IMPORTED: lambda self, node: _import(node[1], node[2]),
     nodes.DEFINED: lambda self, node: catalog.get(node[1]),

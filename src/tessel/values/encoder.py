@@ -37,7 +37,7 @@ CONSTANT_TYPES = (
     *(fractions.Fraction, pathlib.PurePath, range, slice, re.Pattern, enum.Enum),
     *(np.dtype, np.number, np.bool_, np.character, np.datetime64),
 )
-_METHOD_TYPES = (types.MethodType, types.BuiltinFunctionType, types.MethodWrapperType)
+METHOD_TYPES = (types.MethodType, types.BuiltinFunctionType, types.MethodWrapperType)
 _UNDER_CONSTRUCTION = -1
 # By name, since the recorder itself needs an encoder.
 _START_RECORDER: Node = nodes.APPLY, (nodes.IMPORTED, "tessel.values.recorder", "start"), []
@@ -232,7 +232,7 @@ class Encoder(Walker):
             return node[0]
         if name := singletons.find_method(value) or find_import(value):
             return _remember_import(value, name)
-        if isinstance(value, _METHOD_TYPES):
+        if isinstance(value, METHOD_TYPES):
             return self._constant(value, key)
         return self._object(value, key)
 
@@ -338,7 +338,7 @@ _USUAL: dict[type, Handler] = {
     Recorder: Encoder._recorder,
     **dict.fromkeys([np.float64, np.int64, np.int32, np.bool_], Encoder._scalar),
     **dict.fromkeys([FunctionType, CellType, Body, Namespace, object], Encoder._definition),
-    **dict.fromkeys([*_METHOD_TYPES, np.ufunc, type(np.concatenate)], Encoder._callable),
+    **dict.fromkeys([*METHOD_TYPES, np.ufunc, type(np.concatenate)], Encoder._callable),
 }
 Encoder._handlers.update(_USUAL)
 

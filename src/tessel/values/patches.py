@@ -40,6 +40,8 @@ def note(owner: Any, name: str, *, is_done: bool = False) -> None:
         if callable(old := _assigned[owner, name]):
             replaced[id(old)] = owner, name
         hooks.state_changed()
+    elif owner is sys and name == "argv":
+        hooks.state_changed()
 
 
 def note_contents(owner: Any, name: str) -> None:

@@ -62,6 +62,7 @@ class Arguments(Decoder):
             group if type(group) is int else self.each(group) for group in writes
         ]
         self._writing, self._own, self.flat = False, len(self.objects), 0
+        self.wrappers.clear()
         self.bound = self.each(bound) if bound else bound
         if bound and binding:
             for (owner, name), value in zip(self._program.dynamic, self.bound, strict=True):
@@ -102,6 +103,7 @@ class Arguments(Decoder):
         elif own:
             self._snapshot = Snapshot(self._values(), self._foreign(), self.mapped)
             own += arrays.bases(own)
+        own += self.wrappers
         for kept in self._kept.values():
             if type(kept) is Loaded:
                 own += kept.objects

@@ -23,6 +23,7 @@ from tessel.values import arrays, codec, recorder
 from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import Allowance, is_same, is_small, outline
+from tessel.values.reducers import own_dict
 from tessel.values.report import Review, Run, View
 from tessel.values.windows import may_overlap, window_of
 from tessel.wire.work import Call
@@ -154,6 +155,10 @@ def _meetings(
         if (tag := tags.get(id(source.instance))) is not None:
             found.add(tag)
             yield source, tag, None
+        # An object's `__dict__` is a view of it, and not the object.
+        names = own_dict(source.instance) if all_overlaps else None
+        if names is not None and id(names) in tags:
+            yield source, tags[id(names)], ()
     ours = [
         tag
         for tag, instance in objects.items()

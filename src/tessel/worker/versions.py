@@ -45,7 +45,7 @@ class Loaded:
         else:
             decoder = codec.GroupDecoder(data)
             self.group, self.numbered = decoder.group, decoder.objects
-            self.objects = decoder.objects + arrays.bases(decoder.objects)
+            self.objects = decoder.objects + decoder.wrappers + arrays.bases(decoder.objects)
         self.snapshot = Snapshot(self.group, {}, self.mapped)
 
 
