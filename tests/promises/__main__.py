@@ -54,6 +54,7 @@ def parse():
 def run_load(given, history, cluster, testbed=None):
     work = given.work or given.folder / "work"
     machine = {"prefix": testbed.script_prefix, "drives": testbed.drives} if testbed else {}
+    machine["keep"] = not testbed  # To be read again, if this machine loses power.
     load = Load(cluster.absolute(), work, history, given.seed, given.calls, **machine)
     if given.rings:
         load.fixed = {"rings": 30, "window": WINDOWS[-1]}

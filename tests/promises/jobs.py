@@ -95,7 +95,7 @@ class Job:
         ended = {event["run"] for event in earlier if event["kind"] == "ended"}
         for run in {event["run"] for event in starts} - ended:
             self.note_end(run, -signal.SIGKILL, "lost with the driver")
-        if len(starts) > 1:
+        if len(starts) > 1 and Path(starts[-1]["folder"]).exists():  # Its disk may be gone.
             self.folder, self.tessel_home = (Path(starts[-1][key]) for key in ("folder", "home"))
             return
         if not starts:
@@ -173,7 +173,7 @@ class Job:
             return
         if self.volume:  # The files are now the only copies of what the job did.
             self.volume.cut_power(random.Random(self.name))
-        self.history.note("files", job=self.name, files=self._describe_files())
+        self.history.note("files", job=self.name, files=describe_files(self.folder))
         if self.volume:
             self.volume.remove()
         if not self._load.keep:
@@ -183,16 +183,24 @@ class Job:
         self.move()
         run = Run(self, ORACLE_RUN, ORACLE.words, ORACLE.env)
         assert run.end() == 0, f"The oracle failed; see {self.history.folder}"
-        self.history.note("job", **self.plan, files=self._describe_files())
+        self.history.note("job", **self.plan, files=describe_files(self.folder))
 
-    def _describe_files(self):
-        return {
-            str(path.relative_to(self.folder)): (
-                unpack(path.read_bytes()) if path.suffix == ".bin" else path.read_text("latin-1")
-            )
-            for path in self.folder.rglob("*")
-            if path.is_file() and path.suffix not in (".py", ".pyc")
-        }
+
+def describe_files(folder):
+    return {
+        str(path.relative_to(folder)): (
+            unpack(path.read_bytes()) if path.suffix == ".bin" else path.read_text("latin-1")
+        )
+        for path in folder.rglob("*")
+        if path.is_file() and path.suffix not in (".py", ".pyc")
+    }
+
+
+def remove_durably(folder):
+    """All or nothing, so that a loss of power can't leave what looks like a damaged job."""
+    gone = folder.rename(folder.with_name(f"gone.{folder.name}"))
+    sync_path(gone.parent)
+    shutil.rmtree(gone)
 
 
 class Load:
@@ -265,8 +273,19 @@ class Load:
                 by_job.setdefault(event["job"], []).append(event)
         for name, events in by_job.items():
             kinds = {event["kind"]: event for event in events}
-            if "closing" in kinds and "files" not in kinds:
+            ends = [event for event in events if event["kind"] == "ended"]
+            if "closing" not in kinds:
+                unfinished += [(kinds["job"], events)] if "job" in kinds else []
+            elif not any(end["run"] != ORACLE_RUN and end["status"] == 0 for end in ends):
                 self.history.note("unwatched", job=name)  # It may or may not have ended.
-            elif "job" in kinds and "files" not in kinds:
-                unfinished.append((kinds["job"], events))
-        return unfinished, len(by_job)
+            elif (self.folder / name).exists():
+                self._read_again(name, Path(kinds["started"]["folder"]))
+            elif "files" not in kinds:
+                self.history.note("unwatched", job=name)  # Its files went with the disk.
+        begun = [*by_job, *(path.name for path in self.folder.glob(f"job{self._seed}.*"))]
+        return unfinished, max((int(name.split(".")[1]) + 1 for name in begun), default=0)
+
+    def _read_again(self, name, folder):
+        """A job that ended before the power was lost must still have its files."""
+        self.history.note("files", job=name, files=describe_files(folder))
+        remove_durably(self.folder / name)

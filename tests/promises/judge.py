@@ -241,5 +241,6 @@ def _count(job):
         "tasks skipped": sum((end["report"] or {}).get("skipped", 0) for end in job.ended.values()),
         "extents audited": sum(audit["extents"] for audit in job.of["audit"]),
         "extents audited at rest": sum(map(len, job.copies_at_rest.values())),
+        "folders read again": max(0, len(job.of["files"]) - 1),
         "jobs whose end was not seen": bool(job.of["unwatched"]),
     }
