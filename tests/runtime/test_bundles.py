@@ -6,11 +6,13 @@ from collections import Counter
 from unittest import mock
 
 import msgspec
+import pytest
 
 from tessel.node.cores import Cores
 from tessel.node.session import Session
 from tessel.wire import nodes as wire
 from tessel.wire.work import Body, Define, Finished, Kind, Outcome, Part, Setup
+from tests.support.clusters import running_cluster
 from tests.support.scripts import ORACLE, assert_same, write_files
 
 EAGER_MASTER = """
@@ -34,10 +36,10 @@ EAGER_MASTER = """
 SCRIPT = """
     import os, sys, time
     from pathlib import Path
-    import numpy as np
+    import numpy as np, psutil
     from tessel import ReadWrite, WriteFile, sync, task
 
-    board, real = sys.argv[1], len(sys.argv) > 2
+    board, real = sys.argv[1], sys.argv[2:]
 
     def work(n):
         with open(board, "a") as calls:
@@ -45,6 +47,10 @@ SCRIPT = """
         time.sleep(0.02)
         if n in (21, 26, 106) and not real:
             return None
+        if n == 30 and real == ["deadly"] and not os.path.exists(f"{board}.killed"):
+            Path(f"{board}.killed").touch()
+            psutil.Process().parent().parent().kill()  # The template's parent is the node.
+            time.sleep(600)
         if n == 21:
             raise ValueError(n)
         if n == 26:
@@ -79,24 +85,38 @@ SCRIPT = """
 """
 
 
-def test_bundles_give_the_sequential_answer(cluster, tmp_path):
-    write_files(tmp_path, {"site/sitecustomize.py": EAGER_MASTER})
-    for name in "plain", "real":
-        write_files(tmp_path / name, {"script.py": SCRIPT})
+@pytest.fixture
+def run(tmp_path):
+    """Run the script in bundles, and check it against the oracle."""
+
+    def run(cluster, mode, *options):
+        write_files(tmp_path, {"site/sitecustomize.py": EAGER_MASTER})
+        for name in "plain", "real":
+            write_files(tmp_path / name, {"script.py": SCRIPT})
+        path = [str(tmp_path / "site"), *filter(None, [os.environ.get("PYTHONPATH")])]
+        actual = cluster.runner.run(
+            tmp_path / "real",
+            args=[tmp_path / "calls", mode],
+            options=options,
+            env={"PYTHONPATH": os.pathsep.join(path)},
+        )
+        assert_same(ORACLE.run(tmp_path / "plain", args=[os.devnull]), actual)
+        failures = {"21 ValueError", "26 TaskCrashed", "54 TaskCrashed"}
+        assert failures <= {*actual.stderr.splitlines()}
+        assert {1, 2} <= {min(int(n), 2) for n in (tmp_path / "site/splits").read_text().split()}
+
+    return run
+
+
+def test_bundles_outlive_a_wide_node_that_is_killed_under_them(run, tmp_path):
+    with running_cluster(tmp_path / "cluster", nodes=3, slots=8) as cluster:
+        run(cluster, "deadly")
+        assert sorted(node["alive"] for node in cluster.status()["nodes"]) == [False, True, True]
+
+
+def test_bundles_run_and_trace_each_task_once(run, cluster, tmp_path):
     calls, trace = tmp_path / "calls", tmp_path / "trace.json"
-    path = [str(tmp_path / "site"), *filter(None, [os.environ.get("PYTHONPATH")])]
-
-    expected = ORACLE.run(tmp_path / "plain", args=[os.devnull])
-    actual = cluster.runner.run(
-        tmp_path / "real",
-        args=[calls, "real"],
-        options=["--trace", trace],
-        env={"PYTHONPATH": os.pathsep.join(path)},
-    )
-
-    assert_same(expected, actual)
-    assert {"21 ValueError", "26 TaskCrashed", "54 TaskCrashed"} <= {*actual.stderr.splitlines()}
-    assert {1, 2} <= {min(int(n), 2) for n in (tmp_path / "site/splits").read_text().split()}
+    run(cluster, "real", "--trace", trace)
     assert Counter(map(int, calls.read_text().split())) == Counter([*range(48), *range(100, 112)])
     events = json.loads(trace.read_text())["traceEvents"]
     traced = Counter(event["name"] for event in events if event.get("cat") == "task")

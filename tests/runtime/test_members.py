@@ -1,16 +1,25 @@
 """Rare turns of events inside a master or a node."""
 
+import asyncio
+import os
+import socket
 import subprocess
 import sys
+from unittest import mock
 
 import msgspec
+import uvloop
 
+from tessel.launch import templates
 from tessel.master.copies import Copies
 from tessel.master.extents import Extents
 from tessel.master.hosts import Host
 from tessel.master.writers import Writers
+from tessel.node.workers import WorkerPool
+from tessel.wire import template
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Extent, Seal
+from tessel.wire.work import Kind, Setup, Work
 from tests.simulator.world import World, scaled_down
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command
@@ -80,3 +89,26 @@ def test_a_node_with_over_a_thousand_open_files_can_start_workers(tmp_path):
             node.wait_for(lambda: len(cluster.status()["nodes"]) == 3, "the node to join")
             outcome = cluster.runner.run(tmp_path / "work")
     assert outcome.stdout == "7\n" and "Traceback" not in outcome.stderr, str(outcome)
+
+
+def test_a_template_that_is_slow_to_start_gets_every_order_of_a_wide_node(tmp_path, monkeypatch):
+    ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1)  # By default, it holds 278 orders.
+    stderr, writer = os.pipe()
+    process = mock.Mock(**{"stderr.fileno.return_value": stderr})
+    monkeypatch.setattr(templates, "start", lambda _: (process, ours, {}))
+    session, units = mock.Mock(**{"attach.setup": Setup({}, b"")}), range(40)
+
+    async def scenario():
+        pool = WorkerPool(session, tmp_path)
+        for unit in units:
+            pool.start(unit, Kind("a", 0, b""), Work(b"", []))
+        for unit in units:
+            pool.kill(unit)
+        packets = [await asyncio.to_thread(theirs.recv, 4096) for _ in range(1 + 2 * len(units))]
+        pool.close()
+        return list(map(template.decode_order, packets[1:]))
+
+    with theirs, open(stderr), open(writer, "w"):
+        assert uvloop.run(scenario()) == [*map(template.Fork, units), *map(template.Kill, units)]
+    assert not session.on_worker.called

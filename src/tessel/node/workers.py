@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -20,6 +21,7 @@ from tessel.node.memory import private_bytes
 from tessel.node.session import Session
 from tessel.store.parts import remove_files
 from tessel.wire import template
+from tessel.wire.background import spawn
 from tessel.wire.connection import Connection, adopt
 from tessel.wire.framing import Message
 from tessel.wire.nodes import Cause, Returned, Stderr, Unfit
@@ -61,7 +63,8 @@ class WorkerPool:
         self._idle: list[_Worker] = []
         self._by_unit: dict[int, _Worker] = {}
         self._control: socket.socket | None = None
-        self._tasks: set[asyncio.Task[object]] = set()
+        # For the template, whose socket holds under 300. A Fork goes with the worker's socket.
+        self._orders: deque[tuple[template.Fork | template.Kill, list[socket.socket]]] = deque()
         self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
         self._warming = self._loop.call_later(_WARM_SECONDS, self._warm)
 
@@ -106,14 +109,12 @@ class WorkerPool:
                 self._start_template()
 
     def _fork(self) -> _Worker:
-        control = self._control or self._start_template()
+        if not self._control:
+            self._start_template()
         worker = _Worker(next(self._numbers))
         (self._folder / str(worker.number)).mkdir()
         ours, theirs = socket.socketpair()
-        # If the template has died, reading its socket will tell.
-        with theirs, contextlib.suppress(ConnectionError):
-            order = template.encode(template.Fork(worker.number))
-            socket.send_fds(control, [order], [theirs.fileno()])
+        self._order(template.Fork(worker.number), theirs)
 
         def opened(connection: Connection) -> None:
             worker.connection = connection
@@ -124,15 +125,11 @@ class WorkerPool:
             if worker.number not in self._workers:
                 connection.close()
 
-        task: asyncio.Task[object] = asyncio.create_task(
-            adopt(ours, Feed | Finished | Corrupt | Full, opened)
-        )
-        self._tasks.add(task)
-        task.add_done_callback(self._tasks.discard)
+        spawn(adopt(ours, Feed | Finished | Corrupt | Full, opened))
         self._workers[worker.number] = worker
         return worker
 
-    def _start_template(self) -> socket.socket:
+    def _start_template(self) -> None:
         setup = self._session.attach.setup
         assert setup is not None
         folder = self._folder = make_pool_folder(self._root)
@@ -143,12 +140,37 @@ class WorkerPool:
         assert process.stderr is not None
         self._loop.add_reader(process.stderr.fileno(), self._on_stderr, process, folder)
         self._loop.add_reader(ours.fileno(), self._on_template, ours)
+        ours.setblocking(False)
         self._control = ours
-        return ours
+
+    def _order(self, order: template.Fork | template.Kill, *sockets: socket.socket) -> None:
+        if self._control:
+            self._orders.append((order, list(sockets)))
+            self._send_orders(self._control)
+
+    def _send_orders(self, control: socket.socket) -> None:
+        while self._orders:
+            order, sockets = self._orders[0]
+            try:
+                socket.send_fds(control, [template.encode(order)], [s.fileno() for s in sockets])
+            except BlockingIOError:
+                self._loop.add_writer(control.fileno(), self._send_orders, control)
+                return
+            except OSError:  # The template has ended, or now will. Reading its socket will tell.
+                control.shutdown(socket.SHUT_WR)
+            self._drop_order()
+        self._loop.remove_writer(control.fileno())
+
+    def _drop_order(self) -> None:
+        for sock in self._orders.popleft()[1]:
+            sock.close()
 
     def _close_control(self) -> None:
+        while self._orders:
+            self._drop_order()
         if self._control:
             self._loop.remove_reader(self._control.fileno())
+            self._loop.remove_writer(self._control.fileno())
             self._control.close()
             self._control = None
 
@@ -231,9 +253,7 @@ class WorkerPool:
 
     def _end(self, worker: _Worker) -> None:
         self._forget(worker)
-        if self._control:
-            with contextlib.suppress(ConnectionError):
-                self._control.send(template.encode(template.Kill(worker.number)))
+        self._order(template.Kill(worker.number))
 
     def _forget(self, worker: _Worker) -> None:
         self._vacate(worker)
