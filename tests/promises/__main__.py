@@ -19,7 +19,9 @@ from tests.promises.ledgers import Heads, note_holdings
 from tests.promises.network import Loopback, PrivateNetwork, can_isolate
 from tests.promises.storm import draw_faults, possible_faults, rage
 from tests.promises.testbed import Testbed, Trouble, await_recovery
+from tests.runtime.test_bundles import EAGER_MASTER
 from tests.support.commands import TIMEOUT_SECONDS
+from tests.support.scripts import write_files
 
 
 def parse():
@@ -38,6 +40,7 @@ def parse():
     add("--users", type=int, default=3, help="jobs at a time")
     add("--calls", type=int, default=1500, help="task calls in a job")
     add("--rings", action="store_true", help="jobs that are mostly short, coupled tasks")
+    add("--bundled", action="store_true", help="send work as to a large cluster")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
     add("--slots", type=int, default=2, help="of each node")
@@ -58,6 +61,9 @@ def run_load(given, history, cluster, testbed=None):
     load = Load(cluster.absolute(), work, history, given.seed, given.calls, **machine)
     if given.rings:
         load.fixed = {"rings": 30, "window": WINDOWS[-1]}
+    if given.bundled:
+        write_files(given.folder, {"site/sitecustomize.py": EAGER_MASTER})
+        load.env = {"PYTHONPATH": str(given.folder / "site")}
     names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
     faults = draw_faults(names, given.faults, given.seed)
     with contextlib.closing(load):

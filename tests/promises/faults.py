@@ -5,9 +5,11 @@ loses a node's disk claims "disks", and waits until all that is done has two cop
 """
 
 import contextlib
+import os
 import random
 import shutil
 import signal
+import socket
 import threading
 import time
 
@@ -404,6 +406,32 @@ def corrupt_node(turn):
     _lose_node_disk(turn, _corrupt)
 
 
+@fault(3, "testbed")
+def corrupt_running_node(turn):
+    """Large files are removed, not changed, since a worker that has one mapped trusts it."""
+    node = turn.node("disks")
+    turn.await_two_copies()
+    sizes = {}
+    for path in node.disk.glob("packs-1/*/*.*"):
+        with contextlib.suppress(FileNotFoundError):
+            sizes[path] = path.stat().st_size
+    time.sleep(0.5)  # All that is to be harmed has then been written, and is remembered whole.
+    turn.testbed.remember_disk(node)
+    turn.strike(node.name)
+    for path, size in sizes.items():
+        with contextlib.suppress(OSError):
+            if path.suffix[1:].isdigit():
+                path.unlink()
+            elif path.suffix == ".log":
+                with open(path, "r+b", buffering=0) as file:
+                    for at in turn.random.sample(range(size), min(size, 2000)):
+                        os.pwrite(file.fileno(), b"?", at)
+    time.sleep(1)
+    turn.linger()
+    node.kill()  # Nothing else makes it check what no task has read.
+    node.start()
+
+
 def _destroy(turn, node):
     turn.await_two_copies()
     node.kill()
@@ -471,6 +499,17 @@ def pause_head(turn):
     head = turn.head()
     turn.strike(head.name)
     turn.pause(turn.pick([head.family(), [head.process]]))
+
+
+@fault(2, "testbed", "etcd")
+def kill_etcd(turn):
+    """Or a caretaker, if the head has one running."""
+    head = turn.head()
+    child = turn.pick(descendants(head.process, recursive=False))
+    turn.strike(head.name)
+    send([child], signal.SIGKILL)
+    turn.linger()
+    turn.testbed.await_ready(turn.testbed.heads)
 
 
 @fault(1, "testbed", "etcd")
@@ -554,3 +593,37 @@ def cut_node_from_peers(turn):
 def cut_master_from_some(turn):
     members = turn.random.sample(turn.testbed.members, 2)
     _cut(turn, [turn.testbed.script_address], [member.address for member in members])
+
+
+def _machine(turn):
+    address = turn.pick(turn.testbed.network.addresses)
+    turn.claim("network")
+    turn.strike(address)
+    return address
+
+
+@fault(3, "testbed", "isolated")
+def slow_link(turn):
+    with turn.testbed.network.throttled(_machine(turn), turn.pick([1, 5, 30])):
+        time.sleep(1)
+        turn.linger()
+
+
+@fault(4, "testbed", "isolated")
+def reset_connections(turn):
+    address = _machine(turn)
+    for _ in range(turn.pick([1, 1, 5, 20])):
+        turn.testbed.network.reset_connections(address)
+        time.sleep(0.3 * turn.random.random())
+
+
+@fault(1, "testbed", "isolated")
+def send_noise(turn):
+    """A stray client connects to each port of one machine, and sends nonsense or nothing."""
+    address = _machine(turn)
+    for port in turn.testbed.network.ports(address):
+        for size in 0, 3, 100_000:
+            with contextlib.suppress(OSError):
+                stray = turn.enter_context(socket.create_connection((address, port), timeout=1))
+                stray.sendall(turn.random.randbytes(size))
+    turn.linger()

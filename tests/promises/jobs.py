@@ -128,7 +128,7 @@ class Job:
         options = {"cluster": self._load.cluster, "job": self.name, "report": self.report}
         options["window"] = self.plan["window"]
         words = [*TESSEL, "run", *(f"--{name}={value}" for name, value in options.items())]
-        self.run = Run(self, next(self._numbers), [*self._load.prefix, *words], {})
+        self.run = Run(self, next(self._numbers), [*self._load.prefix, *words], self._load.env)
 
     def note_end(self, run, status, harm):
         stem = self.history.folder / f"{self.name}-{run}"
@@ -211,6 +211,7 @@ class Load:
         self.prefix, self.keep, self.heads = prefix, keep, Heads(cluster)
         self.drives = drives  #: If given, each job's files are on a drive of their own.
         self.fixed = {}  #: What every job's plan is to have.
+        self.env = {}  #: For every run but the oracle's.
         self._seed, self._calls = seed, calls
         self._jobs, self._threads = [], []
         self._ending = threading.Event()

@@ -19,7 +19,7 @@ _PROBE = "ip link add one type veth peer name two && ip rule add to 198.18.0.1 b
 
 
 def can_isolate():
-    probe = f"unshare --net --mount sh -c '{_PROBE} && nsenter --version'"
+    probe = f"unshare --net --mount sh -c '{_PROBE} && nsenter --version && ss -V && tc -V'"
     return subprocess.run(probe, shell=True, capture_output=True).returncode == 0
 
 
@@ -84,9 +84,25 @@ class PrivateNetwork:
         for address in addresses:
             _shell(f"ip rule delete pref 8 from {address} blackhole")
 
+    @contextlib.contextmanager
+    def throttled(self, address, megabits):
+        """Slow what a machine receives. Its queue is short, so packets are dropped too."""
+        queue = f"dev to{address.rpartition('.')[2]} root"
+        _shell(f"tc qdisc add {queue} tbf rate {megabits}mbit burst 128k limit 256k")
+        yield
+        _shell(f"tc qdisc delete {queue}")
+
+    def reset_connections(self, address):
+        """Break all of a machine's connections, as a firewall that restarts does."""
+        self._ss(address, "--kill", "state", "established")
+
+    def ports(self, address):
+        lines = self._ss(address, "--listening").splitlines()
+        return [int(line.split()[3].rpartition(":")[2]) for line in lines]
+
     def processes(self, addresses):
         """Return all that run on these machines, orphans included."""
-        spaces = {(self._folder / one.rpartition(".")[2]).stat().st_ino for one in addresses}
+        spaces = {self._space(one).stat().st_ino for one in addresses}
         found = []
         for pid in psutil.pids():
             with contextlib.suppress(OSError, psutil.Error):
@@ -96,3 +112,10 @@ class PrivateNetwork:
 
     def mount_small_disk(self, folder, size):
         subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "small", folder], check=True)
+
+    def _space(self, address):
+        return self._folder / address.rpartition(".")[2]
+
+    def _ss(self, address, *words):
+        words = ["nsenter", f"--net={self._space(address)}", "ss", "-Htn", *words]
+        return subprocess.run(words, capture_output=True, text=True, check=True).stdout

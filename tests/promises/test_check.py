@@ -20,7 +20,7 @@ from tests.support.commands import Command, wait_until
 SMALL = "--users 2 --calls 250 --nodes 3 --slots 2 --longest 2 --gap 1"
 NODE_FAULTS = "kill_worker kill_template kill_node pause_node wipe_node old_node_disk corrupt_node"
 OTHER_FAULTS = "kill_master move_script overtake_script wipe_head pause_head"
-NETWORK_FAULTS = "partition one_way_partition cut_node_from_peers fill_disks"
+NETWORK_FAULTS = "partition one_way_partition cut_node_from_peers fill_disks reset_connections"
 POWER_FAULTS = "cut_script_power cut_all_power lose_script_machine"
 
 

@@ -56,6 +56,11 @@ class HeldJob:
         script.wait_for(lambda: os.listdir(self._signals), "the last task")
         return psutil.Process(int(os.listdir(self._signals)[0].removeprefix("pid")))
 
+    def kill_worker(self, script):
+        worker = self.worker(script)
+        (self._signals / f"pid{worker.pid}").unlink()
+        worker.kill()
+
     def finish(self, script):
         (self._signals / "go").touch()
         outcome = script.finish()
@@ -70,7 +75,25 @@ def held(testbed):
 
 def test_kill_9_of_a_worker(held):
     with held.start() as script:
-        held.worker(script).kill()
+        for _ in range(7):
+            held.kill_worker(script)
+        assert held.finish(script)["executed"] == 51
+
+
+def test_a_task_whose_worker_is_killed_8_times_fails(held):
+    with held.start() as script:
+        for _ in range(8):
+            held.kill_worker(script)
+        outcome = script.finish()
+    assert outcome.status == 1 and "TaskCrashed" in outcome.stderr, str(outcome)
+
+
+def test_a_job_waits_for_a_second_node_and_says_so(testbed, held):
+    for node in testbed.nodes[1:]:
+        node.kill()
+    with held.start() as script:
+        script.wait_for(lambda: "outputs need two" in script.stderr, "it to say why it waits")
+        testbed.nodes[1].start()
         assert held.finish(script)["executed"] == 51
 
 

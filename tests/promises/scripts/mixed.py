@@ -17,6 +17,7 @@ from tessel import (
     ReadDir,
     ReadFile,
     ReadWrite,
+    ReadWriteDir,
     ReadWriteFile,
     Write,
     WriteDir,
@@ -72,6 +73,11 @@ def overwrite(call, seconds, target: Write[np.ndarray], source):
 
 
 @task
+def revise(call, seconds, row: ReadWrite[np.ndarray], other):
+    row[:] = array(attempt(call, [unpack(row), unpack(other)], seconds), len(row))
+
+
+@task
 def tally(call, seconds, total: Accumulate[dict], seen: Accumulate[list], source):
     seen.append(attempt(call, [unpack(source)], seconds))
     total["sum"] += (-1.1) ** (call % 97)  # The sum's last bits depend on the order.
@@ -103,6 +109,14 @@ def save_folder(call, seconds, size, folder: WriteDir, source):
 
 
 @task
+def add_to_folder(call, seconds, folder: ReadWriteDir):
+    first = Path(folder, "first.bin")
+    mark = attempt(call, [unpack(first.read_bytes())], seconds)
+    first.rename(Path(folder, "second.bin"))
+    first.write_bytes(pack(mark, 106))
+
+
+@task
 def load_folder(call, seconds, folder: ReadDir):
     inputs = [unpack(path.read_bytes()) for path in sorted(Path(folder).iterdir())]
     return array(attempt(call, inputs, seconds), 105)
@@ -122,6 +136,7 @@ class Program:
         self.hot = combine(self.call(), 0, HOT_BYTES, [])
         self.states = [{"data": array("new", size), "steps": 0} for size in (100, 9_000, 200_000)]
         self.options, self.buffer = {}, array("new", 20_000)
+        self.grid = np.stack([array("new", 2_000) for _ in range(4)])
         self.total, self.seen = {"sum": 0.0}, []
         self.written = ["input.bin"]
 
@@ -178,6 +193,11 @@ class Program:
         overwrite(*self.timed(), self.buffer, self.take())
         self.keep(self.combine([self.buffer]))
 
+    def views(self):
+        for row in self.random.sample(range(4), 3):
+            revise(*self.timed(), self.grid[row], self.take())
+        self.keep(self.combine([self.grid[self.random.randrange(4)]]))
+
     def fan_out(self):
         if self.random.random() < 0.2:
             self.hot = combine(*self.timed(), HOT_BYTES, [self.take()])
@@ -199,6 +219,8 @@ class Program:
         path, folder = tessel.scratch("part.bin"), self.pick([tessel.scratch(), "folder"])
         save(*self.timed(), self.size(), path, self.take())
         save_folder(*self.timed(), self.size(), folder, load(*self.timed(), path))
+        if self.random.random() < 0.5:
+            add_to_folder(*self.timed(), folder)
         self.keep(load_folder(*self.timed(), folder))
 
     def supply(self):
@@ -229,13 +251,14 @@ class Program:
 
     def run(self, calls, rings):
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
-        moves += [self.files, self.scratch, self.supply, self.look, self.ring]
-        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, rings]
+        moves += [self.files, self.scratch, self.supply, self.look, self.views, self.ring]
+        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, 2, rings]
         while self.calls < calls:
             moves[self.random.choices(range(len(moves)), weights)[0]]()
         tessel.barrier()
         self.show("values", [unpack(value) for value in tessel.sync(self.values)])
         self.show("states", [(unpack(state["data"]), state["steps"]) for state in self.states])
+        self.show("grid", [unpack(row) for row in self.grid])
         self.show("totals", f"{self.total['sum']!r} {self.seen} {unpack(self.buffer)}")
 
 
