@@ -67,13 +67,13 @@ class Workers:
         self._process, self._session = process, session
         self._program, self._checker = process.world.runs[session.attach.job, session.attach.epoch]
         self.running = {}
-        self._fed = {}  # By unit.
+        self._fed, self._work = {}, {}  # By unit.
 
     def define(self, definition):
         pass
 
     def start(self, unit, kind, work):
-        self.running[unit] = self._run(unit, work)
+        self.running[unit], self._work[unit] = self._run(unit, work), work
         self._process.after(0.0001, partial(self._step, unit))
 
     def feed(self, unit, feed):
@@ -86,6 +86,12 @@ class Workers:
         self.running.clear()
 
     def murder(self, unit):
+        """Unless that would be a task's eighth kill, which by the manual makes it fail."""
+        body = msgspec.msgpack.decode(self._work[unit].body, type=Body)
+        task, kills = (self._session.attach.job, body.calls[0][1]), self._process.world.kills
+        kills[task] += 1
+        if kills[task] >= 8:
+            return
         self.kill(unit)
         self._session.on_worker(unit, Returned(unit, Cause.KILLED, "was killed"))
 

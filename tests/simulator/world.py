@@ -39,7 +39,7 @@ class World:
         self.nodes_a_machine = self.random.choice([1, 2])
         self.tick_seconds = 0.1 if count < 100 else 1.0
         self.listeners, self.runs, self.nodes = {}, {}, {}
-        self.cuts, self.slow = Counter(), Counter()
+        self.cuts, self.slow, self.kills = Counter(), Counter(), Counter()
         self.heads, self.checker = Heads(self), Checker(self)
         self.checkers, self.neighbour = [self.checker], None
         self.drives = {str(n): Drive(self.folder / str(n)) for n in range(count)}
