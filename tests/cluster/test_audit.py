@@ -9,13 +9,16 @@ from tessel.records.jobs import Jobs
 from tessel.records.sqlite import SqliteStore
 from tessel.records.store import StoreUnavailable, only
 from tessel.wire.heads import OpenJob
+from tessel.wire.volumes import fold
 
 
 def test_any_record_of_a_live_job_that_is_lost_or_stale_is_noticed(tmp_path):
     async def run(jobs, token):
         seen = await jobs.find("job", "ann")
         job = await jobs.open(OpenJob("job", "ann", False, token, seen))
-        await jobs.append(job, job.length, token)
+        for index in range(job.length, job.length + 3):
+            await jobs.append(job, index, token)
+        await jobs.fold(job, fold(job.length, [token] * 2))
 
     async def scenario():
         store = SqliteStore(tmp_path / "records")
@@ -24,7 +27,7 @@ def test_any_record_of_a_live_job_that_is_lost_or_stale_is_noticed(tmp_path):
         earlier = await store.scan(("", "~"))
         await run(jobs, b"second")
         current = await store.scan(("", "~"))
-        assert len(current) == 6
+        assert len(current) == 8
         for key, value in current.items():
             for stale in {None, earlier.get(key)} - {value}:
                 await store.commit({}, {key: stale} if stale else {}, [only(key)])

@@ -1,6 +1,7 @@
 """Heads that come back with an old, empty, corrupt or full disk."""
 
 import asyncio
+import contextlib
 import os
 import shutil
 import sqlite3
@@ -182,6 +183,18 @@ def test_a_damaged_ledger_is_never_served(tmp_path, change, complaint):
         assert "corrupt" in heads.state(0).problem
 
 
+def test_records_from_before_volumes_open_whole_and_are_stamped_anew(tmp_path):
+    with Heads(tmp_path, 1) as heads:
+        ledger = Ledger(heads.start())
+        ledger.append()
+        heads.kill()
+        edit_records(heads, "UPDATE records SET value = x'31' WHERE key = 'format'")
+        heads.start()
+        ledger.check()
+        heads.kill()
+        assert edit_records(heads, "SELECT value FROM records WHERE key = 'format'") == [(b"2",)]
+
+
 def test_records_of_another_format_are_refused(tmp_path):
     with Heads(tmp_path, 1) as heads:
         heads.start().wait_ready().kill()
@@ -192,5 +205,5 @@ def test_records_of_another_format_are_refused(tmp_path):
 
 def edit_records(heads, statement):
     database = sqlite3.connect(heads.disk(0) / "records.sqlite", isolation_level=None)
-    database.execute(statement)
-    database.close()
+    with contextlib.closing(database):
+        return database.execute(statement).fetchall()

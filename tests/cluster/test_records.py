@@ -10,6 +10,7 @@ import pytest
 
 from tessel.launch.network import lasting_ports
 from tessel.wire import heads as wire
+from tessel.wire import volumes
 from tessel.wire.cluster import LOOPBACK
 from tessel.wire.head_client import Fenced
 from tests.cluster.heads import Heads, until
@@ -62,6 +63,33 @@ def test_a_later_run_reads_the_ledger_and_fences_the_earlier(heads, name):
             with pytest.raises(Fenced, match="took the job over"):
                 await stale
         assert await client.read(second.id) == entries
+
+    heads.run(scenario)
+
+
+def test_a_long_ledger_is_folded_and_reads_the_same_from_anywhere(heads, name, monkeypatch):
+    monkeypatch.setattr(volumes, "MAX_VOLUME_ENTRIES", 3)
+    entries = [b"%d" % i for i in range(210)]
+    entries[99:101] = os.urandom(volumes.VOLUME_BYTES - 1), os.urandom(wire.MAX_ENTRY_BYTES)
+
+    async def scenario(client):
+        async def spans(first):
+            page = await client.ask(wire.ReadLedger(job.id, first))
+            return [one if type(one) is bytes else (one.first, one.end) for one in page.entries]
+
+        job = await client.open_job(name, "ann", fresh=False)
+        for index, entry in enumerate(entries):
+            await client.append(job, index, entry)
+            if index % 20 == 0:  # While volumes are landing.
+                assert await client.read(job.id) == entries[: index + 1]
+        while await spans(204) != [(203, 206), (206, 209), b"209"]:
+            await asyncio.sleep(0.01)
+        while (await spans(100))[0] != (99, 101):
+            await asyncio.sleep(0.01)
+        later = await client.open_job(name, "ann", fresh=False)
+        await client.ask(wire.Fold(job, volumes.fold(209, [b"of a run that was replaced"])))
+        await client.ask(wire.Fold(later, volumes.fold(209, [b"209", b"past the end"])))
+        assert await client.read(job.id) == entries
 
     heads.run(scenario)
 

@@ -11,8 +11,9 @@ class MemoryStore:
     async def get(self, *keys):
         return [self.data.get(key) for key in keys]
 
-    async def scan(self, span):
-        return {key: self.data[key] for key in sorted(self.data) if span[0] <= key < span[1]}
+    async def scan(self, span, limit=0):
+        keys = [key for key in sorted(self.data) if span[0] <= key < span[1]]
+        return {key: self.data[key] for key in keys[: limit or None]}
 
     async def commit(self, expect, put, delete=()):
         if any(self.data.get(key) != value for key, value in expect.items()):

@@ -108,6 +108,8 @@ class Head:
                 await self._count_departures()
                 outdated = await (await self._records()).append(job, position, entry, departures)
                 return outdated or wire.Done()
+            case wire.Fold(job, volume):
+                await (await self._records()).fold(job, volume)
             case wire.CheckEpoch(job):
                 await (await self._records()).check(job)
             case wire.ReadLedger(job_id, first):

@@ -18,8 +18,8 @@ class CheckedStore:
         found = zip(keys, await self.unchecked.get(*keys), strict=True)
         return [None if sealed is None else self._open(key, sealed) for key, sealed in found]
 
-    async def scan(self, span: Span) -> dict[str, bytes]:
-        found = await self.unchecked.scan(span)
+    async def scan(self, span: Span, limit: int = 0) -> dict[str, bytes]:
+        found = await self.unchecked.scan(span, limit)
         return {key: self._open(key, sealed) for key, sealed in found.items()}
 
     async def commit(

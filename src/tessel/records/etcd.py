@@ -42,8 +42,9 @@ class EtcdStore:
         found = [response.response_range.kvs for response in reply.responses]
         return [pairs[0].value if pairs else None for pairs in found]
 
-    async def scan(self, span: Span) -> dict[str, bytes]:
-        reply: _Range = await self._gateway.call("kv/range", self._range(span), _Range)
+    async def scan(self, span: Span, limit: int = 0) -> dict[str, bytes]:
+        request = {**self._range(span), "limit": limit}
+        reply: _Range = await self._gateway.call("kv/range", request, _Range)
         start = len(self._prefix)
         return {pair.key[start:].decode(errors="replace"): pair.value for pair in reply.kvs}
 

@@ -5,11 +5,13 @@
     owner/ID        the epoch that may write; absent while the job is cancelled
     length/ID       the number of entries in the ledger
     ledger/ID/N     one entry
+    ledger/ID/N+    a volume, in place of a run of entries that ends with N
     ended/ID        the tombstone, which lets nodes delete the job's data
     departures      a count that rises after any node leaves; absent while it is 0
 
-Every change is one conditional write whose condition, once false, stays false. So a request may be
-repeated, through any head, and a copy of it that arrives late changes nothing.
+Every change is one conditional write, which either leaves its condition false for good or, for a
+volume, writes the same again. So a request may be repeated, through any head, and a copy of it that
+arrives late changes nothing.
 """
 
 import contextlib
@@ -21,13 +23,15 @@ import msgspec
 from msgspec.msgpack import decode, encode
 
 from tessel.records.checked import CheckedStore
-from tessel.records.store import Span, only, under
+from tessel.records.store import Span, StoreUnavailable, only, under
 from tessel.wire.cluster import ClusterError
 from tessel.wire.framing import Record
-from tessel.wire.heads import Fenced, Job, JobRecord, OpenJob, Outdated
+from tessel.wire.heads import MAX_VOLUME_ENTRIES, Fenced, Job, JobRecord, OpenJob, Outdated, Volume
 
-FORMAT = 1
-_PAGE_ENTRIES = 64
+FORMAT = 2
+_OLDER_FORMAT = b"1"  # It differs only in having no volumes.
+_PAGE_KEYS = 64
+_VOLUME_MARK = "+"
 _FINISHED = "the job has finished"
 
 
@@ -53,10 +57,11 @@ class Jobs:
         return self._store.damage
 
     async def check_format(self) -> None:
-        """Stamp new records, and refuse those of another format."""
+        """Stamp records that are new or older, and refuse those of another format."""
         store = self._store.unchecked  # Another format may checksum in another way.
-        while (found := (await store.get("format"))[0]) is None:
-            await store.commit({"format": None}, {"format": _number(FORMAT)})
+        while (found := (await store.get("format"))[0]) is None or found == _OLDER_FORMAT:
+            # Full records take only writes that delete, and no job could be discarded before this.
+            await store.commit({"format": found}, {"format": _number(FORMAT)}, [under("format")])
         if found != _number(FORMAT):
             stamp = found.decode(errors="replace")
             raise ClusterError(f"the records have format {stamp}; this Tessel reads {FORMAT}")
@@ -99,22 +104,32 @@ class Jobs:
                 return None
             await self._claim(request, claim)
 
-    async def read(self, job_id: str, first: int) -> tuple[list[bytes], int]:
-        """Return some entries from `first` on, and the length of the ledger."""
+    async def read(self, job_id: str, first: int) -> tuple[list[bytes | Volume], int]:
+        """Return some entries from `first` on, and a length that the ledger has reached."""
         length = await self._length(job_id)
-        end = min(first + _PAGE_ENTRIES, length)
-        entries = await self._store.scan((_entry_key(job_id, first), _entry_key(job_id, end)))
-        if len(entries) < end - first:
-            await self._length(job_id)  # The job may have ended meanwhile.
-            raise self._store.damaged(f"entries of the ledger of job {job_id} are missing")
-        return list(entries.values()), length
+        items: list[bytes | Volume] = []
+        position = first
+        for key, value in (await self._store.scan(_page_span(job_id, first), _PAGE_KEYS)).items():
+            if position >= length:
+                break
+            item = decode(value, type=Volume) if key.endswith(_VOLUME_MARK) else value
+            if isinstance(item, Volume) and item.first <= position:
+                position = item.end
+            elif key == _entry_key(job_id, position):
+                position += 1
+            else:
+                raise await self._missing(job_id)
+            items.append(item)
+        if not items and first < length:
+            raise await self._missing(job_id)
+        return items, length
 
     async def append(
         self, job: JobRecord, index: int, entry: bytes, departures: int | None = None
     ) -> Outdated | None:
         """Add an entry, unless a count of departures is given and is no longer the latest."""
-        owner, length, key = f"owner/{job.id}", f"length/{job.id}", _entry_key(job.id, index)
-        expect: dict[str, bytes | None] = {owner: _number(job.epoch), length: _number(index)}
+        length, key = f"length/{job.id}", _entry_key(job.id, index)
+        expect: dict[str, bytes | None] = {**_owned(job), length: _number(index)}
         if departures is not None:
             expect["departures"] = _number(departures) if departures else None
         if await self._store.commit(expect, {length: _number(index + 1), key: entry}):
@@ -130,6 +145,13 @@ class Jobs:
             " the heads' records may have been put back from an old copy"
         )
 
+    async def fold(self, job: JobRecord, volume: Volume) -> None:
+        """Put a volume in place of its entries, if this run still owns the job."""
+        if await self._length(job.id) >= volume.end:  # Or the records are from an old copy.
+            key = _entry_key(job.id, volume.end - 1) + _VOLUME_MARK
+            entries = _entry_key(job.id, volume.first), key
+            await self._store.commit(_owned(job), {key: encode(volume)}, [entries])
+
     async def count_departure(self) -> None:
         """If the write is refused, another head has just raised the count, which does as well."""
         [count] = await self._store.get("departures")
@@ -144,8 +166,7 @@ class Jobs:
 
     async def finish(self, job: JobRecord) -> None:
         tombstone = {f"ended/{job.id}": encode(_Tombstone(job.epoch, _FINISHED))}
-        owned = {f"owner/{job.id}": _number(job.epoch)}
-        if await self._store.commit(owned, tombstone, _everything_of(job.id)):
+        if await self._store.commit(_owned(job), tombstone, _everything_of(job.id)):
             return
         if await self._store.get(*tombstone) != [*tombstone.values()]:
             raise await self._fenced(job.id, job.epoch)
@@ -178,13 +199,15 @@ class Jobs:
             raise self._store.damaged(f"records of job {job_id} are missing")
         claim, job = decode(claimed, type=_Claim), decode(found, type=Job)
         rightful = None if job.cancelled else _number(job.epoch)
-        beyond, later = await self._store.get(_entry_key(job_id, int(length)), f"length/{job_id}")
+        beyond = await self._store.scan(_page_span(job_id, int(length)), 1)
         if (claim.job_id, claim.epoch, owner) != (job_id, job.epoch, rightful) or (
-            beyond is not None and later == length
+            beyond and await self._length(job_id) == int(length)
         ):
             raise self._store.damaged(f"the records of job {job_id} disagree")
-        for first in range(0, int(length), _PAGE_ENTRIES):
-            await self.read(job_id, first)
+        position = 0
+        while position < int(length):
+            for item in (await self.read(job_id, position))[0]:
+                position = item.end if isinstance(item, Volume) else position + 1
 
     async def _claim(self, request: OpenJob, previous: _Claim | None) -> None:
         name_key = _name_key(request.name, request.user)
@@ -214,6 +237,10 @@ class Jobs:
             raise await self._fenced(job_id, 0)
         return int(length)
 
+    async def _missing(self, job_id: str) -> StoreUnavailable:
+        await self._length(job_id)  # The job may have ended meanwhile.
+        return self._store.damaged(f"entries of the ledger of job {job_id} are missing")
+
     async def _fenced(self, job_id: str, epoch: int) -> Fenced:
         """Say why the run of this epoch does not own the job."""
         found, tombstone = await self._store.get(f"job/{job_id}", f"ended/{job_id}")
@@ -234,12 +261,21 @@ def _number(number: int) -> bytes:
     return b"%d" % number
 
 
+def _owned(job: JobRecord) -> dict[str, bytes]:
+    return {f"owner/{job.id}": _number(job.epoch)}
+
+
 def _name_key(name: str, user: str) -> str:
     return "name/" + hashlib.sha256(encode((user, name))).hexdigest()
 
 
 def _entry_key(job_id: str, index: int) -> str:
     return f"ledger/{job_id}/{index:012}"
+
+
+def _page_span(job_id: str, first: int) -> Span:
+    """Return a span that has the key of entry `first`, or of its volume. etcd walks all of it."""
+    return _entry_key(job_id, first), _entry_key(job_id, first + MAX_VOLUME_ENTRIES)
 
 
 def _everything_of(job_id: str) -> list[Span]:

@@ -47,9 +47,9 @@ class SqliteStore:
     async def get(self, *keys: str) -> list[bytes | None]:
         return await self._run(lambda: [self._value(key) for key in keys])
 
-    async def scan(self, span: Span) -> dict[str, bytes]:
-        query = "SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key"
-        return await self._run(lambda: dict(self._database.execute(query, span)))
+    async def scan(self, span: Span, limit: int = 0) -> dict[str, bytes]:
+        query = "SELECT key, value FROM records WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+        return await self._run(lambda: dict(self._database.execute(query, (*span, limit or -1))))
 
     async def commit(
         self,

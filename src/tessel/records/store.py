@@ -14,8 +14,8 @@ class Store(Protocol):
     async def get(self, *keys: str) -> list[bytes | None]:
         """Return the values that the keys all had at one instant."""
 
-    async def scan(self, span: Span) -> dict[str, bytes]:
-        """Return the keys in a span, in order, with their values."""
+    async def scan(self, span: Span, limit: int = 0) -> dict[str, bytes]:
+        """Return the keys in a span, or the first `limit` of them, in order, with their values."""
 
     async def commit(
         self,

@@ -11,12 +11,15 @@ import logging
 import os
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 from tessel.wire import head_roles as roles
 from tessel.wire import heads as wire
+from tessel.wire import volumes
+from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_link import HeadLink
 from tessel.wire.heads import Fenced, JobRecord, JobStatus, Member, NodeStatus
@@ -42,6 +45,7 @@ class HeadClient:
         self._roles: list[roles.Role] = []
         self._changed = asyncio.Event()
         self._appending = asyncio.Lock()
+        self._folders: defaultdict[str, volumes.Folder] = defaultdict(volumes.Folder)  # By job.
         self._answered = False
         self._timer: asyncio.TimerHandle | None = None
 
@@ -61,7 +65,11 @@ class HeadClient:
         entries: list[bytes] = []
         while True:
             page = await self._expect(wire.ReadLedger(job_id, len(entries)), wire.Page)
-            entries += page.entries
+            for item in page.entries:
+                if isinstance(item, bytes):
+                    entries.append(item)
+                else:
+                    entries[item.first :] = volumes.unfold(item)
             if len(entries) >= page.length:
                 return entries
 
@@ -73,7 +81,11 @@ class HeadClient:
             raise ValueError(f"a ledger entry is limited to {wire.MAX_ENTRY_BYTES} bytes")
         async with self._appending:
             answer = await self.ask(wire.Append(job, index, entry, departures))
-        return answer if isinstance(answer, wire.Outdated) else None
+        if isinstance(answer, wire.Outdated):
+            return answer
+        if due := self._folders[job.id].add(index, entry):
+            spawn(self._fold(job, *due))
+        return None
 
     async def fence(self, job: JobRecord) -> None:
         """Raise Fenced if this run had lost the job when this was called."""
@@ -178,6 +190,11 @@ class HeadClient:
             self._timer.cancel()
         for link in self._links:
             link.close()
+
+    async def _fold(self, job: JobRecord, first: int, entries: list[bytes]) -> None:
+        volume = await asyncio.to_thread(volumes.fold, first, entries)
+        with contextlib.suppress(Fenced):  # The next append will say so.
+            await self.ask(wire.Fold(job, volume))
 
     async def _expect(self, question: wire.Question, kind: type[AnswerT]) -> AnswerT:
         answer = await self.ask(question)

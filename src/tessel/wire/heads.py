@@ -12,6 +12,7 @@ from tessel.wire.framing import Address, Message, Record
 from tessel.wire.insight import Insight
 
 MAX_ENTRY_BYTES = 2**20
+MAX_VOLUME_ENTRIES = 4096
 MAX_NAME_CHARACTERS = 8192
 
 
@@ -37,6 +38,14 @@ class JobRecord(Record):
     epoch: int  #: 1 on the first run.
     length: int  #: Entries in the ledger when the run took over.
     departures: int = 0  #: The records' count of them, then. See `Outdated`.
+
+
+class Volume(Record):
+    """A ledger's entries from `first` up to `end`, compressed. See `tessel.wire.volumes`."""
+
+    first: int
+    end: int
+    data: bytes
 
 
 class NodeStatus(Record):
@@ -111,6 +120,13 @@ class Append(Message):
     departures: int | None = None  #: The entry holds only while this is the records' count.
 
 
+class Fold(Message):
+    """Keep a volume in place of its entries, all of which this run has seen land."""
+
+    job: JobRecord
+    volume: Volume
+
+
 class CheckEpoch(Message):
     job: JobRecord
 
@@ -151,6 +167,7 @@ Question = (
     | OpenJob
     | ReadLedger
     | Append
+    | Fold
     | CheckEpoch
     | FinishJob
     | CancelJob
@@ -179,7 +196,7 @@ class Opened(Message):
 
 
 class Page(Message):
-    entries: list[bytes]
+    entries: list[bytes | Volume]  #: A volume may begin before the entry that was asked for.
     length: int  #: Of the whole ledger.
 
 
