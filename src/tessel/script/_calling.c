@@ -4,13 +4,14 @@
  */
 #include <Python.h>
 
+/* A thread may start straight in a task. It is then its own caller. */
 static PyObject *calling_frame(PyObject *module, PyObject *unused) {
     PyFrameObject *running = PyEval_GetFrame();
-    PyFrameObject *caller = running ? PyFrame_GetBack(running) : NULL;
-    if (caller == NULL && !PyErr_Occurred()) {
-        PyErr_SetString(PyExc_ValueError, "call stack is not deep enough");
+    if (running == NULL) {
+        return PyErr_Format(PyExc_ValueError, "no Python code is running");
     }
-    return (PyObject *)caller;
+    PyFrameObject *caller = PyFrame_GetBack(running);
+    return caller || PyErr_Occurred() ? (PyObject *)caller : Py_NewRef(running);
 }
 
 static PyObject *code_of(PyObject *module, PyObject *frame) {

@@ -51,7 +51,8 @@ class Prepared:
         code = getattr(task.function, "__code__", None)
         #: The parameter whose argument is sure to be the result: always, and if it is an array.
         self.returned = self.returned_array = None
-        if code is not None and self.results == 1:
+        # A wrapper's parameters are not those of its signature.
+        if code is not None and self.results == 1 and not hasattr(task.function, "__wrapped__"):
             self.returned = sources.returned_parameter(code, in_place=False)
             self.returned_array = sources.returned_parameter(code, in_place=True)
         self.forms: dict[object, Form] = {}

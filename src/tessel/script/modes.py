@@ -3,6 +3,7 @@
 import ast
 import builtins
 import enum
+import functools
 import inspect
 import itertools
 import sys
@@ -103,8 +104,10 @@ class Shape:
         """Undo `spread`."""
         for key, length in self.tuples.items():
             parts = [given.pop(f"{key}[{index}]") for index in range(length)]
-            if given[key] is not None:
-                given[key] = parts if type(given[key]) is list else tuple(parts)
+            if isinstance(whole := given[key], tuple):
+                given[key] = tuple.__new__(whole.__class__, parts)
+            elif whole is not None:
+                given[key] = parts if isinstance(whole, list) else tuple(parts)
         args = tuple(value for key, value in given.items() if type(key) is int)
         return args, {key: value for key, value in given.items() if type(key) is str}
 
@@ -187,7 +190,13 @@ def _declarations(leaves: list[Declaration]) -> list[Declaration]:
     return [leaf for leaf in by_part.values() if leaf.mode is not Mode.READ]
 
 
-def _leaves(annotation: Any, scope: dict[str, Any], depth: int) -> Iterator[Declaration]:
+def _leaves(
+    annotation: Any, scope: dict[str, Any], depth: int, around: tuple[object, ...] = ()
+) -> Iterator[Declaration]:
+    """`around` has the annotations that this one is part of, since an alias may name itself."""
+    if any(annotation is outer for outer in around):
+        return
+    inner = functools.partial(_leaves, scope=scope, around=(*around, annotation))
     if isinstance(annotation, typing.ForwardRef):
         annotation = annotation.__forward_arg__
     if isinstance(annotation, str):
@@ -202,18 +211,18 @@ def _leaves(annotation: Any, scope: dict[str, Any], depth: int) -> Iterator[Decl
     if isinstance(annotation, Mode):
         yield Declaration(annotation, depth)
     elif type(annotation).__name__ == "TypeAliasType":
-        yield from _leaves(annotation.__value__, scope, depth)
+        yield from inner(annotation.__value__, depth=depth)
     elif origin is Annotated:
         yield from (Declaration(item, depth) for item in arguments if isinstance(item, Mode))
-        yield from _leaves(arguments[0], scope, depth)
-    elif origin is not None and (head := list(_leaves(origin, scope, depth))):
+        yield from inner(arguments[0], depth=depth)
+    elif origin is not None and (head := list(inner(origin, depth=depth))):
         yield from head
     elif any(origin is fixed for fixed in _TUPLES) and ... not in arguments:
-        yield from _tuple_leaves([list(_leaves(item, scope, 0)) for item in arguments], depth)
+        yield from _tuple_leaves([list(inner(item, depth=0)) for item in arguments], depth)
     elif origin is not None and origin is not typing.Literal:
         inside = depth + (not any(origin is union for union in _UNIONS))
         for item in arguments:
-            yield from _leaves(item, scope, inside)
+            yield from inner(item, depth=inside)
 
 
 def _tuple_leaves(parts: list[list[Declaration]], depth: int) -> Iterator[Declaration]:

@@ -10,6 +10,7 @@ When arguments turn out to share memory or inner objects, the call is planned ag
 in one new cell, so that the task sees them alias as they do in the script.
 """
 
+import operator
 import types
 from collections.abc import Callable
 from typing import Any
@@ -177,9 +178,11 @@ class Plan:
         "_claimed",
         "_objects",
         "_readers",
+        "_records",
         "_regions",
         "_replaced",
         "_together",
+        "has_records",
         "items",
         "outputs",
         "writes",
@@ -193,10 +196,12 @@ class Plan:
         #: For each write: a future or cell that continues, a cell's logs, or a new cell's members.
         self.outputs: list[Future | Cell | tuple[Cell, list[object] | None]] = []
         self.items: list[object] = []  #: For each write, the argument.
+        self.has_records = False  #: No trap can guard a record, so the call must wait.
         self._objects = objects
         self._claimed: set[int] = set()  # Ids of the cells and objects that the task gets.
         self._replaced: set[int] = set()  # Ids of those that it gets a stand-in for.
         self._regions: list[Region] = []
+        self._records: list[object] = []  # Marks that belong in the next new group.
 
     def finish(self) -> bool:
         """Return whether the call's reads must go through `check_read`."""
@@ -207,6 +212,11 @@ class Plan:
 
     def write(self, item: Any, mode: Mode) -> object:
         """Plan to write one object, and return what to pass in its place."""
+        if issubclass(type(item), np.void):  # It is made again, from a view that is written.
+            self.has_records = True
+            self._records.append(record := Apply(operator.getitem, view := item[...], ()))
+            self.write(view, Mode.READ_WRITE)
+            return record
         if self._together is not None:
             self._together.append(item)
             return item
@@ -248,8 +258,12 @@ class Plan:
                 region.cell, region.index = cell, index
                 cell.regions.append(region)
         self._occupy(cell.regions)
-        self.writes.append(group)
+        self.writes.append(group + self._records)
+        self._records = []
         self.outputs.append((cell, group))
+
+    def note_copy(self, container: object) -> None:
+        self._replaced.add(id(container))
 
     def check_read(self, item: object) -> None:
         """Raise if the task could reach through `item` something that it writes by another name."""
@@ -347,22 +361,31 @@ class Plan:
 
 
 def for_each_written(
-    item: Any, mode: Mode, depth: int, write: Callable[[Any, Mode], object]
+    item: Any,
+    mode: Mode,
+    depth: int,
+    write: Callable[[Any, Mode], object],
+    note_copy: Callable[[object], None] = lambda container: None,
 ) -> object:
     """Call `write` on the mutable objects that a written argument consists of.
 
-    Return the argument, with what `write` returned in their place.
+    Return the argument, or a copy with what `write` returned in their place.
     """
     item = unwrap(item)
     cls = type(item)
     if cls is Future or cls in native.real_types:
         return write(item, mode)
-    if depth and (cls is list or cls is tuple):
-        return cls([for_each_written(part, mode, depth - 1, write) for part in item])
-    if depth and cls is dict:
-        return {key: for_each_written(part, mode, depth - 1, write) for key, part in item.items()}
+    if depth and cls in (list, tuple, dict):
+        olds = item.values() if cls is dict else item
+        news = [for_each_written(part, mode, depth - 1, write, note_copy) for part in olds]
+        if all(map(operator.is_, olds, news)):
+            return item
+        if cls is not tuple:
+            note_copy(item)
+        return dict(zip(item, news, strict=True)) if cls is dict else cls(news)
     if issubclass(cls, tuple | frozenset):
         for part in item:
             for_each_written(part, Mode.READ_WRITE, 0, write)
         return item
-    return item if is_fixed(item) else write(item, mode)
+    is_view = issubclass(cls, np.void) and item.base is not None
+    return item if is_fixed(item) and not is_view else write(item, mode)

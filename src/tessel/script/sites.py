@@ -11,8 +11,10 @@ import sys
 from collections.abc import Sequence
 from types import CodeType, FrameType
 
-from tessel.script import sources
+from tessel.script import native, sources
 from tessel.script._calling import place_of
+from tessel.script.by_class import ByClass
+from tessel.script.containers import is_users_class
 from tessel.script.link import Link
 
 _LOOPS = (ast.For, ast.AsyncFor, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
@@ -31,6 +33,11 @@ class Around(enum.Enum):
 
 
 _TRY, _NOTHING = Around.TRY, Around.NOTHING
+
+
+@ByClass
+def _has_finalizer(cls: type) -> bool:
+    return any("__del__" in vars(base) and is_users_class(base) for base in cls.__mro__)
 
 
 class Site:
@@ -60,6 +67,16 @@ class Site:
         self._waits += 1
         if self._waits == _WAITS_WORTH_ADVICE:
             self.advise(text)
+
+    def has_finalizers(self, written: list[object]) -> bool:
+        """Say whether the call must wait, lest a `__del__` find its object out of date."""
+        for cls in filter(_has_finalizer.__getitem__, map(native.real_type, written)):
+            self.advise_if_repeated(
+                f"each call of {self.name} waits, since it writes a {cls.__name__}, which has a"
+                " __del__. To run them in parallel, use a `with` block or a close method instead."
+            )
+            return True
+        return False
 
     def advise_on_sharing(self, instance: object) -> None:
         self.advise_if_repeated(

@@ -9,10 +9,12 @@ from typing import TYPE_CHECKING, Any
 from tessel.script.cell import Cell
 from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
+from tessel.script.files.describe import UnusualPaths
 from tessel.script.future import Future, pending_version, set_version
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
 from tessel.script.output import Output
+from tessel.script.path_containers import take_apart
 from tessel.script.plan import (
     Aliased,
     NeedsCell,
@@ -108,7 +110,7 @@ class Submitter:
                 return form.packed.submit_reading(site.number, args, kwargs), (), False
             if form.is_simple and (done := self._continue(form, site, args, kwargs)):
                 return done
-        except Replan:
+        except (Replan, UnusualPaths):
             pass
         finally:
             reader.continued = None
@@ -167,13 +169,17 @@ class Submitter:
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> tuple[int, Any, bool]:
         aliased: list[object] | None = None  # Once known to be: the read arguments involved.
+        given, slots = form.shape.spread(args, kwargs), dict[int | str, object](form.slots)
         while True:
             try:
                 try:
-                    ticket, plan = self._try_plan(form, site, args, kwargs, aliased)
+                    ticket, plan = self._try_plan(form, site, given, slots, aliased)
                 finally:
                     self._reader.end_call()
                 return ticket, plan.items, self._rename(plan, ticket + form.first_written, site)
+            except UnusualPaths:
+                for key, slot in slots.items():
+                    given[key], slots[key] = take_apart(given[key], slot, self._files.plain)
             except NeedsReplay:
                 self.replays.submit()
             except NeedsRelease as need:
@@ -191,16 +197,16 @@ class Submitter:
         self,
         form: Form,
         site: Site,
-        args: tuple[Any, ...],
-        kwargs: dict[str, Any],
+        given: dict[Any, Any],
+        slots: dict[int | str, object],
         aliased: list[object] | None,
     ) -> tuple[int, Plan]:
-        given = form.shape.spread(args, kwargs)
+        """`slots` has what the task gets in place of each argument with paths."""
         files = self._files.describe(form.paths, given, given) if form.paths else NO_FILES
-        given.update(form.slots)
+        given = given | slots
         plan = Plan(self._objects, aliased)
         for key, _, mode, depth in form.shape.objects:
-            given[key] = for_each_written(given[key], mode, depth, plan.write)
+            given[key] = for_each_written(given[key], mode, depth, plan.write, plan.note_copy)
         if plan.finish():
             self._reader.plan = plan
         args, kwargs = form.shape.gather(given)
@@ -224,7 +230,7 @@ class Submitter:
 
     def _rename(self, plan: Plan, first: int, site: Site) -> bool:
         """Give what a call writes its new versions. Return whether the call must wait."""
-        drop, must_wait = self._link.drop, site.has_escapes
+        drop, must_wait = self._link.drop, site.has_escapes or plan.has_records
         due: list[Cell] = []
         for version, output in enumerate(plan.outputs, first):
             if type(output) is Future:
@@ -238,7 +244,8 @@ class Submitter:
                 cell, members = output
                 if members is not None:
                     cell.version = version
-                    must_wait = has_escapes(site, members, self._objects.blocks) or must_wait
+                    must_wait |= has_escapes(site, members, self._objects.blocks)
+                    must_wait |= site.has_finalizers(members)
                     self._objects.add(cell, members)
                 elif self.replays.add(cell, version, site):
                     due.append(cell)

@@ -16,22 +16,26 @@ import marshal
 import operator
 import random
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePath
 from typing import Any
+
+from xxhash import xxh3_64_intdigest as hash64
 
 from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
-from tessel.values.nodes import ATOMS, MARSHAL_VERSION
+from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
 
 __tessel__ = None  # A cached function may return futures through this module.
 Cache: Any = functools._lru_cache_wrapper
+Entry = tuple[tuple[Any, ...], tuple[Any, ...], Any]  #: Arguments, keywords and the result.
 PLACE = "entries"
-#: Any more would slow each call. A cache that large is a table of a pure function's results.
-_MAX_ENTRIES = 256
-_MAX_FILLS_TOLD = 32  #: Of one cache.
+#: Each task starts with this many. Any further atoms are *spare*: looked up only on a miss.
+_FIRST_ENTRIES = 256
+_MAX_FILLS_TOLD = 32  #: Of one cache, unless its function has one of these words.
+_PRINTING = frozenset({"print", "write", "debug", "info", "warning", "error"})
 _INNER = "__tessel_inner__"
 _CONSTANTS = (PurePath, enum.Enum, datetime.date, datetime.timedelta, range, type)
 
@@ -72,13 +76,12 @@ class _Watched:
         code = getattr(self._function, "__code__", None)
         can_watch = code is not None and code.co_name not in summarize(code).words
         is_task = hasattr(self._function, "__tessel_function__")
-        self._usual = self._fill if can_watch and not is_task else self._function
+        self._is_watched = can_watch and not is_task
+        self._usual = self._fill if self._is_watched else self._function
+        self._may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
         if inner is not None:
-            self._aim(self._usual)
+            _aim(inner, self._usual)
         cache.cache_clear = self._clear
-
-    def _aim(self, function: Callable[..., Any]) -> None:
-        self._inner.__setstate__((function, (), {}, None))
 
     def _clear(self) -> None:
         Cache.cache_clear(self.cache)
@@ -86,7 +89,7 @@ class _Watched:
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
         key, arguments = catalog.keys.get(id(self.cache)), (args, tuple(kwargs.items()))
-        is_large = self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
+        is_large = not self._may_print and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
         if key is None or is_large or not _is_constant(arguments):
             return self._function(*args, **kwargs)
         digests = None
@@ -117,7 +120,11 @@ class _Original(_Watched):
     def __init__(self, cache: Any) -> None:
         super().__init__(cache, vars(cache).get(_INNER))
         self._misses = 0
-        self._sent: list[Any] = []
+        self._keys: list[Any] = []  # Those that the place was made from, and their results.
+        self._results: list[Any] = []
+        self._first: list[Entry] = []
+        self._others: list[Entry] = []
+        self._spare: list[bytes] = []  # Each entry, marshalled.
 
     def _clear(self) -> None:
         super()._clear()
@@ -128,33 +135,72 @@ class _Original(_Watched):
         misses = self.cache.cache_info().misses
         if misses == self._misses:
             return
-        self._misses, (keys, results) = misses, _parts(self.cache)
-        pairs = [(key, results[key]) for key in itertools.islice(keys, _MAX_ENTRIES)]
-        flat = list(itertools.chain.from_iterable(pairs))
-        if len(flat) == len(self._sent) and all(map(operator.is_, flat, self._sent)):
+        self._misses, (stored, by_key) = misses, _parts(self.cache)
+        # A recursion's cache may be a huge table, and has nowhere to look for a spare entry.
+        keys = list(itertools.islice(stored, None if self._is_watched else _FIRST_ENTRIES))
+        results = list(map(by_key.__getitem__, keys))
+        known = len(self._keys)
+        if not (_starts_with(keys, self._keys) and _starts_with(results, self._results)):
+            known, self._first, self._others, self._spare = 0, [], [], []
+        elif known == len(keys):
             return
-        self._sent, typed = flat, self.cache.cache_parameters()["typed"]
-        entries = [(*_arguments(key, typed), result) for key, result in pairs]
-        simple = [entry for entry in entries if _is_atomic(entry)]
-        others = [e for e in entries if not _is_atomic(e) and _is_constant(e[:2])]
+        self._keys, self._results, typed = keys, results, self.cache.cache_parameters()["typed"]
+        for at in range(known, len(keys)):
+            entry = (*_arguments(keys[at], typed), results[at])
+            if not _is_atomic(entry):
+                self._others += [entry] if _is_constant(entry[:2]) else []
+            elif at < _FIRST_ENTRIES:
+                self._first.append(entry)
+            else:
+                self._spare.append(marshal.dumps(entry, MARSHAL_VERSION))
         self.table.clear()
         if keys:
-            self.table[PLACE] = [marshal.dumps(simple, MARSHAL_VERSION), *others]
+            self.table[PLACE] = [marshal.dumps(self._first, MARSHAL_VERSION), *self._others]
+        if self._spare:  # As an array, it is soon neither hashed nor copied at each call.
+            from numpy import frombuffer
+
+            data = marshalled_list(self._spare)
+            self.table[PLACE].append([hash64(data), frombuffer(data, "B")])
+
+
+class _Missing(Exception):
+    pass
 
 
 class _Copy(_Watched):
     """A cache in a worker."""
 
+    _spare: Any = None  # The checksum and bytes of the running task's spare entries.
+    _opened: tuple[int, Any] = 0, None  # The last such checksum that was needed, and its cache.
+
     def load(self, entries: Any) -> None:
         Cache.cache_clear(self.cache)
+        self._spare = None
         if type(entries) is not list:  # There are none, or they cannot travel.
             return
+        first, *others = entries
+        if others and type(others[-1]) is list:
+            self._spare = others.pop()
         try:
-            for args, keywords, result in (*marshal.loads(entries[0]), *entries[1:]):
-                self._aim(functools.partial(_give, result))
-                self.cache(*args, **dict(keywords))
+            _replay((*marshal.loads(first), *others), self.cache, self._inner)
         finally:
-            self._aim(self._usual)
+            _aim(self._inner, self._usual)
+
+    def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
+        if self._spare is not None:
+            with contextlib.suppress(_Missing):
+                return self._spare_cache()(*args, **kwargs)
+        return super()._fill(*args, **kwargs)
+
+    def _spare_cache(self) -> Any:
+        checksum, data = self._spare
+        if checksum != self._opened[0]:
+            inner = functools.partial(_miss)
+            cache = functools.lru_cache(None, self.cache.cache_parameters()["typed"])(inner)
+            _replay(marshal.loads(data), cache, inner)
+            _aim(inner, _miss)
+            self._opened = checksum, cache
+        return self._opened[1]
 
 
 _known: dict[int, Any] = {}  # By the cache's id.
@@ -218,6 +264,24 @@ def _arguments(key: Any, typed: bool) -> tuple[tuple[Any, ...], tuple[Any, ...]]
     named = (len(key) - count * (1 + typed) - 1) // (2 + typed) if marks else 0
     pairs = key[count + 1 : count + 1 + 2 * named]
     return key[:count], tuple(zip(pairs[::2], pairs[1::2], strict=True))
+
+
+def _starts_with(items: list[Any], start: list[Any]) -> bool:
+    return len(items) >= len(start) and all(map(operator.is_, items, start))
+
+
+def _aim(inner: Any, function: Callable[..., Any]) -> None:
+    inner.__setstate__((function, (), {}, None))
+
+
+def _replay(entries: Iterable[Entry], cache: Any, inner: Any) -> None:
+    for args, keywords, result in entries:
+        _aim(inner, functools.partial(_give, result))
+        cache(*args, **dict(keywords))
+
+
+def _miss(*_: Any, **__: Any) -> None:
+    raise _Missing
 
 
 def _give(result: Any, /, *_: Any, **__: Any) -> Any:

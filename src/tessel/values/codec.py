@@ -224,8 +224,7 @@ def decode_atoms(groups: list[Any]) -> list[Any] | None:
     """Return the atom of each group, all at once, or None unless each is one atom in `bytes`."""
     if set(map(type, groups)) != {bytes} or set(map(_form, groups)) != set(ATOM_FORM):
         return None
-    as_list = b"[" + len(groups).to_bytes(4, "little") + b"".join(map(_after_form, groups))
-    return marshal.loads(as_list)  # type: ignore[no-any-return]
+    return marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))  # type: ignore[no-any-return]
 
 
 def is_shared(data: Buffer) -> bool:

@@ -214,6 +214,8 @@ class Encoder(Walker):
         reduction = reducers.reduce(value)
         if isinstance(reduction, str):
             return self._named(value, reduction)
+        if len(reduction) == 2 and is_user_class(type(value)) and reducers.own_dict(value):
+            reduction += vars(value), None, None, reducers.set_state
         if any(part is not None for part in reduction[2:]):
             # A new key each time: how equal constants are shared must not show in the bytes.
             return self._object(reduction, id(reduction), reduction)

@@ -35,3 +35,8 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
     IMPORTED,  # module, qualified name
     DEFINED,  # key in the catalog
 ) = range(18)
+
+
+def marshalled_list(items: list[bytes]) -> bytes:
+    """Return the bytes of a list, from those of its items."""
+    return b"[" + len(items).to_bytes(4, "little") + b"".join(items)

@@ -7,6 +7,7 @@ watched by wrapping the functions that change it.
 import decimal
 import functools
 import logging
+import operator
 import os
 import sys
 import time
@@ -39,9 +40,9 @@ class Meaning(NamedTuple):
 
     directory: str  #: From where the script started.
     variables: dict[str, str | None]  #: Changes since the script started.
-    float_errors: Any
+    float_errors: Any  #: With `call` and `bufsize`, if they matter and are unusual.
     print_options: Any
-    precision: tuple[int, str]
+    precision: tuple[Any, ...]  #: The `_DECIMAL_FIELDS`, or the first two if the rest are usual.
     seeded: tuple[str, ...]
     fatal_warnings: bool
     library_patches: list[patches.Patch]
@@ -68,6 +69,9 @@ class State(NamedTuple):
 
 #: Returns an object that is replaced whenever NumPy's handling of float errors is.
 float_error_state = _extobj_contextvar.get
+_USUAL_BUFFER_SIZE = 8192
+_DECIMAL_FIELDS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+_USUAL_DECIMAL_REST = -999999, 999999, 1, 0
 _changes = 0
 _state = State(b"", 0, [])
 _state_holds: Callable[[], bool] = lambda: False  # noqa: E731
@@ -83,8 +87,8 @@ def make_guard() -> Guard:
     guard.expect_equal(directory, directory())
     guard.expect_attribute(generators, "seeded", generators.seeded)
     guard.expect_attribute(warnings, "filters", list(warnings.filters))
-    guard.expect_attribute(context, "prec", context.prec)
-    guard.expect_attribute(context, "rounding", context.rounding)
+    for name in _DECIMAL_FIELDS:
+        guard.expect_attribute(context, name, getattr(context, name))
     settings.keep(guard)
     return guard
 
@@ -123,10 +127,12 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
         else:
             os.environ[name] = value
     time.tzset()
+    np.setbufsize(meaning.float_errors.pop("bufsize", _USUAL_BUFFER_SIZE))
+    np.seterrcall(meaning.float_errors.pop("call", None))
     np.seterr(**meaning.float_errors)
     format_options.set(meaning.print_options)
-    context = decimal.getcontext()
-    context.prec, context.rounding = meaning.precision
+    for name, value in zip(_DECIMAL_FIELDS, meaning.precision + _USUAL_DECIMAL_REST, strict=False):
+        setattr(decimal.getcontext(), name, value)
     sys.argv[:] = manner.arguments
     libraries_own = [entry for entry in warnings.filters if not _is_everywhere(entry[2])]
     warnings.resetwarnings()
@@ -153,15 +159,15 @@ def limit_numba_threads(cores: int) -> None:
 
 
 def _capture() -> State:
-    context = decimal.getcontext()
+    precision = operator.attrgetter(*_DECIMAL_FIELDS)(decimal.getcontext())
     # Filters for a library's warnings come back when a worker imports that library.
     filters = [f for f in warnings.filters if _is_everywhere(f[2])]
     meaning = Meaning(
         os.path.relpath(os.fsdecode(directory()) or origin.directory, origin.directory),
         _differences(origin.environment, dict(os.environ)),
-        np.geterr(),
+        _float_errors(),
         format_options.get(),
-        (context.prec, context.rounding),
+        precision[:2] if precision[2:] == _USUAL_DECIMAL_REST else precision,
         generators.seeded,
         any(action == "error" for action, *_ in filters),
         patches.find(),
@@ -176,6 +182,15 @@ def _capture() -> State:
     except CannotTravel as error:
         raise error.within("the state of the process: ") from None
     return State(b"".join(encoding.pieces()), codec.fingerprint(meaning), encoding.encoder.found)
+
+
+def _float_errors() -> dict[str, Any]:
+    found: dict[str, Any] = dict(np.geterr())
+    if {"call", "log"}.intersection(found.values()) and patches.can_travel(np.geterrcall()):
+        found["call"] = np.geterrcall()
+    if np.getbufsize() != _USUAL_BUFFER_SIZE:  # It sets the order of some sums.
+        found["bufsize"] = np.getbufsize()
+    return found
 
 
 def _is_everywhere(category: Any) -> bool:

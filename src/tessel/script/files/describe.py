@@ -9,12 +9,14 @@ on what an earlier run of the job left on disk, or a resumed call would look new
 
 import os
 import sys
+from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
 from os import lstat
 from pathlib import Path, PosixPath, PurePath
 from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
 
+from tessel.script.containers import is_users_class
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
@@ -26,6 +28,7 @@ from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Entry, Table
 from tessel.values._marshal import dumps
+from tessel.values.nodes import ATOMS
 from tessel.values.tree import (
     BYTES,
     DATED,
@@ -49,6 +52,19 @@ _MERGING = 32
 _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 # A link to anything larger, or to a folder, is taken to lead into an archive, and is read in place.
 _MAX_LINKED_BYTES = 256 * 2**20
+
+
+class UnusualPaths(BaseException):
+    """A description cannot spell an argument as it is; see `tessel.script.path_containers`."""
+
+
+def _is_plain_key(key: Any) -> bool:
+    return type(key) in ATOMS or (type(key) in (tuple, frozenset) and all(map(_is_plain_key, key)))
+
+
+def _is_unusual(cls: type) -> bool:
+    containers = tuple, list, dict, set, frozenset, deque, sys.modules["numpy"].ndarray
+    return issubclass(cls, containers) or (issubclass(cls, Path) and is_users_class(cls))
 
 
 def _is_modest_file(path: str) -> bool:
@@ -84,6 +100,7 @@ class Describer:
         self._directory = ""
         self._linked: list[str] = []
         self.writes: list[tuple[Name, int]] = []
+        self.drawn: dict[int, tuple[object, list[object]]] = {}  #: By id: an iterator, its items.
 
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         self._inputs, self.writes, self._linked, self._directory = [], [], [], ""
@@ -122,6 +139,17 @@ class Describer:
                     with unwatched:
                         entry.guarded = self._disk.guard(path)
 
+    def items_of(self, iterator: Iterator[object]) -> list[object]:
+        """Return the same items for as long as one call is described, which may be many times."""
+        if id(iterator) not in self.drawn:
+            # A generator may call tasks, and those are described in the meantime.
+            state = self._inputs, self.writes, self._linked, self._directory, self.drawn
+            self.drawn = {}
+            items = list(iterator)
+            self._inputs, self.writes, self._linked, self._directory, self.drawn = state
+            self.drawn[id(iterator)] = iterator, items
+        return self.drawn[id(iterator)][1]
+
     def _linked_files(self) -> list[object]:
         """Describe the files that links in the call's folders lead to, as more ReadFiles."""
         names = [(goal, self.name(goal)) for goal in dict.fromkeys(self._linked)]
@@ -159,18 +187,21 @@ class Describer:
             return [kind.__name__, *[self._argument(mode, item) for item in value]]
         if kind in (set, frozenset):
             return [kind.__name__, *[self._argument(mode, item) for item in sorted(value, key=str)]]
-        if kind is dict:
+        if kind is dict and all(map(_is_plain_key, value)):
             return ["dict", *[(key, self._argument(mode, item)) for key, item in value.items()]]
         if (resolved := self._resolve(value)) is not value or type(resolved) is not kind:
             return self._argument(mode, resolved)
+        if _is_unusual(kind):
+            raise UnusualPaths
         for base, form in (str, STR), (bytes, BYTES), (Path, PATH), (PurePath, PURE_PATH):
             if isinstance(value, base):
                 return self._path(mode, form, str(os.fsdecode(value)), None)
         if isinstance(value, os.PathLike):
             return self._path(mode, PATH, os.fsdecode(value), None)
-        if isinstance(value, Iterator | KeysView | ValuesView):
-            container = "iter" if isinstance(value, Iterator) else "list"
-            return [container, *[self._argument(mode, item) for item in list(value)]]
+        if isinstance(value, Iterator):
+            return ["iter", *[self._argument(mode, item) for item in self.items_of(value)]]
+        if isinstance(value, KeysView | ValuesView):
+            return self._argument(mode, list(value))
         raise TypeError(f"a file or directory parameter takes a str or Path, not {kind.__name__}")
 
     def _path(self, mode: int, form: int, spelling: str, name: Name | None) -> object:

@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -47,7 +47,7 @@ class Files:
         `resolve` gives the value of a future, and `fail` raises a failed task's exception.
         """
         self.active = False  #: Whether any path has ever been pending.
-        self._link = link
+        self._link, self._resolve = link, resolve
         self._lock = threading.RLock()
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
@@ -84,6 +84,7 @@ class Files:
     def commit(self, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""
         with self._lock:
+            self._describer.drawn.clear()
             if self._describer.writes:
                 self.active = True
                 self._describer.commit(ticket, end)
@@ -91,6 +92,11 @@ class Files:
                     self._publish_oldest()
             while self._unneeded:
                 self._link.drop(self._unneeded.pop())
+
+    def plain(self, value: object) -> object:
+        """Return the value of a future, or the items of an iterator, in an argument with paths."""
+        value = self._resolve(value)
+        return self._describer.items_of(value) if isinstance(value, Iterator) else value
 
     def scratch(self, name: str = "data") -> Path:
         self.active = True
