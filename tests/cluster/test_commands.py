@@ -14,7 +14,7 @@ import pytest
 from tessel.cli.choosing import matching
 from tessel.cli.survey import JobState, NodeState
 from tessel.cli.tables import show_nodes
-from tessel.launch.processes import log_tail
+from tessel.launch import logs
 from tessel.wire import heads as wire
 from tessel.wire.cluster import LOOPBACK, Cluster
 from tests.cluster.heads import is_alive, kill, members, refusal, until, with_client
@@ -204,7 +204,27 @@ def test_a_log_is_read_from_its_end(tmp_path, log, text):
     (tmp_path / "logs" / "node0.log").write_text(log)
     for count in 1, 3, 9:
         expected = [line for line in log.splitlines() if text in line][-count:]
-        assert log_tail(Cluster(tmp_path), "node0", count, text) == expected
+        assert logs.tail(Cluster(tmp_path), "node0", count, text) == expected
+
+
+def test_a_long_log_is_rotated_under_a_member_and_its_children(tmp_path):
+    member = """if True:
+        import os, sys, time
+        from pathlib import Path
+        from tessel.launch import logs
+
+        logs.MAX_BYTES, logs._CHECK_SECONDS, log = 100, 0.01, Path(sys.argv[1])
+        logs.redirect_output(log)
+        for letter in b"a", b"b":
+            os.write(1, letter * 200 + b"\\n")
+            while log.stat().st_size:
+                time.sleep(0.01)
+        os.system("echo child >&2")
+    """
+    cluster = Cluster(tmp_path)
+    with Command([sys.executable, "-c", member, cluster.log_file("node0")]) as command:
+        assert command.wait() == 0
+    assert logs.tail(cluster, "node0", 9) == ["b" * 200, "child"]
 
 
 def test_a_large_cluster_lists_only_the_nodes_in_trouble(capsys):

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tessel.launch import processes, templates
+from tessel.launch import logs, processes, templates
 from tessel.launch.network import own_address
 from tessel.launch.resources import share, usable_cores, usable_memory
 from tessel.launch.supervisor import fork, run_step, supervise
@@ -43,7 +43,7 @@ def serve(
     data_dir = (data_dir or cluster.data_dir(plan.name)).absolute()
     processes.claim(cluster, plan.name, "head" if isinstance(plan, HeadPlan) else "node", data_dir)
     if to_log_file:
-        _redirect_output(cluster.log_file(plan.name))
+        logs.redirect_output(cluster.log_file(plan.name))
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     # A member of a large cluster has more connections than the usual soft limit of 1,024.
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -82,13 +82,6 @@ def _other_hosts(settings: Settings) -> list[str]:
     if settings.launcher == "slurm":
         return list(dict.fromkeys(plan.machine for plan in settings.members.values()))
     return [head.host for head in settings.heads]
-
-
-def _redirect_output(log_file: Path) -> None:
-    log_file.parent.mkdir(mode=0o700, exist_ok=True)
-    with log_file.open("ab") as file:
-        os.dup2(file.fileno(), 1)
-        os.dup2(file.fileno(), 2)
 
 
 def _serve_planned(cluster: Cluster, name: str, *, expects_job: bool = False) -> None:

@@ -3,7 +3,7 @@
 import subprocess
 import sys
 
-from tessel.launch import processes
+from tessel.launch import logs, processes
 from tessel.launch.etcd import find_etcd
 from tessel.launch.hosts import Machine
 from tessel.launch.network import lasting_ports
@@ -62,4 +62,4 @@ class Launcher:
 
     def logs(self, names: list[str], lines: int, containing: str = "") -> dict[str, list[str]]:
         """Return the end of each member's log."""
-        return {name: processes.log_tail(self.cluster, name, lines, containing) for name in names}
+        return {name: logs.tail(self.cluster, name, lines, containing) for name in names}

@@ -5,7 +5,6 @@ however the process ends, so neither a stale file nor a reused process id can pa
 """
 
 import contextlib
-import mmap
 import os
 import signal
 import socket
@@ -79,21 +78,6 @@ def members_command(cluster: Cluster, action: str, *words: str) -> list[str]:
 def forget(cluster: Cluster, name: str) -> None:
     """Drop the trace of a member that has left for good."""
     _run_file(cluster, name).unlink(missing_ok=True)
-
-
-def log_tail(cluster: Cluster, name: str, lines: int, containing: str = "") -> list[str]:
-    """Return the last lines of a member's log. It is read from its end, since it may be long."""
-    path, wanted = cluster.log_file(name), os.fsencode(containing)
-    if not path.exists() or not path.stat().st_size:
-        return []
-    found: list[str] = []
-    with path.open("rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as log:
-        end = len(log) - (log[-1:] == b"\n")
-        while end >= 0 and len(found) < lines and (hit := log.rfind(wanted, 0, end)) >= 0:
-            start, stop = log.rfind(b"\n", 0, hit) + 1, log.find(b"\n", hit)
-            found.append(log[start : stop if stop >= 0 else None].decode(errors="replace").rstrip())
-            end = start - 1
-    return found[::-1]
 
 
 def stop(cluster: Cluster) -> None:

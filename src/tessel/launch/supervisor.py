@@ -9,8 +9,9 @@ import traceback
 from collections import Counter
 from collections.abc import Callable
 
+from tessel.launch import logs
 from tessel.launch.lifetime import die_with
-from tessel.launch.processes import is_running, log_tail
+from tessel.launch.processes import is_running
 from tessel.wire.cluster import Cluster
 
 STARTED = "members started"  #: What each task of a Slurm step prints.
@@ -83,7 +84,7 @@ def _fork_member(run: Callable[[str], None], name: str) -> int:
 def _worth_restarting(cluster: Cluster, name: str, failures: Counter[str]) -> bool:
     if failures[name] < _MOST_FAILURES:
         return True
-    last_words = log_tail(cluster, name, 1)
+    last_words = logs.tail(cluster, name, 1)
     print(
         f"tessel: {name} keeps failing, so the job cannot go on: {''.join(last_words)}"
         f" (see {cluster.log_file(name)})",
