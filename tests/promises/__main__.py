@@ -23,6 +23,12 @@ from tests.runtime.test_bundles import EAGER_MASTER
 from tests.support.commands import TIMEOUT_SECONDS
 from tests.support.scripts import write_files
 
+EAGER_FOLDS = """
+        from tessel.wire import volumes
+
+        volumes.VOLUME_BYTES = 2000
+"""
+
 
 def parse():
     parser = argparse.ArgumentParser(
@@ -40,7 +46,7 @@ def parse():
     add("--users", type=int, default=3, help="jobs at a time")
     add("--calls", type=int, default=1500, help="task calls in a job")
     add("--rings", action="store_true", help="jobs that are mostly short, coupled tasks")
-    add("--bundled", action="store_true", help="send work as to a large cluster")
+    add("--large", action="store_true", help="bundle work and fold ledgers, as in a large job")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
     add("--slots", type=int, default=2, help="of each node")
@@ -61,8 +67,8 @@ def run_load(given, history, cluster, testbed=None):
     load = Load(cluster.absolute(), work, history, given.seed, given.calls, **machine)
     if given.rings:
         load.fixed = {"rings": 30, "window": WINDOWS[-1]}
-    if given.bundled:
-        write_files(given.folder, {"site/sitecustomize.py": EAGER_MASTER})
+    if given.large:
+        write_files(given.folder, {"site/sitecustomize.py": EAGER_MASTER + EAGER_FOLDS})
         load.env = {"PYTHONPATH": str(given.folder / "site")}
     names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
     faults = draw_faults(names, given.faults, given.seed)
