@@ -6,7 +6,9 @@ entries that a `defaultdict` makes, and a library's own rearranging of equal con
 """
 
 import collections
+import contextlib
 import functools
+import inspect
 from collections.abc import Container, Iterable
 from types import FunctionType, ModuleType
 from typing import Any
@@ -51,7 +53,9 @@ class _Comparison:
         if cls is set or cls is frozenset:
             return None if self._items(in_order(old), in_order(new)) is None else ""
         if isinstance(old, np.ndarray) and not old.dtype.hasobject:
-            return self._attributes(old, new) if _same_items(old, new) else ""
+            if not _same_items(old, new):
+                return ""
+            return self._attributes(old, new) or self._newly_set(old, new)
         if cls is FunctionType:
             return self._closures(old, new)
         if isinstance(old, type | ModuleType):
@@ -59,6 +63,7 @@ class _Comparison:
         if isinstance(old, collections.defaultdict):
             return self._entries(dict(old), self._without_defaults(old, new))
         found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
+        found = self._newly_set(old, new) if found is None else found
         return None if found is None or _library_finds_equal(old, new) else found
 
     def _first(self, pairs: Iterable[tuple[str, Any, Any]]) -> str | None:
@@ -102,6 +107,17 @@ class _Comparison:
     def _attributes(self, old: Any, new: Any) -> str | None:
         return self._named(type(old), reducers.attributes(old), reducers.attributes(new))
 
+    def _newly_set(self, old: Any, new: Any) -> str | None:
+        """What looks like a cache may have been set through a property, as `_attrs` is."""
+        before, pairs = reducers.attributes(old), []
+        for name, value in reducers.attributes(new).items():
+            if value is None or before.get(name) is not None or not str(name).startswith("_"):
+                continue
+            if getattr(inspect.getattr_static(type(old), name[1:], None), "fset", None):
+                with contextlib.suppress(Exception):  # Then there was nothing to read before.
+                    pairs.append((f".{name[1:]}", getattr(old, name[1:]), getattr(new, name[1:])))
+        return self._first(pairs)
+
     def _named(self, cls: type, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
         return self._first(
             (f".{name}", old.get(name, _ABSENT), new.get(name, _ABSENT))
@@ -139,6 +155,8 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
         return False
     if cls.__module__ in ("types", "argparse"):  # Bags for the user's own attributes.
         return False
+    if name == "_name":
+        return False
     return name.startswith("_") and (before is None or "cache" in name or name == "_sharedmask")
 
 
@@ -158,10 +176,24 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
         parts = [(matrix.shape, matrix.data, matrix.indices, matrix.indptr) for matrix in pair]
         return difference(*parts) is None
     if home.startswith("pandas") and hasattr(old, "iloc"):
-        labels = [([axis.names for axis in frame.axes], frame.attrs) for frame in (old, new)]
-        same_name = old.ndim == 2 or old.name == new.name
-        return bool(old.equals(new)) and same_name and difference(labels[0], labels[1]) is None
+        same_labels = difference(_pandas_labels(old), _pandas_labels(new)) is None
+        return same_labels and bool(old.equals(new))
     if home.startswith("xarray") and hasattr(old, "identical"):
-        encodings = [getattr(value, "encoding", None) for value in (old, new)]
-        return bool(old.identical(new)) and difference(encodings[0], encodings[1]) is None
+        same_labels = difference(_xarray_labels(old), _xarray_labels(new)) is None
+        return same_labels and bool(old.identical(new))
     return False
+
+
+def _pandas_labels(frame: Any) -> object:
+    """Return what `equals` passes over."""
+    axes = [([*axis.names], str(axis.dtype), getattr(axis, "freqstr", None)) for axis in frame.axes]
+    return axes, frame.attrs, frame.name if frame.ndim == 1 else None
+
+
+def _xarray_labels(value: Any) -> object:
+    """Return what `identical` passes over: types, encodings and the order of variables."""
+    parts = value.variables if hasattr(type(value), "variables") else getattr(value, "coords", {})
+    return [
+        (name, str(getattr(part, "dtype", "")), getattr(part, "encoding", None))
+        for name, part in [(None, value), *parts.items()]
+    ]
