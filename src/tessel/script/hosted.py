@@ -10,6 +10,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.script import engine, runner, startup
+from tessel.values.finalizers import flush_open_files
 from tessel.values.modules import is_user_file
 
 
@@ -69,6 +70,8 @@ def ipython() -> Any:
 
 def finish_at_exit(session: engine.Engine) -> Callable[[], None]:
     """End the job when the interpreter does. Return a function that calls this off."""
+    from tessel.script import teardown
+
     process = os.getpid()
 
     def finish() -> None:
@@ -77,13 +80,13 @@ def finish_at_exit(session: engine.Engine) -> Callable[[], None]:
         is_script = not (hasattr(sys, "ps1") or ipython() or "pytest" in sys.modules)
         shown = getattr(sys, "last_value", None) if is_script else None
         error = session.finish(shown)
+        teardown.arrange()
         if error is not None and error is not shown:
             if isinstance(message := runner.report(error), str):
                 print(message, file=sys.stderr)
             # An exit handler has no other way to set the status.
             atexit.unregister(finish)
-            sys.stdout.flush()
-            sys.stderr.flush()
+            flush_open_files()
             os._exit(1)
 
     atexit.register(finish)

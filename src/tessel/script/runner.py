@@ -85,7 +85,12 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
             atexit._run_exitfuncs()
         except KeyboardInterrupt as interrupt:
             error = interrupt
-    sys.exit(report(engine.get().finish(error)))
+    status = report(engine.get().finish(error))
+
+    from tessel.script import teardown
+
+    teardown.arrange()
+    sys.exit(status)
 
 
 def report(error: BaseException | None) -> int | str | None:

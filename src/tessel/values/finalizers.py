@@ -1,15 +1,27 @@
-"""`__del__` methods in a worker, which must not run for a copy of an object that lives on.
+"""What Python does for objects at their end, where Tessel has to do it or to hold it back.
 
-Copies of arguments and results die between tasks. What dies while the user's code is running is the
-task's own.
+In a worker, `__del__` must not run for a copy of an object that lives on. Copies of arguments and
+results die between tasks. What dies while the user's code is running is the task's own.
 """
 
+import gc
+import io
 import sys
 from collections.abc import Callable
+from contextlib import suppress
 from types import FrameType
 from typing import Any
 
 from tessel.values.modules import is_user_file
+
+_BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+
+
+def flush_open_files() -> None:
+    for item in gc.get_objects():
+        if issubclass(type(item), _BUFFERED):
+            with suppress(OSError, ValueError):
+                item.flush()
 
 
 class Finalizer:
