@@ -7,7 +7,7 @@ import sysconfig
 import numpy as np
 import pytest
 
-from tests.support.scripts import SCRIPT, write_files
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 MODULE = """
 #include <Python.h>
@@ -49,3 +49,22 @@ def test_compiled_array_class_is_imported_after_a_write(cluster, tmp_path):
     )
     outcome = cluster.runner.run(tmp_path)
     assert outcome.stdout == "Wide [2.0, 2.0]\n", str(outcome)
+
+
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="It needs a Fortran compiler.")
+def test_what_fortran_prints_is_shown_in_order(cluster, tmp_path):
+    files = {
+        "model.f90": 'subroutine step() bind(c)\nprint *, "step"\nend subroutine\n',
+        SCRIPT: """
+            import ctypes, os, tessel
+            os.system("gfortran -shared -fPIC model.f90 -o ../model.so")
+            @tessel.task
+            def run(n):
+                print("task", n, flush=True)
+                ctypes.CDLL("../model.so").step()
+            for n in range(3):
+                run(n)
+                ctypes.CDLL("../model.so").step()
+            """,
+    }
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))

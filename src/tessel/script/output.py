@@ -30,6 +30,7 @@ from tessel.script.files import hooks
 from tessel.script.link import Link
 from tessel.script.redirect import Redirect
 from tessel.values._guard import file_length
+from tessel.values.origin import FORTRAN_UNBUFFERED
 
 #: A length of the spool, text for the redirected stream, or an action.
 Item = int | str | Callable[[], object]
@@ -265,6 +266,7 @@ class Output:
         with hooks.unwatched, tempfile.TemporaryFile("ab+", buffering=0) as file:
             self._spool = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDWR | os.O_APPEND)
         self._real = os.dup(1)
+        os.putenv(FORTRAN_UNBUFFERED, "1")
         if self._base and self._base.isatty():
             self._base.isatty = lambda: True  # type: ignore[method-assign]
         threading.Thread(target=self._poll, name="tessel-output", daemon=True).start()

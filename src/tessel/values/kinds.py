@@ -5,6 +5,7 @@ import inspect
 import marshal
 from typing import Any, NamedTuple
 
+from tessel.values import origin
 from tessel.values.codec import dumps
 
 _FORMAT = 1
@@ -24,9 +25,10 @@ class Code(NamedTuple):
     sources: dict[str, list[str]]  #: For tracebacks, as the files were when the script read them.
     files: dict[str, tuple[str, bytes]]  #: Modules to import from a file, by name.
     state: bytes  #: Of the process, unless the call brings its own.
+    variables: dict[str, str] | None = None  #: To set before any import. `dump` fills it in.
 
     def dump(self) -> bytes:
-        return dumps((_FORMAT, *self))
+        return dumps((_FORMAT, *self._replace(variables=origin.added_variables())))
 
 
 def load_code(data: bytes) -> Code:

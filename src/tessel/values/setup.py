@@ -22,12 +22,14 @@ from tessel.wire.work import Setup
 _FORMAT = 2
 #: Variables that describe a machine or an allocation, and so stay as the node has them.
 _NODES_OWN = re.compile(
-    r"(SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
-    r"|PYTHONHOME"
+    r"(?!.*(_ARRAY|_JOBINDEX|_SUBMIT_DIR|_O_WORKDIR))"  # These say what the script is to work on.
+    r"((SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
+    r"|PYTHONHOME)"
 )
 #: Those by which math libraries choose their routines.
 _FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
+_SETTING = re.compile(r"environ(?:\[(?=.*\] =)|\.update\(|\.setdefault\()'?(\w*)")
 
 _script_versions: dict[str, str] = {}
 
@@ -124,17 +126,21 @@ def _installed() -> dict[str, str]:
 
 
 def _libraries() -> Iterator[str]:
-    """Yield the libraries that the script imports, whether or not it has done so yet."""
+    """Yield the libraries that the script imports before it sets any environment variable.
+
+    Later ones may read the variable as they are imported, so they wait for a task that needs them.
+    """
     main = vars(sys.modules["__main__"])
     for value in list(main.values()):
         if type(value) is ModuleType and not is_user_module(value):
             yield value.__name__
     script = Path(main.get("__file__") or sys.argv[0])
     if is_user_file(str(script)):
-        yield from _imports_of(script, script.parent, set())
+        yield from itertools.takewhile(bool, _imports_of(script, script.parent, set()))
 
 
 def _imports_of(file: Path, folder: Path, seen: set[Path]) -> Iterator[str]:
+    """Yield libraries in the order of their imports, and "" where a variable is set."""
     seen.add(file)
     try:
         statements = ast.parse(file.read_bytes()).body
@@ -146,12 +152,21 @@ def _imports_of(file: Path, folder: Path, seen: set[Path]) -> Iterator[str]:
             names = [alias.name for alias in statement.names]
         elif isinstance(statement, ast.ImportFrom) and not statement.level:
             names = [statement.module or ""]
+        elif _sets_variable(statement):
+            yield ""
         for name in names:
             base = folder.joinpath(*name.split("."))
             for own in {base.with_suffix(".py"), base / "__init__.py"} - seen:
                 yield from _imports_of(own, folder, seen)
             if _is_library(name.partition(".")[0]):
                 yield name
+
+
+def _sets_variable(statement: ast.stmt) -> bool:
+    is_run = not isinstance(statement, ast.FunctionDef | ast.ClassDef)
+    return is_run and any(
+        not name.endswith("_NUM_THREADS") for name in _SETTING.findall(ast.unparse(statement))
+    )
 
 
 def _is_library(name: str) -> bool:

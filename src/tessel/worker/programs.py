@@ -6,6 +6,7 @@ so a task can never see a value that was meant for another.
 
 import functools
 import linecache
+import os
 from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
@@ -42,6 +43,7 @@ class Program:
         for file, lines in code.sources.items():
             linecache.cache[file] = 0, None, lines, file
         add_library_folders(code.library_folders)
+        os.environ.update(code.variables or {})
         for library in code.libraries:
             setup.import_quietly(library)
         catalog.recipes |= {k: functools.partial(_build, data) for k, data in code.recipes.items()}
