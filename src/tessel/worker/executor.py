@@ -34,6 +34,7 @@ from tessel.wire.work import Call, Kind, Setup
 from tessel.worker import failures
 from tessel.worker.arguments import Arguments
 from tessel.worker.output import Capture
+from tessel.worker.private_text import holds_path, mend_arrays
 from tessel.worker.programs import Program
 from tessel.worker.sandbox import Sandbox
 from tessel.worker.sharing import Matching, Sharing
@@ -217,6 +218,7 @@ class Executor:
             self._bound.unbind()
             self._bound = None
         if number not in self._programs:
+            self._state = None  # A new program sets variables for its imports.
             self._programs[number] = Program(self._kinds[number], self._finder)
             self._capture.take()  # The script has shown what its imports print.
             for generator in GENERATORS:
@@ -314,23 +316,26 @@ class Executor:
         pieces = None if shared or may_hold_path else codec.encode_simple(group)
         changed = False
         if pieces is None:
-            encoding = codec.Encoding(group)
-            changed = self._restore_paths(encoding)
+            encoding, changed = self._encode(group)
             pieces = encoding.pieces(shared=shared)
         if changed or not self._has_files or not self._versions.hand_on(version, group):
             self._add(version, pieces)
 
-    def _restore_paths(self, encoding: codec.Encoding) -> bool:
-        """Put the script's paths in place of the task's private ones, if there are any."""
-        found = self._has_files and self._sandbox.marker in encoding.tree
-        if found:
-            encoding.map_text(self._sandbox.restore, self._sandbox.restore_bytes)
-        return found
+    def _encode(self, group: list[Any]) -> tuple[codec.Encoding, bool]:
+        """Encode with the script's paths in place of private ones, and say if there were any."""
+        encoding, sandbox = codec.Encoding(group), self._sandbox
+        if not self._has_files:
+            return encoding, False
+        texts = [array for _, array in encoding.encoder.arrays if holds_path(array, sandbox.marker)]
+        if texts:
+            stand_ins = mend_arrays(texts, sandbox.restore_bytes)
+            encoding = codec.Encoding(group, lambda value: stand_ins.get(id(value)))
+        if found := sandbox.marker in encoding.tree:
+            encoding.map_text(sandbox.restore, sandbox.restore_bytes)
+        return encoding, found or bool(texts)
 
     def _encode_now(self, group: list[Any]) -> bytes:
-        encoding = codec.Encoding(group)
-        self._restore_paths(encoding)
-        return b"".join(encoding.pieces())
+        return b"".join(self._encode(group)[0].pieces())
 
     def _add(self, version: int, pieces: list[codec.Buffer], *, store: bool = False) -> None:
         self._catch_up(version)

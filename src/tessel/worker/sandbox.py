@@ -32,8 +32,9 @@ from tessel.values.tree import (
     Tree,
 )
 from tessel.wire.work import Call
-from tessel.worker.file_outputs import Appends, OpenFiles, pack_output
+from tessel.worker.file_outputs import Appends, OpenFiles
 from tessel.worker.mirror import Mirror
+from tessel.worker.private_text import pack_output
 from tessel.worker.shelf import Shelf
 from tessel.worker.storage import Inputs, Outputs
 
@@ -384,7 +385,8 @@ class Sandbox:
                 if os.lstat(path).st_mode == self._usual_mode:
                     os.chmod(path, permissions)
         try:
-            packed = pack_output(path, self.marker, self.restore_bytes, path in self._appends.found)
+            appended = path in self._appends.found
+            packed = pack_output(path, self.marker, self._mirror.root, self.restore_bytes, appended)
             fault = None if failed else self._check_whole(use, packed, overlaid)
         except (ValueError, PermissionError) as error:
             packed, fault = Packed(""), self._mirror.restore(str(error))
