@@ -6,10 +6,15 @@ snapshots  the script's own files, as versions
 names      from a spelling to the one real path
 scratch    paths for intermediate files, and their lifetime
 publish    from pending versions to the disk
+dates      modification times in program order
 disk       every change made to the user's files
 merge      the same, for a path that cannot be swapped whole
 journal    what was moved or overwritten, so that it can be put back
-receipts   the ledger's record of that, for a resume on another machine
+stashes    where old files wait
+leases     a run's right to change files
+recovery   undoing what earlier runs did
+trail      the ledger's copy of the journal
+receipts   the ledger's record of overwritten inputs, for a resume on another machine
 history    the files as they were when a task failed
 hooks      how the standard library is observed
 watcher    the standard library's use of a path, as a sync

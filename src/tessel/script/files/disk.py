@@ -7,11 +7,12 @@ cannot overwrite its successor's files.
 
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from functools import cached_property, partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
+from typing import NamedTuple
 
 from tessel.script.files.journal import Journal, home_of, locked, remove_if_unused
 from tessel.script.files.leases import Leases
@@ -41,6 +42,12 @@ from tessel.wire.durable import sync_path
 _REPLACED, _READ_BY_SCRIPT, _READ_BY_TASK = range(3)
 
 
+class Layer(NamedTuple):
+    place: str  #: Under the path.
+    content: tree.Tree
+    time_ns: int | None = None
+
+
 class Disk:
     """The user's file system, as one run of one job changes it."""
 
@@ -58,6 +65,9 @@ class Disk:
         self.parents_made_earlier: set[str] = set()
         self._first_use: dict[int, int] = {}  # By the hash of a path.
         self._looks: set[int] = set()
+        self._opened = set(map(hash, open_paths()))  # Files that the script may be writing to.
+        #: Told of a task's write to such a file, which must be there before the script's next.
+        self.on_open_file: Callable[[str], None] = lambda path: None
         self._unguarded: dict[str, tree.Signature] = {}  # As they were when they became pending.
         self._unsynced: set[str] = set()
         self._devices: dict[int, str] = {}
@@ -91,6 +101,9 @@ class Disk:
 
     def saw_write(self, path: str) -> None:
         self._first_use.setdefault(hash(path), _REPLACED)
+
+    def saw_opened_to_write(self, path: str) -> None:
+        self._opened.add(hash(path))
 
     def saw_folder_made(self, path: str) -> None:
         self.made_earlier.discard(path)
@@ -127,6 +140,10 @@ class Disk:
     def guard(self, path: str) -> bool:
         """See that nothing can read the old content of `path`. Return False if that cannot be."""
         status = lstat(path)
+        if hash(path) in self._opened and path in open_paths(to_write=True):
+            self._unguarded[path] = tree.signature(path)
+            self.on_open_file(path)
+            return False
         if S_ISDIR(status.st_mode):
             movable = not any(
                 f"{busy}/".startswith(path + "/") for busy in {self._home, *open_paths()}
@@ -181,13 +198,13 @@ class Disk:
                 if replaced := [path for path in replaced if path in originals]:
                     self._receipts.update(replaced)
 
-    def publish(self, path: str, layers: list[tuple[str, tree.Tree]], guarded: bool) -> None:
+    def publish(self, path: str, layers: list[Layer], guarded: bool) -> None:
         """Put the first tree at `path`, with the others at their places under it."""
         journal, folder = self.journal, path.rpartition("/")[0]
         old = journal.aside.get(path, path)
         if guarded and (not is_placeholder(path) if old != path else exists(path)):
             raise changed_meanwhile(path)
-        if not layers[0][1].items and len(layers) == 1 and not exists(path):
+        if not layers[0].content.items and len(layers) == 1 and not exists(path):
             return
         self._make_folders(folder)
         staged = journal.temporary(folder if access(folder or "/", os.W_OK) else self._home)
@@ -231,7 +248,7 @@ class Disk:
             with self.publishing(), recovery.from_elsewhere(self._receipts.directory):
                 originals = self._receipts.overwritten(recovery.settled, recovery.ours)
                 for path, original in originals.items():
-                    self.publish(path, [("", original)], guarded=False)
+                    self.publish(path, [Layer("", original)], guarded=False)
                 self.flush()
                 self._receipts.clear()
             self._first_use.clear()
@@ -295,7 +312,8 @@ class Disk:
                 os.rename(staged, path)
         else:
             before = self._unguarded.get(path)
-            merge(staged, path, outside_changes(staged, path, before) if before else set())
+            spared = outside_changes(staged, path, before) if before else set()
+            merge(staged, path, spared, open_paths(to_write=True))
             self._unguarded.pop(path, None)
         if old != path:
             journal.record("settled", path)
@@ -314,22 +332,22 @@ class Disk:
             os.mkdir(folder)
             self._unsynced.add(os.path.dirname(folder))
 
-    def _remember_to_sync(self, path: str, layers: list[tuple[str, tree.Tree]]) -> None:
+    def _remember_to_sync(self, path: str, layers: list[Layer]) -> None:
         folder = os.path.dirname(path)
         self._devices[lstat(folder).st_dev] = folder
         if len(self._unsynced) <= MAX_SEPARATE_SYNCS:
             self._unsynced.add(folder)
-            for place, layer in layers:
+            for place, layer, _ in layers:
                 self._unsynced.update(path + place + name for name, _, _ in layer.items)
 
 
-def _build(path: str, layers: list[tuple[str, tree.Tree]]) -> None:
-    for place, layer in layers:
+def _build(path: str, layers: list[Layer]) -> None:
+    for place, layer, time_ns in layers:
         if place:
             tree.remove(path + place)
             if layer.items:
                 os.makedirs(os.path.dirname(path + place), exist_ok=True)
-        layer.extract(path + place)
+        layer.extract(path + place, time_ns=time_ns)
 
 
 def _create(staged: str, path: str) -> None:

@@ -1,5 +1,6 @@
 """Updating a path that cannot be swapped whole: the working directory, say, or a hard link."""
 
+import fcntl
 import filecmp
 import os
 import shutil
@@ -15,13 +16,18 @@ def is_folder(path: str) -> bool:
     return exists(path) and S_ISDIR(lstat(path).st_mode)
 
 
-def open_paths() -> set[str]:
+def open_paths(*, to_write: bool = False) -> set[str]:
     """Return the paths that this process has open or is working in."""
     paths = set()
     for name in ("../cwd", *os.listdir("/proc/self/fd")):
         with suppress(OSError):
-            paths.add(readlink(f"/proc/self/fd/{name}"))
+            if not to_write or (name.isdigit() and _is_writable(int(name))):
+                paths.add(readlink(f"/proc/self/fd/{name}"))
     return paths
+
+
+def _is_writable(descriptor: int) -> bool:
+    return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE)
 
 
 def changed_meanwhile(path: str) -> RuntimeError:
@@ -45,18 +51,25 @@ def outside_changes(source: str, target: str, before: tree.Signature) -> set[str
     return {target + name for name in changed}
 
 
-def merge(source: str, target: str, spared: set[str]) -> None:
-    """Make `target` like `source`, one file at a time, but for the paths under it in `spared`."""
+def merge(source: str, target: str, spared: set[str], written: set[str]) -> None:
+    """Make `target` like `source`, one file at a time, but for the paths under it in `spared`.
+
+    The files in `written` are open, and must stay the same files.
+    """
     if is_folder(source) and is_folder(target):
         for name in {*os.listdir(source), *os.listdir(target)}:
             if f"{target}/{name}" not in spared:
-                merge(f"{source}/{name}", f"{target}/{name}", spared)
+                merge(f"{source}/{name}", f"{target}/{name}", spared, written)
         shutil.copymode(source, target)
     elif all(exists(path) and S_ISREG(lstat(path).st_mode) for path in (source, target)):
         filecmp.clear_cache()  # It goes by sizes and times, and `source` is a name that recurs.
         if filecmp.cmp(source, target, shallow=False):
             shutil.copymode(source, target)
-        elif lstat(target).st_nlink > 1 or not access(os.path.dirname(target), os.W_OK):
+        elif (
+            target in written
+            or lstat(target).st_nlink > 1
+            or not access(os.path.dirname(target), os.W_OK)
+        ):
             shutil.copy(source, target)
         else:
             shutil.move(source, target)

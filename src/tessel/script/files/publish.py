@@ -2,7 +2,8 @@
 
 from collections.abc import Callable, Iterable
 
-from tessel.script.files.disk import Disk
+from tessel.script.files.dates import Dates
+from tessel.script.files.disk import Disk, Layer
 from tessel.script.files.names import Names, parents
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.table import Table
@@ -33,6 +34,14 @@ class Publisher:
         self.spoiled: dict[str, str] = {}  #: Paths that must not be published, and why.
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
+        self._dates = Dates()
+        disk.on_open_file = self._publish_at_once
+
+    def _publish_at_once(self, path: str) -> None:
+        """A failure is left for a sync to raise, since a call is being entered."""
+        (value,) = self._link.fetch([self._table.entries[path].version])
+        if not isinstance(value, Report):
+            self.publish([path])
 
     def publish(self, paths: Iterable[str], before: int | None = None) -> None:
         """Publish these entries and all that overlap them, if older than the ticket `before`."""
@@ -68,6 +77,7 @@ class Publisher:
             self._fail(min(failures, key=lambda report: report.ticket))
         undone = [group for group in groups if values[group[0]] is None]
         if len(undone) < len(groups):
+            self._dates.reach(max(entries[path].ticket for path in paths))
             with self._disk.publishing([top for top, *_ in groups if values[top] is not None]):
                 for group in groups:
                     if values[group[0]] is not None:
@@ -91,25 +101,21 @@ class Publisher:
     def _place(self, group: list[str], values: dict[str, Value | None]) -> None:
         top, table = group[0], self._table
         layers = [
-            (path[len(top) :], Tree(value))
+            Layer(path[len(top) :], Tree(value), self._dates.of(table.entries[path].ticket))
             for path in group
             if isinstance(value := values[path], bytes | memoryview)
         ]
         entry = table.entries[top]
         # The task's note says the same, but only once every earlier task has settled.
-        if layers[0][1].appended:
+        if layers[0].content.appended:
             self.incomplete(entry.ticket, top, "appended to")
-        elif not layers[0][1].items and not entry.mode & READ:
+        elif not layers[0].content.items and not entry.mode & READ:
             self.incomplete(entry.ticket, top, "did not write")
         if fault := self.spoiled.pop(top, None):
             self._snapshots.discard(table.remove(top).version)
             self._disk.unguard(top)
             raise RuntimeError(fault)
-        self._disk.publish(
-            top,
-            layers,
-            entry.guarded,
-        )
+        self._disk.publish(top, layers, entry.guarded)
         self.overwriting.pop(top, None)
         for path in group:
             version, value = table.remove(path).version, values[path]

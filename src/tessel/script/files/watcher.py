@@ -159,6 +159,7 @@ class Watcher:
             if not flags & os.O_TRUNC and not name.real.startswith(self._scratch.root):
                 self._disk.saw_read(name.real, by_task=False)
             if flags & _WRITING:
+                self._disk.saw_opened_to_write(name.real)
                 self._changing(name.real, leaving=False)
 
     def _restamp(self, path: object, folder: int | None) -> None:
