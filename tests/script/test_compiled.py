@@ -7,7 +7,7 @@ import sysconfig
 import numpy as np
 import pytest
 
-from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import SCRIPT, run_with_oracle, write_files
 
 MODULE = """
 #include <Python.h>
@@ -67,4 +67,6 @@ def test_what_fortran_prints_is_shown_in_order(cluster, tmp_path):
                 ctypes.CDLL("../model.so").step()
             """,
     }
-    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+    _, outcome = run_with_oracle(cluster.runner, tmp_path, files)
+    # The oracle's output goes to a file, so there gfortran holds all its text back.
+    assert outcome.stdout == "".join(f"task {n}\n step\n step\n" for n in range(3)), str(outcome)

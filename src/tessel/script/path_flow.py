@@ -42,7 +42,9 @@ _HARMLESS |= words("print debug info warning error isinstance endswith startswit
 _READING = words("read_text read_bytes load loadtxt genfromtxt fromfile getsize read_csv")
 _READING |= words("open_dataset open_dataarray load_dataset")
 _OPENING = words("open File Dataset ZipFile netcdf_file")  # They read, unless given a mode.
-_KEEPING_MODES = words("a ab at a+ ab+ a+b r rb rt r+ rb+ r+b")
+LISTING = words("listdir scandir iterdir glob iglob rglob walk")
+_READ_MODES = words("r rb rt")
+_KEEPING_MODES = _READ_MODES | words("a ab at a+ ab+ a+b r+ rb+ r+b")
 _TIMES = words("getmtime st_mtime st_mtime_ns")
 _ARCHIVING = words("make_archive tarfile zipfile TarFile ZipFile")
 
@@ -179,13 +181,25 @@ def wants_old_content(code: CodeType, parameter: str) -> bool:
     return False
 
 
-def _reads(call: ast.Call, names: Names) -> bool:
+def _modes(call: ast.Call, names: Names) -> list[ast.expr]:
     modes = [keyword.value for keyword in call.keywords if keyword.arg == "mode"]
     if verb(call.func) in _OPENING:
         modes += [argument for argument in call.args if not holds(argument, names)][:1]
-    if modes:
+    return modes
+
+
+def _reads(call: ast.Call, names: Names) -> bool:
+    if modes := _modes(call, names):
         return getattr(modes[0], "value", None) in _KEEPING_MODES
     return verb(call.func) in _READING | _OPENING
+
+
+def only_looks(call: ast.Call, names: Names) -> bool:
+    """Say whether a call asks for, lists or reads its path, and changes nothing there."""
+    name = verb(call.func)
+    if name in _OPENING:
+        return all(getattr(mode, "value", None) in _READ_MODES for mode in _modes(call, names))
+    return name in _ASKING | _READING | LISTING or name.startswith(("read", "load", "open_"))
 
 
 def wants_times(code: CodeType, parameter: str) -> bool:

@@ -9,6 +9,10 @@ call to `tessel.values.spellings`, and does nothing to a value that is not a pri
     f"{p:9}", "%9s" % p            f"{field(p, '9')}", percent("%9s", p)
     table[p], p in table           table[key(p, table)], is_in(p, table)
     dataset.source = p             dataset.source = stored(p, dataset)
+
+A name made from that of a `ReadFile` may be one of a file beside it, which is then read in place:
+
+    open(p + ".json")              open(beside(p + ".json"))
 """
 
 import ast
@@ -16,7 +20,17 @@ import re
 from collections.abc import Collection
 from typing import Any
 
-from tessel.script.path_flow import Holds, Names, by_name, follow, holds, verb
+from tessel.script.path_flow import (
+    LISTING,
+    Helpers,
+    Holds,
+    Names,
+    by_name,
+    follow,
+    holds,
+    only_looks,
+    verb,
+)
 from tessel.script.rewrite import root_name, through
 from tessel.values.spellings import NAME, PATH_MEMBERS, TEXT_FUNCTIONS, TEXT_KEYWORDS, TEXT_METHODS
 
@@ -30,25 +44,35 @@ def rewrite(tree: ast.Module, compiled: Collection[str]) -> None:
     """`compiled` names the functions that Numba, which would reject the change, may be given."""
     functions = [node for node in ast.walk(tree) if isinstance(node, ast.FunctionDef)]
     plain = [function for function in functions if function.name not in compiled]
-    helpers, seen = by_name(plain), set[object]()
-    found: dict[ast.FunctionDef, Names] = {}
+    paths: dict[ast.FunctionDef, Names] = {}
+    inputs: dict[ast.FunctionDef, Names] = {}
     for function in functions:
-        given = {
-            item.arg: Holds.PATH
-            for item in ast.walk(function.args)
-            if isinstance(item, ast.arg)
-            if (item.annotation and _DECLARED.search(ast.unparse(item.annotation)))
-            or (_NAMED.search(item.arg) and function.name not in compiled)
-        }
+        parameters = [item for item in ast.walk(function.args) if isinstance(item, ast.arg)]
+        modes = {item.arg: ast.unparse(item.annotation) for item in parameters if item.annotation}
+        names = [name for name, mode in modes.items() if _DECLARED.search(mode)]
+        inputs[function] = {name: Holds.PATH for name in names if "ReadFile" in modes[name]}
+        if function.name not in compiled:
+            names += [item.arg for item in parameters if _NAMED.search(item.arg)]
         kept = (node for node in ast.walk(function) if isinstance(node, ast.Attribute))
         named = (node.attr for node in kept if root_name(node) == "self")
-        given |= {f"self.{name}": Holds.PATH for name in named if _NAMED.search(name)}
-        for node, names in follow(function, given, helpers, seen) if given else ():
+        names += [f"self.{name}" for name in named if _NAMED.search(name)]
+        paths[function] = dict.fromkeys(names, Holds.PATH)
+    found_inputs = _reached(inputs, by_name(plain))
+    for function, held in _reached(paths, by_name(plain)).items():
+        rewriter = _Rewriter(held, found_inputs.get(function, {}), compiled)
+        function.body = list(map(rewriter.visit, function.body))
+    ast.fix_missing_locations(tree)
+
+
+def _reached(given: dict[ast.FunctionDef, Names], helpers: Helpers) -> dict[ast.FunctionDef, Names]:
+    """Return, for each function that some paths reach, the variables that may hold them."""
+    found: dict[ast.FunctionDef, Names] = {}
+    seen = set[object]()
+    for function, parameters in given.items():
+        for node, names in follow(function, parameters, helpers, seen) if parameters else ():
             if isinstance(node, ast.FunctionDef):
                 found[node] = found.get(node, {}) | names
-    for function, names in found.items():
-        function.body = [_Rewriter(names, compiled).visit(statement) for statement in function.body]
-    ast.fix_missing_locations(tree)
+    return found
 
 
 def _call(function: str, node: ast.expr, *more: ast.expr) -> ast.expr:
@@ -66,8 +90,8 @@ def _is_metadata(node: ast.expr) -> bool:
 class _Rewriter(ast.NodeTransformer):
     """Asks what each node holds before its children are changed."""
 
-    def __init__(self, names: Names, compiled: Collection[str]) -> None:
-        self._names, self._compiled = names, compiled
+    def __init__(self, names: Names, inputs: Names, compiled: Collection[str]) -> None:
+        self._names, self._inputs, self._compiled = names, inputs, compiled
 
     def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
         return node if node.name in self._compiled else self.generic_visit(node)
@@ -133,6 +157,21 @@ class _Rewriter(ast.NodeTransformer):
         return node
 
     def visit_Call(self, node: ast.Call) -> ast.AST:
+        def is_derived(part: ast.AST | None) -> bool:
+            return holds(part, self._inputs) is Holds.TEXT and only_looks(node, self._inputs)
+
+        lists = ast.Constant(verb(node.func) in LISTING)
+        method = node.func if isinstance(node.func, ast.Attribute) else None
+        of_owner = method and is_derived(method.value)
+        of_argument = node.args and is_derived(node.args[0])
+        self._rewrite_call(node)
+        if method and of_owner:
+            method.value = _call("beside", method.value, lists)
+        elif of_argument and not isinstance(node.args[0], ast.Starred):
+            node.args[0] = _call("beside", node.args[0], lists)
+        return node
+
+    def _rewrite_call(self, node: ast.Call) -> ast.AST:
         name, owner = verb(node.func), getattr(node.func, "value", node.func)
         keywords = {keyword.arg for keyword in node.keywords}
         if not self._has_path(*node.args, *(keyword.value for keyword in node.keywords)):

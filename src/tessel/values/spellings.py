@@ -49,6 +49,14 @@ _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 
 #: In a worker: replaces each private path in some text, or returns the very same text.
 restore: Callable[[str], str] = lambda text: text  # noqa: E731
+#: In a worker: makes what is really at a private path appear there, or all in it if it is listed.
+reveal: Callable[[str, bool], None] = lambda path, is_listed: None  # noqa: E731
+
+
+def beside(path: Any, is_listed: bool) -> Any:
+    if isinstance(path, str | PurePath) and scripts(path) is not path:
+        reveal(os.path.realpath(path), is_listed)
+    return path
 
 
 def scripts(value: Any) -> Any:

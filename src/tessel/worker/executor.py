@@ -73,6 +73,7 @@ class Executor:
         self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
         self._blanks: list[Any] = []  # Of the running call.
+        self._arguments: Arguments | None = None
         for generator in GENERATORS:
             generator.scramble()
 
@@ -101,20 +102,32 @@ class Executor:
                 seconds.append(self._seconds)
                 if index and call[4]:
                     self._versions.has_read(call[4])
-        except NodeFault as fault:
-            raise fault.args[0] from None
-        for version in self._sharing.unused():
-            if (ticket := self._catch_up(version)) is not None:
-                outputs.add(ticket, [self._reports[ticket].dump()])
+            for version in self._sharing.unused():
+                if (ticket := self._catch_up(version)) is not None:
+                    outputs.add(ticket, [self._reports[ticket].dump()])
+        except (NodeFault, CorruptInput, OSError) as fault:
+            self._abandon()
+            raise fault.args[0] if type(fault) is NodeFault else fault from None
         self._versions.end()
         self._sandbox.end(len(seconds))
         return seconds, failed
+
+    def _abandon(self) -> None:
+        """Forget a unit that will run again, so that the next one finds no trace of it."""
+        self._sandbox.abandon()
+        self._capture.take()
+        self._sharing = Sharing(self._versions)
+        errors.raised.clear()
+        recorder.borrowed.clear()
+        if self._bound is not None:
+            self._bound.unbind()
+        self._arguments = self._bound = None
 
     def _run_call(self, call: Call) -> bool:
         """Run one call, store its outputs and its report, and return whether it failed."""
         self._seconds = 0.0
         self._has_files = self._in_sandbox = False
-        self._arguments: Arguments | None = None
+        self._arguments = None
         self._stored = 0  # How many of its outputs.
         self._ticket, self._is_followed = call[1], False
         failed = False
@@ -356,6 +369,8 @@ class Executor:
         if os.getpid() != self._pid:  # A child that the task forked has called `sys.exit`.
             os._exit(error.code or 0 if isinstance(error, SystemExit) else 1)  # type: ignore[arg-type]
         if self._in_sandbox:
+            if full := self._sandbox.lack_of_room(error):
+                raise NodeFault(full) from None
             self._leave_sandbox(failed=True)
         failure = failures.describe(error, self._kinds[call[0]].name, self._encode_now)
         if self._has_files:

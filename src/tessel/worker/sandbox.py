@@ -6,10 +6,12 @@ call's inputs go where. They are written into the worker's `Mirror`, or moved th
 """
 
 import errno
+import glob
 import marshal
 import os
 import posix
 import re
+import shutil
 import time
 from collections.abc import Container, Iterator
 from contextlib import suppress
@@ -43,6 +45,7 @@ _CONTAINERS: dict[str, Any] = {t.__name__: t for t in (list, tuple, set, frozens
 _SCRATCH = re.compile(r"/tessel-scratch-\w+/(\d+)")
 _CACHE_FROM_BYTES, _CACHE_FROM_ITEMS = 64 * 1024, 4
 _NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM, errno.ENFILE}
+_FULL_BYTES, _MAX_CAUSES = 64 * 1024, 8
 # Inputs look this old, so that any write changes their time, however coarse the clock.
 _AGE_NS = 4 * 10**9
 
@@ -84,7 +87,7 @@ class Sandbox:
         self._open_files, self._appends = OpenFiles(), Appends()
         self._notes: list[tuple[str, Any]] = []
         self._tidy = True
-        spellings.restore = self.restore
+        spellings.restore, spellings.reveal = self.restore, self._reveal
 
     def begin(
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
@@ -92,9 +95,29 @@ class Sandbox:
         """Start a unit."""
         self._calls, self._unstored, self._inputs, self._outputs = calls, unstored, inputs, outputs
         self._counted = False
-        self._appends.stop()
-        while self._held:  # From a unit that was abandoned.
+        while self._held:  # From a unit whose last outputs found no room.
             tree.remove(self._held.popitem()[1])
+
+    def abandon(self) -> None:
+        """End a unit that will run again, and give back its room."""
+        self._appends.stop()
+        self._notes.clear()
+        self._mirror.clear()
+        self._tidy = True
+
+    def lack_of_room(self, error: BaseException) -> OSError | None:
+        """Return the node's own fault, if its full disk may be why a task raised this."""
+        cause: BaseException | None = error
+        for _ in range(_MAX_CAUSES):
+            is_full = isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT)
+            file = getattr(cause, "filename", None)
+            if is_full and (file is None or self.marker.decode() in str(file)):
+                break
+            cause = None if cause is None else cause.__cause__ or cause.__context__
+        else:  # HDF5 and other programs do not say why they failed.
+            if shutil.disk_usage(str(tree.worker_folder)).free >= _FULL_BYTES:
+                return None
+        return OSError(errno.ENOSPC, "no room for the files of a task")
 
     def end(self, count: int) -> None:
         """End a unit after `count` calls. What is still held, the other calls would have read."""
@@ -322,11 +345,30 @@ class Sandbox:
         """Make a link reach the private copy of a declared path, and the real one of any other."""
         root = self._mirror.root
         goal = os.path.normpath(os.path.join(os.path.dirname(link[len(root) :]), target))
-        if goal in self._declared or self._inside(goal, self._declared) or self._leads_in(goal):
+        if self._is_declared(goal) or self._leads_in(goal):
             return root + target if target[0] == "/" else target
         if target[0] != "/" and not self._inside(goal, self._links) and goal not in self._missing:
             self._links.setdefault(goal, goal)
         return target
+
+    def _reveal(self, private: str, is_listed: bool) -> None:
+        """Link to undeclared files that the task looks for, so that it reads them in place."""
+        root = self._mirror.root
+        if not private.startswith(root + "/") or self._is_declared(path := private[len(root) :]):
+            return
+        if is_listed and os.path.isdir(path):
+            goals = [f"{path}/{name}" for name in os.listdir(path)]
+        else:
+            goals = [path] if os.path.lexists(path) else glob.glob(path)
+        above = {str(folder) for path in self._declared for folder in PurePath(path).parents}
+        for goal in goals:
+            while not os.path.lexists(root + (folder := os.path.dirname(goal))):
+                goal = folder
+            if not (os.path.lexists(root + goal) or goal in above or self._is_declared(goal)):
+                os.symlink(self._links.setdefault(goal, goal), root + goal)
+
+    def _is_declared(self, path: str) -> bool:
+        return path in self._declared or self._inside(path, self._declared)
 
     def _leads_in(self, path: str) -> bool:
         """Whether a path goes through one of the links that lead to declared paths."""
@@ -335,7 +377,7 @@ class Sandbox:
 
     def _check_link(self, link: str, target: str) -> str | None:
         path = self._mirror.root + link
-        if link in self._declared or self._inside(link, self._declared):
+        if self._is_declared(link):
             return None
         with suppress(OSError):
             if self._mirror.restore(os.readlink(path)) == target:
