@@ -20,6 +20,10 @@ def test_any_record_of_a_live_job_that_is_lost_or_stale_is_noticed(tmp_path):
             await jobs.append(job, index, token)
         await jobs.fold(job, fold(job.length, [token] * 2))
 
+    async def audit(jobs):
+        await jobs.audit()
+        await jobs.audit_ledgers()
+
     async def scenario():
         store = SqliteStore(tmp_path / "records")
         jobs = Jobs(CheckedStore(store))
@@ -32,9 +36,9 @@ def test_any_record_of_a_live_job_that_is_lost_or_stale_is_noticed(tmp_path):
             for stale in {None, earlier.get(key)} - {value}:
                 await store.commit({}, {key: stale} if stale else {}, [only(key)])
                 with pytest.raises(StoreUnavailable, match="corrupt"):
-                    await jobs.audit()
+                    await audit(jobs)
             await store.commit({}, {key: value})
-            await jobs.audit()
+            await audit(jobs)
         await store.close()
 
     asyncio.run(scenario())

@@ -51,7 +51,10 @@ class Keeper:
         self.records = CheckedStore(self._store)
         self._upkeep = Upkeep(self._own, self._store, settings.etcd_quota)
         self.standing = Standing("busy")
-        self.trusted = False  #: The member votes, and its data has passed an audit.
+        #: The member votes, and all its data but the ledgers has passed an audit. Those are checked
+        #: whenever they are read, so jobs need not wait for the rest of it, as other heads must.
+        self.trusted = False
+        self._auditing = False  # The rest is unfinished.
         self.problem = "etcd is starting"  #: Empty while all is well.
 
     def recover(self, order: Recover) -> None:
@@ -159,7 +162,7 @@ class Keeper:
                 if rules.should_stand_down(self._plan.name, heads, self._current_order()):
                     return
             await asyncio.sleep(_POLL_SECONDS)
-        self._failed_starts += not self.trusted
+        self._failed_starts += not self.trusted or self._auditing
         self._note("etcd has exited; see this head's log")
 
     async def _serve(self, heads: dict[str, Standing | None]) -> None:
@@ -173,26 +176,30 @@ class Keeper:
         try:
             if self.records.damage:
                 # If no copy is better, the jobs that the damage does not touch must carry on.
+                self._auditing = False
                 self.trusted = len(rules.damaged_heads(heads)) == len(heads)
                 if not self.trusted:
                     await self._upkeep.give_up_leading()  # New members copy the leader's data.
-            elif not self.trusted or rules.damaged_heads(heads):  # Those may have copied from us.
-                await self._audit()
+            elif not self.trusted or self._auditing or rules.damaged_heads(heads):
+                await self._audit()  # A damaged head may have copied from us.
             await self._upkeep.run_once()
         except StoreUnavailable as error:
             log.info("etcd's upkeep is put off: %s", error)
         if self.records.damage:
             self.standing = Standing("serving", data="damaged")
             self._note(self.records.damage)
-        elif self.trusted:
+        elif self.trusted and not self._auditing:
             self.standing = Standing("serving", data="sound")
             self._note(self._store.nearly_full)
 
     async def _audit(self) -> None:
         if await self._store.count_foreign_keys():
             raise self.records.damaged("it has keys that Tessel did not write")
-        await Jobs(self.records).audit()
-        self.trusted, self._failed_starts = True, 0
+        jobs = Jobs(self.records)
+        await jobs.audit()
+        self.trusted = self._auditing = True
+        await jobs.audit_ledgers()
+        self._auditing, self._failed_starts = False, 0
 
     async def _standings(self) -> dict[str, Standing | None]:
         answers = await self._peers.ask_all(AskStanding(), _ANSWER_SECONDS)

@@ -14,6 +14,7 @@ volume, writes the same again. So a request may be repeated, through any head, a
 arrives late changes nothing.
 """
 
+import asyncio
 import contextlib
 import hashlib
 import os
@@ -30,7 +31,7 @@ from tessel.wire.heads import MAX_VOLUME_ENTRIES, Fenced, Job, JobRecord, OpenJo
 
 FORMAT = 2
 _OLDER_FORMAT = b"1"  # It differs only in having no volumes.
-_PAGE_KEYS = 64
+_PAGE_KEYS, _LEDGERS_AT_ONCE = 64, 4
 _VOLUME_MARK = "+"
 _FINISHED = "the job has finished"
 
@@ -67,7 +68,7 @@ class Jobs:
             raise ClusterError(f"the records have format {stamp}; this Tessel reads {FORMAT}")
 
     async def audit(self) -> None:
-        """Check every record, and that they agree with each other. Others may write meanwhile."""
+        """Check all records but the ledgers, and that they agree. Others may write meanwhile."""
         for span in ("", "format"), (only("format")[1], "ledger/"), (under("ledger")[1], "\x7f"):
             await self._store.scan(span)
         jobs = {_name_key(job.name, job.user): job.id for job in await self.unfinished()}
@@ -78,6 +79,19 @@ class Jobs:
             if f"ended/{job_id}" not in ended:
                 with contextlib.suppress(Fenced):  # It has ended since.
                     await self._audit_job(name_key, job_id)
+
+    async def audit_ledgers(self) -> None:
+        """Read every ledger through, which checks it. This can take a minute."""
+        jobs = iter(await self.unfinished())
+
+        async def read_some() -> None:
+            for job in jobs:
+                with contextlib.suppress(Fenced):  # It has ended since.
+                    await self._read_through(job.id)
+
+        readers = [read_some() for _ in range(_LEDGERS_AT_ONCE)]
+        for error in filter(None, await asyncio.gather(*readers, return_exceptions=True)):
+            raise error
 
     async def unfinished(self) -> list[Job]:
         found = await self._store.scan(under("job"))
@@ -204,8 +218,10 @@ class Jobs:
             beyond and await self._length(job_id) == int(length)
         ):
             raise self._store.damaged(f"the records of job {job_id} disagree")
-        position = 0
-        while position < int(length):
+
+    async def _read_through(self, job_id: str) -> None:
+        position, length = 0, await self._length(job_id)
+        while position < length:
             for item in (await self.read(job_id, position))[0]:
                 position = item.end if isinstance(item, Volume) else position + 1
 
