@@ -36,6 +36,32 @@ async def main():
 run_and_exit(main())
 """
 
+BUSY_MEMBER = """
+import select
+from itertools import islice
+from tessel.master.graph import Graph
+from tessel.master.extents import Extents
+from tessel.wire.connection import Credentials, KeepAlive, connect, listen
+from tessel.wire.loop import run_and_exit
+
+async def main():
+    key, peers, graph = Credentials(bytes(32)), [], Graph(Extents(), None)
+    _, port = await listen(("127.0.0.1", 0), key, KeepAlive, peers.append)
+    connection = await connect(("127.0.0.1", port), key, KeepAlive, peers.append)
+    graph.edges.previous[1] = graph.versions.last_edge[1] = 1  # A version with endless readers.
+    heard = select.poll()
+    heard.register(connection._transport.get_extra_info("socket"), select.POLLIN)
+    while not heard.poll(0):
+        sum(islice(graph.readers(1), 100_000))
+
+run_and_exit(main())
+"""
+
+
+def test_a_member_is_heard_from_while_one_event_takes_it_long():
+    with Command([sys.executable, "-c", BUSY_MEMBER]) as member:
+        assert member.wait() == 0, str(member)
+
 
 def test_a_bug_ends_a_member_even_if_its_log_is_full():
     with open("/dev/full", "w") as log:

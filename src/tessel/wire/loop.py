@@ -1,15 +1,22 @@
-"""Running a process's event loop so that a bug stops it, instead of being logged and survived."""
+"""Running a member's event loop, so that a bug stops it and hard work doesn't silence it."""
 
 import asyncio
 import ctypes
 import os
+import signal
 import traceback
 from collections.abc import Coroutine
+from types import FrameType
 from typing import Any, NoReturn
 
 import uvloop
 
+from tessel.wire.connection import pulse
+
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_PULSE_CPU_SECONDS = 0.1
+# Any line of these could send a message. Other code may be in the middle of sending one.
+_MAY_SEND = ("tessel.master.", "tessel.node.", "tessel.store.")
 
 
 def _reuse_buffers() -> None:
@@ -17,6 +24,12 @@ def _reuse_buffers() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, 4 * 2**20)
         mallopt(_M_TRIM_THRESHOLD, 32 * 2**20)
+
+
+def _pulse_if_safe(_: int, frame: FrameType | None) -> None:
+    """One event can take many seconds, such as the end of a task that has millions of readers."""
+    if frame is not None and frame.f_globals.get("__name__", "").startswith(_MAY_SEND):
+        pulse()
 
 
 def _crash(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -39,5 +52,7 @@ def run_and_exit(main: Coroutine[Any, Any, None]) -> NoReturn:
         os._exit(0)
 
     _reuse_buffers()
+    signal.signal(signal.SIGVTALRM, _pulse_if_safe)
+    signal.setitimer(signal.ITIMER_VIRTUAL, _PULSE_CPU_SECONDS, _PULSE_CPU_SECONDS)
     uvloop.run(guarded())
     raise AssertionError("unreachable")
