@@ -52,6 +52,9 @@ def summarize(code: CodeType) -> Summary:
     loaded = tuple(step.argval for step in steps if step.opcode in dis.hasconst)
     if {"query", "eval"}.intersection(code.co_names):  # For pandas, `@name` is a variable.
         used += re.findall(r"@(\w+)", " ".join(_strings(loaded)))
+    for text in _strings(loaded):  # NumExpr's expressions and Patsy's formulas name them plainly.
+        if " ~ " in text or ("evaluate" in code.co_names and {"ne", "numexpr"} & {*code.co_names}):
+            used += re.findall(r"[A-Za-z_]\w*", text)
     functions = [constant for constant in inner if constant.co_name not in _COMPREHENSIONS]
     return Summary(
         pinned.get(code) or _digest(code, steps),

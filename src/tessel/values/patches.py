@@ -3,15 +3,17 @@
 The user's modules are never imported on workers, so these travel as part of the process's state.
 """
 
+import copy
 import sys
 import types
 from typing import Any
 
 from tessel.values import hooks, settings
 from tessel.values.errors import CannotTravel
-from tessel.values.modules import is_user_class, is_user_module
+from tessel.values.modules import find_compiled, is_user_class, is_user_module
 
-#: A library's module or class, or the name of a table of `settings`; a key; and its value.
+#: A library's module or class, the name of a table of `settings`, or the module and name of a
+#: library's object; a key; and its value.
 Patch = tuple[Any, Any, Any]
 
 _ABSENT = object()
@@ -24,6 +26,7 @@ _NEVER = ("sys", "tessel")
 _assigned: dict[tuple[Any, str], Any] = {}
 #: The places of those originals, by id. A wrapper of the user's may still call one.
 replaced: dict[int, tuple[Any, str]] = {}
+_on_objects: dict[tuple[tuple[str, str], str], Any] = {}
 _applied: dict[tuple[Any, str], Any] = {}
 
 
@@ -34,6 +37,7 @@ def note(owner: Any, name: str, *, is_done: bool = False) -> None:
     elif issubclass(type(owner), type) and not is_user_class(owner):
         package = owner.__module__
     else:
+        _note_on_object(owner, name)
         return
     if package.partition(".")[0] not in _NEVER:
         _assigned.setdefault((owner, name), _ABSENT if is_done else vars(owner).get(name, _ABSENT))
@@ -48,6 +52,35 @@ def note_contents(owner: Any, name: str) -> None:
     """Note a change inside an attribute, which may be a library's table."""
     if type(owner) is types.ModuleType and type(vars(owner).get(name)) in (dict, list, set):
         note(owner, name, is_done=True)
+    elif _is_fortran(owner):
+        _note_on_object(owner, name)
+
+
+def _note_on_object(owner: Any, name: str) -> None:
+    """Libraries keep settings in such objects as `iris.FUTURE`, and f2py a module's variables."""
+    if home := find_compiled(owner) if _is_fortran(owner) else _home_of(owner):
+        _on_objects[home, name] = owner
+        hooks.state_changed()
+
+
+def _is_fortran(owner: Any) -> bool:
+    return type(owner).__name__ == "fortran"
+
+
+def _home_of(owner: Any) -> tuple[str, str] | None:
+    defining = str(type(owner).__module__)
+    package = defining.partition(".")[0]
+    if package not in sys.stdlib_module_names and not is_user_class(type(owner)):
+        for module in package, defining:
+            for name, value in getattr(sys.modules.get(module), "__dict__", {}).items():
+                if value is owner:
+                    return module, name
+    return None
+
+
+def _object_at(home: tuple[str, str]) -> Any:
+    """Return None if this process has had no use for its library."""
+    return getattr(sys.modules.get(home[0]), home[1], None)
 
 
 def find() -> list[Patch]:
@@ -58,6 +91,9 @@ def find() -> list[Patch]:
         for (owner, name), old in _assigned.items()
         if (value := vars(owner).get(name, old)) is not old
     ]
+    for (home, name), owner in _on_objects.items():
+        if (value := getattr(owner, name, _ABSENT)) is not _ABSENT:
+            found.append((home, name, value))
     for package, names in _ACCESSOR_HOSTS.items():
         namespace = getattr(sys.modules.get(package), "__dict__", {})
         for host in filter(None, map(namespace.get, names)):
@@ -75,6 +111,7 @@ def original(owner: Any, name: str) -> Any:
 def undo() -> None:
     while _applied:
         (owner, name), old = _applied.popitem()
+        owner = _object_at(owner) if type(owner) is tuple else owner
         if type(owner) is str:
             settings.swap(owner, name, old)
         elif old is _ABSENT:
@@ -87,6 +124,11 @@ def apply(patches: list[Patch]) -> None:
     for owner, name, value in patches:
         if type(owner) is str:
             _applied[owner, name] = settings.swap(owner, name, value)
+        elif type(owner) is tuple:
+            if (holder := _object_at(owner)) is not None:
+                old = getattr(holder, name, _ABSENT)
+                _applied[owner, name] = copy.copy(old) if _is_fortran(holder) else old
+                setattr(holder, name, value)
         else:
             _applied[owner, name] = vars(owner).get(name, _ABSENT)
             setattr(owner, name, value)
