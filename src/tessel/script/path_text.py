@@ -9,6 +9,7 @@ call to `tessel.values.spellings`, and does nothing to a value that is not a pri
     f"{p:9}", "%9s" % p            f"{field(p, '9')}", percent("%9s", p)
     table[p], p in table           table[key(p, table)], is_in(p, table)
     dataset.source = p             dataset.source = stored(p, dataset)
+    folder / p, f"new_{p}"         joined(folder / p), joined(f"new_{p}")
 
 A name made from that of a `ReadFile` may be one of a file beside it, which is then read in place:
 
@@ -16,6 +17,7 @@ A name made from that of a `ReadFile` may be one of a file beside it, which is t
 """
 
 import ast
+import itertools
 import re
 from collections.abc import Collection
 from typing import Any
@@ -87,11 +89,39 @@ def _is_metadata(node: ast.expr) -> bool:
     return any(getattr(part, "attr", "") == "attrs" for part in ast.walk(node))
 
 
+def _pieces(node: ast.AST) -> list[ast.expr]:
+    """Return what an expression may be putting together into one path."""
+    match node:
+        case ast.BinOp(left, ast.Add() | ast.Div(), right):
+            return [left, right]
+        case ast.JoinedStr(pieces) | ast.Call(
+            ast.Attribute(ast.Attribute(attr="path"), "join"), pieces
+        ):
+            return pieces
+        case ast.Call(function, pieces) if verb(function) == "Path":
+            return pieces
+        case ast.Call(ast.Attribute(folder, "joinpath"), pieces):
+            return [folder, *pieces]
+    return []
+
+
+def _ends_word(node: ast.expr) -> bool:
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Add):
+        return _ends_word(node.right)
+    return isinstance(node, ast.Constant) and not re.search(r"[\w/.-]\Z", str(node.value))
+
+
 class _Rewriter(ast.NodeTransformer):
     """Asks what each node holds before its children are changed."""
 
     def __init__(self, names: Names, inputs: Names, compiled: Collection[str]) -> None:
         self._names, self._inputs, self._compiled = names, inputs, compiled
+
+    def visit(self, node: ast.AST) -> Any:
+        pairs = itertools.pairwise(_pieces(node))
+        is_joined = any(self._has_path(piece) and not _ends_word(before) for before, piece in pairs)
+        visited = super().visit(node)
+        return _call("joined", visited) if is_joined else visited
 
     def visit_FunctionDef(self, node: ast.FunctionDef) -> ast.AST:
         return node if node.name in self._compiled else self.generic_visit(node)
@@ -134,7 +164,9 @@ class _Rewriter(ast.NodeTransformer):
 
     def visit_FormattedValue(self, node: ast.FormattedValue) -> ast.AST:
         is_padded = self._has_path(node.value)
-        self.generic_visit(node)
+        node.value = self.visit(node.value)
+        if node.format_spec:
+            self.generic_visit(node.format_spec)
         if is_padded and node.format_spec:
             conversion = ast.Constant(node.conversion)
             node.value = _call("field", node.value, node.format_spec, conversion)

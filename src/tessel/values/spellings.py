@@ -51,6 +51,14 @@ _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 restore: Callable[[str], str] = lambda text: text  # noqa: E731
 #: In a worker: makes what is really at a private path appear there, or all in it if it is listed.
 reveal: Callable[[str, bool], None] = lambda path, is_listed: None  # noqa: E731
+#: In a worker: see `Mirror.mend_joins`.
+mend_joins: Callable[[str], str] = lambda text: text  # noqa: E731
+
+
+def joined(value: Any) -> Any:
+    if not isinstance(value, str | PurePath) or (mended := mend_joins(str(value))) == str(value):
+        return value
+    return type(value)(mended)
 
 
 def beside(path: Any, is_listed: bool) -> Any:

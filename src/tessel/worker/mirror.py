@@ -93,6 +93,24 @@ class Mirror:
         tree.remove(self.root)
         self._folders = set()
 
+    def mend_joins(self, text: str) -> str:
+        """Give a relative path the script's spelling where it has become the end of another."""
+        if not self._relative_root or self._name not in text:
+            return text
+
+        def mend(found: re.Match[str]) -> str:
+            folder, slash, rest = (before := found[1]).rpartition("/")
+            if not slash:
+                is_path = not before.startswith("-")
+            elif self._name in folder or (os.path.isdir(folder) and "//" not in before):  # No URL.
+                is_path = bool(rest) or os.path.realpath(folder) != os.getcwd()
+            else:
+                is_path = False
+            return before if is_path else found[0]
+
+        start = re.escape(f"{self._relative_root}{self._directory}/")
+        return re.sub(rf"([^\s'\"=:,;<>|(]*[\w/.-]){start}", mend, text)
+
     def restore(self, text: str) -> str:
         """Replace each private path in `text` by the script's."""
         if self._name not in text:

@@ -17,7 +17,7 @@ from collections.abc import Container, Iterator
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path, PurePath
-from stat import S_IFREG, S_ISDIR, S_ISLNK
+from stat import S_IFREG, S_ISDIR, S_ISLNK, S_IWUSR
 from typing import Any
 
 from tessel.store.parts import checksum, checksum_all
@@ -56,6 +56,12 @@ def _absolute(start: str, path: str) -> str:
     return os.path.normpath(os.path.join(start, path)).rstrip("/") if path else ""
 
 
+def _is_protected(mode: int) -> bool:
+    """Whether a call is the first to replace a file of the user's that may not be written."""
+    permissions = mode >> PERMISSIONS_SHIFT
+    return bool(permissions) and not permissions & S_IWUSR and not mode & (READ | REPLACES)
+
+
 class FileFault(Exception):
     """A task did something with a path that its declaration does not allow."""
 
@@ -88,6 +94,7 @@ class Sandbox:
         self._notes: list[tuple[str, Any]] = []
         self._tidy = True
         spellings.restore, spellings.reveal = self.restore, self._reveal
+        spellings.mend_joins = self._mirror.mend_joins
 
     def begin(
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
@@ -296,6 +303,10 @@ class Sandbox:
             if use.mode & DIRECTORY and use.mode & REPLACES:
                 os.makedirs(path, exist_ok=True)  # Line by line, a folder would be there.
                 use.blank = os.open(path, os.O_PATH)
+            elif _is_protected(use.mode) and not os.path.lexists(path):
+                # The task has to meet the protection, or the user's file would be replaced.
+                os.close(os.open(path, os.O_CREAT, use.mode >> PERMISSIONS_SHIFT))
+                os.utime(path, ns=(0, 0))
         elif self._nested or len(use.sources) > 1:
             self._extract(use, path)
         elif not self._take_from_shelf(use, path):
@@ -422,7 +433,11 @@ class Sandbox:
         overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
         if use.blank is not None:
             os.close(use.blank)
-        if (permissions := use.mode >> PERMISSIONS_SHIFT) and not use.mode & READ:
+        if _is_protected(use.mode):
+            with suppress(FileNotFoundError):
+                if not (status := os.lstat(path)).st_mtime_ns and not status.st_size:
+                    os.unlink(path)
+        elif (permissions := use.mode >> PERMISSIONS_SHIFT) and not use.mode & READ:
             with suppress(FileNotFoundError):  # Opening a file for writing keeps its permissions.
                 if os.lstat(path).st_mode == self._usual_mode:
                     os.chmod(path, permissions)
