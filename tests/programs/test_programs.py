@@ -13,6 +13,7 @@ import pytest
 from tests.programs.rich import RichProgram
 from tests.programs.sharing import sharing_program
 from tests.programs.simple import SimpleProgram
+from tests.programs.undone import undone_program
 from tests.programs.views import views_program
 from tests.support.cases import lines_named
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
@@ -32,7 +33,7 @@ def test_random_program_matches_the_oracle(program, seed, cluster, tmp_path):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-@pytest.mark.parametrize("program", [sharing_program, views_program])
+@pytest.mark.parametrize("program", [sharing_program, undone_program, views_program])
 def test_shared_objects_give_the_right_answer_or_an_error(program, seed, cluster, tmp_path):
     expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: program(seed)})
     assert expected.status == 0, f"Broken program: {expected}"
@@ -43,8 +44,9 @@ def test_shared_objects_give_the_right_answer_or_an_error(program, seed, cluster
 
 
 @pytest.mark.parametrize("seed", SEEDS[::2])
-def test_shared_objects_that_never_change_are_not_refused(seed, cluster, tmp_path):
-    source = sharing_program(*range(10 * seed, 10 * seed + 20), harmless=True)
+@pytest.mark.parametrize("program", [sharing_program, undone_program])
+def test_shared_objects_that_never_change_are_not_refused(program, seed, cluster, tmp_path):
+    source = program(*range(10 * seed, 10 * seed + 20), harmless=True)
     assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: source}))
 
 

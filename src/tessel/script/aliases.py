@@ -4,46 +4,43 @@ This is the script's part of `tessel.script.copies`: it logs each call and sync,
 the script's own objects. A sync also heals: where a version holds a copy of an object that the
 script has, the script's own is put in its place, and the two are one again.
 
-An object is sampled at each call that gets it, and when it goes. A change between two samples
-counts from the first, which could refuse a script that used a copy in between and only then made
-the change. So calls that read versions sample the likeliest objects too, and as far as an allowance
-goes, all the others.
+An object is sampled at each call that gets it, at each call that gets a version which may hold a
+copy of it (see `tessel.script.suspects`), and when it goes. So no copy is used without a look at
+the script's own, and a change counts even if it is later undone.
 """
 
 import contextlib
 import functools
 import gc
 import time
-from collections.abc import Container, Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import numpy as np
 
 from tessel.script import native
-from tessel.script.by_class import ByClass
-from tessel.script.copies import CALL, DROP, OVERWRITE, SWEPT, SYNC, WAKE, Copies
+from tessel.script.copies import CALL, DROP, EXPOSE, OVERWRITE, SWEPT, SYNC, WAKE, Copies
 from tessel.script.future import Future
-from tessel.script.kept import HANDFUL, TICK, Keeper, Kept
+from tessel.script.kept import TICK, Keeper, Kept
 from tessel.script.link import Link
-from tessel.script.memory import Region, is_array
 from tessel.script.objects import Objects
 from tessel.script.sites import Sites
+from tessel.script.suspects import Groups, Suspects
 from tessel.values import codec, hooks
 from tessel.values._walker import is_flat
+from tessel.values.by_class import ByClass
 from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
 from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
-from tessel.values.outlines import Allowance, is_small
+from tessel.values.outlines import Allowance
 from tessel.values.report import Review, Window
 from tessel.values.windows import through
 
-#: The share of the script's time for optional samples: at first, and once anything is shared.
-_SHARE_IN_CASE, _SHARE_IN_NEED = 0.02, 0.25
-_SECONDS_FOR_A_SITE = 0.005
-#: Once anything is shared, this many objects are sampled whatever the allowance, if small.
-_FEW = 32
+#: The share of the script's time for sweeps that clear suspects: of a few, and of many.
+_SHARE_FOR_FEW, _SHARE_FOR_MANY, _FEW = 0.02, 0.25, 256
 _LONG_LOG = 512
 _NO_TOKENS: dict[int, int] = {}
+_NO_OBJECTS: set[Kept] = set()
 
 
 @ByClass
@@ -67,10 +64,7 @@ class Aliases:
         self._copies = Copies()
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
-        #: Large objects have their own, so that they cannot use up that of the small ones.
-        self._for_small, self._for_large = Allowance(_SHARE_IN_CASE), Allowance(_SHARE_IN_CASE)
-        self._sites_seen = 0
-        self._last_lent = _NO_TOKENS
+        self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
         self._ticket = 0  # Of the last call.
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self._read: set[int] = set()
@@ -97,20 +91,22 @@ class Aliases:
         keeper, self._ticket, written = self._keeper, ticket, encoder.written_objects
         if writes:
             keeper.last_writer = ticket
-        if site >= self._sites_seen:  # A mistake nearly always shows in a line's first rounds.
-            self._sites_seen = site + 1
-            self._for_small.top_up(_SECONDS_FOR_A_SITE)
         # If the call gets all that is kept, none of it has gone, and it is all sampled below.
-        if keeper.by_id and (
+        has_others = keeper.by_id and (
             written or encoder.sealed or not keeper.by_id.keys() <= encoder.numbers.keys()
-        ):
-            in_full = bool(inputs or writes or self._heals)
-            self._look_around(ticket, in_full=in_full)
-            if in_full:
-                self._sample_likeliest(ticket, encoder.numbers)
-        tokens = _NO_TOKENS
+        )
+        suspects = self._suspects
+        groups = suspects.of(inputs) if inputs else ()
+        # A replay never looks at what its inputs hold.
+        is_user = inputs and first > ticket + 1
+        may_use_copies = has_others and is_user and (groups or suspects.synced)
+        if may_use_copies and self._for_sweeps.is_left():
+            self._clear_suspects(ticket)
+        if has_others:
+            self._look_around(ticket)
+        tokens, lent = _NO_TOKENS, _NO_OBJECTS
         if encoder.objects:
-            tokens = self._last_lent = {}
+            tokens, lent = {}, set()
             for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
                 # A written object that no call has read has no copies.
                 if _can_be_lent[type(item)] and (
@@ -120,10 +116,20 @@ class Aliases:
                     tokens[number] = kept.token
                     if number < written:
                         keeper.absorb_views(kept)
+                    lent.add(kept)
+                    if kept.base is not None:
+                        lent.add(kept.root)
+        if may_use_copies:
+            self._inspect(groups, ticket)
+        if groups or lent:
+            suspects.note_call(groups, lent, ticket, first, writes)
         carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
         self._log((CALL, ticket, site, inputs, carried, first, tokens))
         if written and tokens:
             bare = {id(g[0]) for g in writes if type(g) is list and codec.is_bare(g)}
+            for group in writes if inputs else ():
+                if type(group) is list and (root := keeper.by_id.get(id(group[0]))):
+                    self._log((EXPOSE, ticket, root.token))
             for number, token in tokens.items():
                 if number < written and (given := keeper.by_token.get(token)):
                     keeper.hand_over(given, ticket, is_changed=id(encoder.objects[number]) in bare)
@@ -166,11 +172,20 @@ class Aliases:
         group, objects = codec.load(data, into, self._stand_ins(version, data, into, healed))
         now = self._now()
         if keeper.by_id:
-            self._look_around(now, in_full=False)
+            self._look_around(now)
+        if self._heals:
+            with self._copies.lock:
+                rivals = self._copies.rivals(version, healed)
+            for kept in filter(None, map(keeper.by_token.get, rivals)):
+                self._suspects.synced[kept] = now
+                if kept not in keeper.trapped:  # `releasing` sees to those.
+                    keeper.inspect([[kept]], now)
         # A bare array's stand-in may be trapped, and so not look like one.
         tagged = {codec.WHOLE: group[0]} if codec.WHOLE in healed else None
         tagged = tagged or decoded_identities(group, objects)
         tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
+        for tag in tokens.keys() - healed:
+            self._suspects.synced[keeper.by_token[tokens[tag]]] = now
         with self._copies.lock:
             self._copies.expect_sync(version, tokens)
         self._log((SYNC, now, version, tokens, healed))
@@ -211,6 +226,13 @@ class Aliases:
             time or self._now(),
             lambda kept: kept.lent + 1 >= reached or kept.token in copied,
         )
+        with self._copies.lock:
+            self._suspects.synced = {
+                kept: synced
+                for kept, synced in self._suspects.synced.items()
+                if kept.instance is not None
+                and (synced + 1 >= reached or self._copies.has_rivals(kept.token))
+            }
 
     def forget(self, instance: object) -> None:
         """Give up every reference to an array that is about to be resized."""
@@ -223,6 +245,7 @@ class Aliases:
     def _note_dropped(self, versions: list[int]) -> None:
         self._read.difference_update(versions)
         self._written.difference_update(versions)
+        self._suspects.forget(versions)
         self._log((DROP, 0, versions))
 
     def _now(self) -> float:
@@ -234,48 +257,28 @@ class Aliases:
         with self._copies.lock:
             return self._copies.advance(self._link.settled)
 
-    def _look_around(self, now: float, *, in_full: bool) -> None:
-        """Note what has become of the script's objects before a call or a sync."""
+    def _look_around(self, now: float) -> None:
+        """Note which of the script's objects have gone before a call or a sync."""
         keeper, before = self._keeper, now - TICK / 2
         keeper.sweep_young(before)
-        is_shared, small = self._copies.has_shared, self._for_small
-        if in_full and (small.is_left() or (is_shared and len(keeper.by_id) <= _FEW)):
-            self._sample_all(now, before)
-        elif len(keeper.by_id) > keeper.sweep_at:
+        if len(keeper.by_id) + len(self._suspects.synced) // 2 > keeper.sweep_at:
             self.sweep(before)
 
-    def _sample_likeliest(self, now: float, given: Container[int]) -> None:
-        """Sample what the last call got and what keeps changing, as in `g(f(x)); x += 1`.
+    def _clear_suspects(self, ticket: int) -> None:
+        """Sweep sooner than memory needs, so that calls stop looking at what has no copies."""
+        allowance, began = self._for_sweeps, time.perf_counter()
+        self.sweep(ticket - TICK / 2)
+        allowance.share = _SHARE_FOR_MANY if len(self._keeper.by_id) > _FEW else _SHARE_FOR_FEW
+        allowance.spend(began)
 
-        `given` has the ids of this call's objects, which are about to be sampled anyway.
-        """
-        keeper = self._keeper
-        tokens = self._last_lent.values() if len(self._last_lent) <= HANDFUL else ()
-        for kept in [*map(keeper.by_token.get, tokens), *keeper.restless]:
-            if kept is None or kept.sampled >= now or id(kept.instance) in given:
-                continue
-            is_due = kept.sampled == kept.lent or kept.token in self._copies.in_script
-            if (is_due and kept in keeper.restless) or _is_cheap(kept.instance):
-                keeper.sample(kept, now)
-
-    def _sample_all(self, now: float, before: float) -> None:
-        keeper, is_shared = self._keeper, self._copies.has_shared
-        small, large = self._for_small, self._for_large
-        small.share = large.share = _SHARE_IN_NEED if is_shared else _SHARE_IN_CASE
-        began = time.perf_counter()
-        self.sweep(before)
-        costly = []
-        for kept in keeper.sampled():
-            if _is_cheap(kept.instance):
-                keeper.sample(kept, now)
-            else:
-                costly.append(kept)
-        small.spend(began)
-        if costly and large.is_left():
-            began = time.perf_counter()
-            for kept in costly:
-                keeper.sample(kept, now)
-            large.spend(began)
+    def _inspect(self, groups: Groups, ticket: int) -> None:
+        """Look at the objects of which a call's inputs may hold copies."""
+        synced = self._suspects.synced
+        if gone := self._keeper.inspect([*groups, synced] if synced else groups, ticket):
+            for group in groups:
+                group.difference_update(gone)
+            for kept in gone if synced else ():
+                synced.pop(kept, None)
 
     def _stand_ins(
         self, version: int, data: codec.Buffer, into: Sequence[Any], used: list[int]
@@ -327,9 +330,3 @@ class Aliases:
         for site in dict.fromkeys(sites):
             error.add_note(f"The task {site.name} was called here:\n{site}")
         raise error
-
-
-def _is_cheap(instance: object) -> bool:
-    if type(instance) not in native.real_types:
-        return is_small(instance)
-    return not is_array(instance) or is_small(Region(instance).window)

@@ -12,10 +12,10 @@ import types
 from typing import Any
 
 from tessel.script import native
-from tessel.script.by_class import ByClass
 from tessel.script.containers import is_users_class
 from tessel.script.future import Future
 from tessel.script.rewrite import NAME
+from tessel.values.by_class import ByClass
 
 _CONTAINERS = frozenset(
     {list, dict, collections.deque, collections.defaultdict, collections.OrderedDict}

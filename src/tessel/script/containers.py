@@ -16,9 +16,9 @@ from typing import Any
 
 from tessel.script import native
 from tessel.script._future import is_plain_data
-from tessel.script.by_class import ByClass
 from tessel.script.future import PENDING, Future, get_value, get_version
 from tessel.script.sources import is_users
+from tessel.values.by_class import ByClass
 
 _NUMBERS = frozenset({bool, int, float, complex, types.NoneType})
 ATOMS = _NUMBERS | {str, bytes}

@@ -29,7 +29,7 @@ from tessel.values.report import Review, Run, Window
 from tessel.values.windows import Extent, may_overlap, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP = range(10)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE = range(11)
 _CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
 _LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
 Tokens = dict[int, int]  #: By tag.
@@ -90,7 +90,7 @@ class Copies:
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
             *(self._gone, self._merged, self._adjoined, self._overwritten),
-            *(self._woken, self._swept, self._dropped),
+            *(self._woken, self._swept, self._dropped, self._exposed),
         ]
 
     def advance(self, settled: int) -> float:
@@ -127,6 +127,21 @@ class Copies:
         return {holder.version for holder in holders if holder and holder.ticket <= last} - {
             version
         }
+
+    def has_rivals(self, token: int) -> bool:
+        """Say whether there is another copy of an object of the script's, or of its memory."""
+        return any(
+            other.holders or other.named.keys() - {token}
+            for _, form in self.in_script.get(token, ())
+            for other in form.original.overlapping(form)
+        )
+
+    def rivals(self, version: int, healed: list[int]) -> set[int]:
+        """Return the tokens of the script's objects of which a sync leaves it a second copy."""
+        places = self._places(version)
+        forms = [form for tag in places.keys() - healed for _, form in places[tag]]
+        others = [other for form in forms for other in form.original.overlapping(form)]
+        return {token for other in others for token in (other.heir, *other.named)}
 
     def has_copies(self, version: int) -> bool:
         return bool(self._places(version))
@@ -242,6 +257,13 @@ class Copies:
             if not was_unseen:
                 form.note_end(copy, time)
             form.named.pop(token, None)
+
+    def _exposed(self, ticket: int, token: int) -> None:
+        """The last call may write this very object. It could read another copy, and then undo."""
+        for copy, form in _current(self.in_script.get(token, [])):
+            for other, holder in form.holders.items():
+                if holder.used == ticket and holder.ticket != ticket and other not in holder.aside:
+                    self.fault = self.fault or form.blame(copy, other)
 
     def _merged(self, time: float, view: int, base: int) -> None:
         for copy, form in _current(self.in_script.pop(view, [])):

@@ -7,7 +7,6 @@ with more references than it has seen before.
 
 import contextlib
 import gc
-import mmap
 import re
 import sys
 import types
@@ -21,6 +20,7 @@ from tessel.script.census import owner_of, search_heap
 from tessel.script.containers import is_users_class
 from tessel.script.memory import is_array, layout_of
 from tessel.script.sites import Site
+from tessel.values.pages import is_private_map
 
 _POINTER_NAMES = ("iterator", "_keys", "_values", "_items", "mappingproxy", "managedbuffer")
 _BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
@@ -49,7 +49,7 @@ def can_guard(arrays: list[object], owner: object) -> bool:
 
     Compiled code may check the type of an array that it finds inside one of its own objects.
     """
-    if not is_array(owner) and type(owner) is not bytes and not _is_private_map(owner):
+    if not is_array(owner) and type(owner) is not bytes and not is_private_map(owner):
         return False
     holders = gc.get_referrers(*arrays)
     plain = [
@@ -63,10 +63,6 @@ def can_guard(arrays: list[object], owner: object) -> bool:
 
 def _keys(holder: object) -> Any:
     return holder if type(holder) is dict else ()
-
-
-def _is_private_map(owner: object) -> bool:
-    return type(owner) is mmap.mmap and "ACCESS_COPY" in repr(owner)
 
 
 def _is_librarys(cls: type) -> bool:

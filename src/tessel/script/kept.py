@@ -11,7 +11,7 @@ import contextlib
 import gc
 import itertools
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import Any
 
 import numpy as np
@@ -21,33 +21,32 @@ from tessel.script.census import owner_of
 from tessel.script.copies import ADJOIN, CHANGE, GONE, MERGE
 from tessel.script.memory import Region, is_array, is_covered, layout_of
 from tessel.script.objects import Objects
-from tessel.values.outlines import array_outline, is_same, is_small, outline
+from tessel.values._digest import Sample, digest, doubtful
+from tessel.values.outlines import array_outline, is_same, is_small, outline, take_digest
 from tessel.values.reducers import own_dict
 from tessel.values.windows import Extent
 
 #: The time from one thing that the script does between two calls to the next.
 TICK = 2**-22
-HANDFUL = 8
 _MAX_SIBLINGS = 64  # Among more, a write counts as a change to each view that it overlaps.
 _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 
 
-class Kept:
-    __slots__ = (
-        *("base", "instance", "is_over_a_buffer", "key", "lent", "outline", "sampled"),
-        *("saw_write", "token", "views"),
-    )
+class Kept(Sample):
+    __slots__ = ("base", "is_over_a_buffer", "key", "lent", "outline", "token", "views")
 
     def __init__(self, instance: object, token: int) -> None:
-        self.instance, self.token = instance, token
-        self.outline: object = None  #: None if it is kept only as the base of a view.
-        self.sampled = 0.0  #: It had that outline at this time.
-        self.saw_write = False  #: That is a call which writes, perhaps this by another name.
+        self.instance, self.token, self.unnamed = instance, token, 1
+        self.outline: object = None  #: As it was sampled. None if it is only the base of a view.
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.base: Kept | None = None
         self.views: dict[object, Kept] | None = None
         self.key: object = None  #: Its own among the views of its base.
+
+    @property
+    def root(self) -> "Kept":
+        return self if self.base is None else self.base.root
 
 
 class Keeper:
@@ -59,7 +58,6 @@ class Keeper:
         self.sweep_at = _FIRST_SWEEP
         self._objects, self._log = objects, log
         self.trapped: set[Kept] = set()  #: Arrays that tasks may be writing by another name.
-        self.restless: dict[Kept, None] = {}  #: The last few that were seen to change.
         self.last_writer = 0  #: The ticket of the last call that wrote anything.
         self._tokens = itertools.count(1)
 
@@ -71,23 +69,42 @@ class Keeper:
         return kept
 
     def sample(self, kept: Kept, time: float, checksum: int | None = None) -> None:
-        instance: Any = kept.instance
-        if is_trapped := type(instance) in native.real_types:
+        instance, is_trapped = kept.instance, False
+        found: object
+        if (cls := type(instance)) is dict or cls is list:
+            found = kept.digest = digest(instance)
+        elif is_trapped := cls in native.real_types:
             self.trapped.add(kept)
-            found = self._outline_of_trapped(instance)
-        elif checksum is None:
-            found = outline(instance)
+            found, kept.digest = self._outline_of_trapped(instance), 0
+        elif checksum is not None:
+            found, kept.digest = array_outline(instance.shape, instance.dtype, checksum), 0
+        elif kept.outline is None:  # Most objects are never sampled a second time.
+            found, kept.digest = outline(instance), 0
+        elif kept.digest and kept.digest == digest(instance):
+            found = kept.outline
         else:
-            found = array_outline(instance.shape, instance.dtype, checksum)
+            take_digest(kept)
+            found = outline(instance)
         if found != kept.outline:
             if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
                 self._log((CHANGE, since, kept.token))
-                self.restless[kept] = None
-                if len(self.restless) > HANDFUL:
-                    del self.restless[next(iter(self.restless))]
             kept.outline = found
         kept.sampled, kept.saw_write = time, time == self.last_writer
+
+    def inspect(self, groups: Iterable[Collection[Kept]], time: float) -> list[Kept]:
+        """Sample these objects, and bury those that have gone. Return any that are kept no more."""
+        count, saw_write, gone = -1, time == self.last_writer, []
+        while count != len(self.by_id):  # One that goes may have held another.
+            count = len(self.by_id)
+            for group in groups:
+                for kept in doubtful(group, time, saw_write):
+                    self._bury_unnamed((kept,), time - TICK / 2)
+                    if kept.instance is None:
+                        gone.append(kept)
+                    elif kept.outline is not None and kept.sampled != time:
+                        self.sample(kept, time)
+        return gone
 
     def sampled(self) -> list[Kept]:
         return [kept for kept in self.by_id.values() if kept.outline is not None]
@@ -170,6 +187,8 @@ class Keeper:
             base.views = base.views or {}
             if (twin := base.views.setdefault(kept.key, kept)) is not kept:
                 return twin
+            kept.unnamed = 0  # It goes only with its base.
+            base.unnamed += base.base is None
         elif is_array(instance):
             kept.is_over_a_buffer = type(owner_of(instance)) in (bytearray, array.array)
         self.by_id[id(instance)] = self.by_token[kept.token] = kept
@@ -179,17 +198,17 @@ class Keeper:
     def _remove(self, kept: Kept) -> None:
         del self.by_id[id(kept.instance)], self.by_token[kept.token]
         self.trapped.discard(kept)
-        self.restless.pop(kept, None)
         if kept.base is not None and kept.base.views is not None:
             del kept.base.views[kept.key]
-        kept.instance = kept.base = kept.key = None
+            kept.base.unnamed -= kept.base.base is None
+        kept.instance = kept.base = kept.key = kept.outline = kept.guard = None
 
     def _bury_unnamed(self, candidates: Iterable[Kept], time: float) -> None:
         for kept in candidates:
-            root = kept
-            while root.base is not None:
-                root = root.base
-            if root.instance is not None and not any(map(self._is_named, _family(root))):
+            root = kept if kept.base is None else kept.root
+            if root.instance is None or self._is_named(root):
+                continue
+            if not (root.views and any(map(self._is_named, _family(root)))):
                 self._bury(root, time)
 
     def _in_dead_cycles(self) -> list[Kept]:

@@ -14,10 +14,10 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
-from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.census import owner_of
 from tessel.script.layout import Layout, assemble
+from tessel.values.by_class import ByClass
 from tessel.values.marks import Apply, Blank, Ref, can_blank
 
 Array = np.ndarray[Any, Any]

@@ -18,7 +18,6 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
-from tessel.script.by_class import ByClass
 from tessel.script.cell import Cell, Held
 from tessel.script.future import PENDING, Future, pending_version
 from tessel.script.memory import Region, assembled, is_array, layout_of
@@ -27,6 +26,7 @@ from tessel.script.objects import Objects
 from tessel.script.trap import disarm
 from tessel.values import hooks
 from tessel.values.builtin import identity
+from tessel.values.by_class import ByClass
 from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
 from tessel.values.members import members
 

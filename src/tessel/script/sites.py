@@ -13,9 +13,9 @@ from types import CodeType, FrameType
 
 from tessel.script import native, sources
 from tessel.script._calling import place_of
-from tessel.script.by_class import ByClass
 from tessel.script.containers import is_users_class
 from tessel.script.link import Link
+from tessel.values.by_class import ByClass
 
 _LOOPS = (ast.For, ast.AsyncFor, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)

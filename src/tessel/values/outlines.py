@@ -4,19 +4,26 @@ An *outline* is a hash of an object's own contents, in which each inner object c
 identity. Reading an object can fill caches in it, so where that may be so, an outline keeps enough
 to tell them from changes. It means nothing to another process. See `tessel.script.copies` for what
 it is for.
+
+A *digest* is a quicker hash of the same, which knows nothing of caches and only of the usual
+classes. A sample whose digest is the same needs no new outline.
 """
 
+import array
+import collections
+import enum
 import marshal
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import arrays, codec, hooks, reducers
+from tessel.values import _digest, codec, hooks, pages, reducers
+from tessel.values._digest import Sample, digest
 from tessel.values._marshal import dumps
-from tessel.values._walker import is_flat
+from tessel.values.by_class import ByClass
 from tessel.values.compare import difference, is_cache
 from tessel.values.encoder import CONSTANT_TYPES
 from tessel.values.errors import CannotTravel
@@ -27,6 +34,7 @@ from tessel.values.nodes import ATOMS
 
 _BURST_SECONDS = 0.1
 _SMALL_BYTES, _SMALL_ITEMS = 32 * 1024, 256
+_OPAQUE, _FIELDS, _ARRAY = range(3)  # As in `_digest.c`.
 
 
 class _Fields(NamedTuple):
@@ -45,21 +53,24 @@ class _Sketch(NamedTuple):
 
 def outline(value: Any) -> object:
     cls = type(value)
-    parts: Any
-    if (cls is dict or cls is list) and is_flat(value):
-        parts = value
-    elif cls is dict:
-        parts = _items([*value, *value.values()])
-    elif cls is list:
-        parts = _items(value)
-    elif issubclass(cls, np.ndarray) and not (plain := _as_plain(value)).dtype.hasobject:
-        found = array_outline(plain.shape, plain.dtype, arrays.content_hash(plain))
+    if cls is dict or cls is list:
+        return digest(value)
+    if issubclass(cls, np.ndarray) and not (plain := _as_plain(value)).dtype.hasobject:
+        found = array_outline(plain.shape, plain.dtype, pages.content_hash(plain))
         return found if plain is value else _fields(value, found)
-    elif _is_open(cls):
-        return _fields(value, outline(reducers.items(value)))
+    return _fields(value, digest(reducers.items(value))) if _is_open(cls) else _sketch(value, {})
+
+
+def take_digest(sample: Sample) -> None:
+    """Call this just before taking an outline that the digest is to vouch for."""
+    value = sample.instance
+    if type(value) is not np.ndarray:
+        sample.digest = digest(value)
+    elif value.dtype.hasobject:
+        sample.digest = 0
     else:
-        return _sketch(value, {})
-    return hash(dumps(parts))
+        sample.guard = guard = pages.guard_of(value) if value.base is not None else None
+        sample.digest = digest(value, guard is not None)
 
 
 def is_same(old: object, new: object, value: Any) -> bool:
@@ -78,7 +89,7 @@ def is_same(old: object, new: object, value: Any) -> bool:
 
 def _fields(value: Any, contents: object) -> _Fields:
     names = reducers.attributes(value)
-    parts = list(map(str, names)), _items(list(names.values()))
+    parts = list(map(str, names)), list(map(_item, names.values()))
     return _Fields(type(value), contents, dumps(parts))
 
 
@@ -100,26 +111,24 @@ def _as_plain(array: Any) -> Any:
     return array if type(array) is np.ndarray else np.ndarray.view(array, np.ndarray)
 
 
-def _items(items: Sequence[Any]) -> Iterable[Any]:
-    return items if is_flat(items) else list(map(_item, items))
-
-
 def _item(item: Any) -> Any:
-    cls = type(item)
-    if cls in ATOMS:
-        return item
-    if cls is tuple:
-        return [_items(item)]
-    return _stand_in_maker(cls)(item)
+    return item if type(item) in ATOMS else (digest([item]),)
 
 
-@by_class
-def _stand_in_maker(cls: type) -> Callable[[Any], Any]:
+def _stand_in(cls: type) -> Callable[[Any], Any] | bool | None:
+    """Say what an item counts by: an atom made from it, True for its bytes, None for its id."""
     if issubclass(cls, np.generic) and not issubclass(cls, np.void):
-        return lambda item: (id(cls), item.tobytes())
-    if issubclass(cls, CONSTANT_TYPES):
-        return lambda item: (repr(item),)
-    return lambda item: (id(item),)
+        return True if issubclass(cls, np.number) else cls.tobytes
+    is_constant = issubclass(cls, CONSTANT_TYPES) and not issubclass(cls, enum.Enum)
+    return repr if is_constant or cls is complex else None
+
+
+def _kind(cls: type) -> int:
+    if cls is np.ndarray:
+        return _ARRAY
+    # The collector is not shown the order of the first, nor the items of the others.
+    is_hidden = issubclass(cls, collections.OrderedDict | bytearray | array.array)
+    return _FIELDS if _is_open(cls) and not is_hidden else _OPAQUE
 
 
 @by_class
@@ -170,6 +179,9 @@ def _is_like(old: _Sketch, value: Any) -> bool:
         return False
 
 
+_digest.configure(ByClass(_kind), ByClass(_stand_in))
+
+
 class Allowance:
     """Limits work that may be put off to a share of the time, after a first burst."""
 
@@ -179,9 +191,6 @@ class Allowance:
 
     def is_left(self) -> bool:
         return time.perf_counter() >= self._ready_at
-
-    def top_up(self, seconds: float) -> None:
-        self._ready_at = min(self._ready_at, time.perf_counter() - seconds / self.share)
 
     def spend(self, began: float) -> None:
         """Count the time since `began`, which is by `time.perf_counter`."""

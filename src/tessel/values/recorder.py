@@ -17,11 +17,13 @@ import marshal
 import operator
 import sys
 from collections.abc import Callable, Iterable, Iterator
+from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from tessel.values import codec
+from tessel.values.by_class import ByClass
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
@@ -52,6 +54,8 @@ class Borrowed(NamedTuple):
 
 #: Those of the running replay, for `tessel.worker.sharing` to take.
 borrowed: list[Borrowed] = []
+#: Told after each log of its number, and of the objects that it may have changed: None for any.
+after_log: Callable[[int, list[Any] | None], None] = lambda number, reached: None  # noqa: E731
 
 
 class Recording:
@@ -202,7 +206,7 @@ def replay(target: Any, *logs: bytes) -> None:
     for number, log in enumerate(logs):
         try:
             with np.errstate(**_USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
-                copies = _Replay(target).run(log)
+                copies = _Replay(target).run(log, number)
             _note_borrowed(copies, number)
             if printed.tell():  # It could not be put back among the task's own lines.
                 raise _look("calls a method that prints")
@@ -228,7 +232,7 @@ class _Replay:
         self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
         self._copies: dict[int, tuple[Any, object]] = {}
 
-    def run(self, log: bytes) -> dict[int, tuple[Any, object]]:
+    def run(self, log: bytes, number: int) -> dict[int, tuple[Any, object]]:
         """Return the operands that were borrowed, and the outlines that they had, by slot."""
         steps = marshal.loads(log)
         if steps and steps[-1][0] == "borrowed":
@@ -237,6 +241,8 @@ class _Replay:
         for name, operands, keywords in steps:
             named = {key: operand(value) for key, value in keywords.items()}
             self._handles.append(_OPERATIONS[name](*map(operand, operands), **named))
+        may_reach_any = any(map(_has_code.__getitem__, map(type, self._handles)))
+        after_log(number, None if may_reach_any else self._handles)
         return self._copies
 
     def _operand(self, operand: Any) -> Any:
@@ -252,6 +258,18 @@ class _Replay:
             self._copies[slot] = self._slots[slot], outline(self._slots[slot])
             self._unseen.remove(slot)
         return group[0]
+
+
+@ByClass
+def _has_code(cls: type) -> bool:
+    """Say whether an operation on an instance may run code that changes other objects."""
+    if cls is MethodType:
+        return True
+    names = [(k, v) for base in cls.__mro__ for k, v in vars(base).items()]
+    return any(
+        (type(value) is FunctionType and name.strip("_") in _OPERATIONS) or type(value) is property
+        for name, value in names
+    )
 
 
 def _fields(handle: Handle) -> tuple[Recording, int]:

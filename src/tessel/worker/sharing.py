@@ -6,9 +6,10 @@ No version knows whether it has been copied from, so every written object is fol
 changes. A *review* compares the followed objects with their outlines, and looks for them, and for
 what the task read, in the outputs.
 
-A version that is handed on without being stored keeps a *trail* of its followed objects. Reviewing
-a growing list at each link of a chain would take quadratic time, so such links are reviewed only
-within an allowance. A change that is found late counts from the first link that was passed over.
+Followed objects are compared after every call, and after each log of a replay, since the next may
+undo a change. A version that is handed on without being stored keeps a *trail* of them. Searching a
+growing list at each link of a chain would take quadratic time, so such links are searched only
+within an allowance.
 """
 
 import sys
@@ -20,9 +21,10 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from tessel.values import arrays, codec, recorder
+from tessel.values._digest import Sample, doubtful
 from tessel.values.members import count_inside, decoded_identities, identities, mutable_objects
 from tessel.values.nodes import ATOMS
-from tessel.values.outlines import Allowance, is_same, is_small, outline
+from tessel.values.outlines import Allowance, is_same, outline, take_digest
 from tessel.values.reducers import own_dict
 from tessel.values.report import Review, Run, View
 from tessel.values.windows import may_overlap, window_of
@@ -34,23 +36,25 @@ from tessel.worker.versions import Versions
 _OWN_REFERENCES = 2  # The group's, and that of the call which counts them.
 _REVIEWING_SHARE = 0.02
 _SHORT_TRAIL = 16
+_NO_LOGS: list[int] = []
 
 
-class Source(NamedTuple):
+class Source(Sample):
     """An object that an output may hold."""
 
-    instance: Any
-    where: int | None  #: As in a `Review`. None if nothing else can have a copy of it.
-    tag: int
-    outline: object = None  #: None if no task has had it to write.
-    since: int = 0  #: It was unchanged before this ticket.
+    __slots__ = ("outline", "tag", "where")
+
+    def __init__(self, instance: Any, where: int | None, tag: int, outline: object = None) -> None:
+        self.instance, self.tag = instance, tag
+        self.where = where  #: As in a `Review`. None if nothing else can have a copy of it.
+        self.outline = outline  #: None if no task has had it to write.
 
 
 class Trail(NamedTuple):
     ticket: int  #: Of the call that made the version.
     group: list[Any]
-    sources: list[Source]
-    since: int  #: The first ticket that was not reviewed, or 0.
+    sources: dict[int, Source]  #: By id.
+    is_behind: bool  #: That call's outputs were not searched.
 
 
 def may_share(group: list[Any]) -> bool:
@@ -78,22 +82,14 @@ def _is_flat(*parts: Iterable[Any]) -> bool:
 class Matching:
     """One review. `where` counts from the call's ticket, so its first output is 1."""
 
-    def __init__(self, ticket: int, since: int, followed: list[Source]) -> None:
-        self.review = Review([], [], [], [], "")
-        self.same: list[Source] = []
+    def __init__(self, changes: list[Run], same: list[Source]) -> None:
+        self.review, self.same = Review(changes, [], [], [], ""), same
         #: By `where` and then by tag: what the outputs took over, and what of that is shared.
         self.taken: dict[int, dict[int, Any]] = defaultdict(dict)
         self.shared: dict[int, set[int]] = defaultdict(set)
         self.aside: list[tuple[int, int]] = []  #: As in a `Review`.
         self.is_apart = False  #: Two outputs share something.
         self.example: Any = None  #: A shared object.
-        for source in followed:
-            item, known = source.instance, source.outline
-            if known is None or is_same(known, outline(item), item):
-                self.same.append(source)
-            else:
-                age = ticket - max(since, source.since)
-                _extend(self.review.changes, source, 0, source.tag, age)
 
     def search(self, outputs: dict[int, dict[int, Any]], reads: list[Source]) -> None:
         """Look in the outputs for the unchanged objects, the read ones and each other's."""
@@ -181,17 +177,20 @@ class Sharing:
         self._allowance = Allowance(_REVIEWING_SHARE)
         self._last_tag = codec.WHOLE  # Objects that join a trail unreviewed count down from here.
         # These describe the running call.
-        self._followed: list[Source] = []
+        self._followed: dict[int, Source] = {}  # By id.
+        self._borrowed: dict[int, Source] = {}  # The same, for what a replay took from its logs.
+        self._changes: list[Run] = []
+        self._ticket, self._logs = 0, _NO_LOGS  # The versions that a replay applies.
+        self._is_compared = False
         self._continued: list[int] = []  # The outputs that carry on from a written input.
-        self._since = 0
         self._may_wait = True  # Whether the script can do without a review.
+        recorder.after_log = self._after_log
 
     def begin(self, call: Call, program: Program, arguments: Arguments) -> None:
         """Take the outlines of what a task is about to write."""
-        self._followed, self._continued, self._may_wait = [], [], True
-        # A replay does what the task behind its first log did.
-        is_replay = program.name == "tessel.replay" and len(call[4]) > 1
-        self._since = call[4][1] if is_replay else call[1]
+        self._followed, self._changes, self._continued, self._may_wait = {}, [], [], True
+        self._ticket, self._is_compared = call[1], False
+        self._logs = call[4][1:] if program.name == "tessel.replay" else _NO_LOGS
         by_value = arguments.written_by_value()
         self._follow(0, by_value)
         for position, write, is_written, group, objects in arguments.inputs_taken():
@@ -209,22 +208,26 @@ class Sharing:
             if objects is not None:
                 self._follow(where, decoded_identities(group, objects))
             elif trail is not None:
-                self._since = min(self._since, trail.since or self._since)
                 self._follow_trail(where, trail, is_written=is_written)
 
     def finish(
         self, call: Call, program: Program, arguments: Arguments, groups: list[list[Any]]
     ) -> Matching | None:
         """Look at a call's outputs, unless they can have nothing to do with any copy."""
-        followed, self._followed = self._followed, []
         if recorder.borrowed:
-            followed += self._replayed(call)
-            self._versions.marked.add(call[1] + 1)
+            self._take_borrowed()
+        if not self._is_compared:
+            # A replay that failed may have done what the task behind its first log did.
+            self._compare(None, self._logs[0] if self._logs else call[1])
+        replayed = [*self._borrowed.values()]
+        self._borrowed.clear()
+        followed, self._followed = self._followed, {}
         mutable = [at for at, group in enumerate(groups, 1) if may_share(group)]
         if program.name == "tessel.identity":  # It makes a snapshot.
             mutable = []
         kept = bool(mutable) and arguments.may_have_kept()
-        if not (followed or kept or len(mutable) > 1 or (mutable and arguments.has_live)):
+        is_involved = followed or replayed or self._changes or kept
+        if not (is_involved or len(mutable) > 1 or (mutable and arguments.has_live)):
             return None
         ticket, versions = call[1], self._versions
         live = [at for at in mutable if versions.stays_live(ticket + at)]
@@ -233,9 +236,10 @@ class Sharing:
             may_wait and not arguments.has_live and (not kept or len(followed) > _SHORT_TRAIL)
         )
         if may_wait and not self._allowance.is_left():
-            return self._pass_over(ticket, live[0], groups[live[0] - 1], followed, arguments, kept)
+            joining = _kept_reads(arguments) if kept else []
+            return self._pass_over(live[0], groups[live[0] - 1], followed, replayed, joining)
         began = time.perf_counter()
-        matching = Matching(ticket, self._since, followed)
+        matching = Matching(self._changes, [*followed.values(), *replayed])
         reads = _reads(arguments) if kept else []
         # Stored bytes say whether they share, so that must not depend on how inputs arrived.
         if arguments.has_live:
@@ -270,73 +274,112 @@ class Sharing:
     def catch_up(self, version: int) -> tuple[int, Review] | None:
         """A version is being stored after all. Return a ticket and what its report must add."""
         trail = self._trails.pop(version, None)
-        if trail is None or not trail.since:
+        if trail is None or not trail.is_behind:
             return None
         where = version - trail.ticket
-        matching = Matching(trail.ticket, trail.since, trail.sources)
+        matching = Matching([], list(trail.sources.values()))
         matching.search({where: identities(trail.group)}, [])
         review = matching.conclude([where])
         return review and (trail.ticket, review)
 
     def _follow(self, where: int, objects: dict[int, Any]) -> None:
-        self._followed += [Source(item, where, tag, outline(item)) for tag, item in objects.items()]
+        for tag, item in objects.items():
+            self._followed[id(item)] = _outlined(Source(item, where, tag))
         self._may_wait &= where > 0 or not objects
 
     def _follow_trail(self, where: int, trail: Trail, *, is_written: bool) -> None:
         self._may_wait &= where > 0
-        if trail.since and trail.sources[0].where == where:
-            self._followed += trail.sources  # Each has an outline, since the last link wrote too.
+        if trail.is_behind and next(iter(trail.sources.values())).where == where:
+            # Each has an outline, since the last link wrote too.
+            self._followed = self._followed | trail.sources if self._followed else trail.sources
             return
-        for item, _, tag, known, since in trail.sources:
-            current = outline(item) if known is None and is_written else known
-            self._followed.append(Source(item, where, tag, current, since))
+        for key, source in trail.sources.items():
+            source.where = where
+            self._followed[key] = _outlined(source) if is_written else source
 
-    def _replayed(self, call: Call) -> list[Source]:
-        """Return the objects that a replay took from its logs."""
-        logs = call[4][1:]
-        sources = [
-            Source(item, ~(1 + log), slot, known, logs[min(log + outlasted, len(logs) - 1)])
-            for item, log, slot, known, outlasted in recorder.borrowed
-        ]
+    def _after_log(self, number: int, reached: list[Any] | None) -> None:
+        self._is_compared = number == len(self._logs) - 1
+        if recorder.borrowed:
+            self._take_borrowed()
+        if self._logs and (self._followed or self._borrowed):
+            is_known = reached is not None and not any(map(_may_have_relatives, reached))
+            self._compare(reached if is_known else None, self._logs[number])
+
+    def _compare(self, objects: list[Any] | None, ticket: int) -> None:
+        """Report which of these objects, or of all, that call changed. Follow those no further."""
+        for table in filter(None, (self._followed, self._borrowed)):
+            sources: Iterable[Source] = table.values()
+            if objects is not None:
+                sources = [table[key] for key in dict.fromkeys(map(id, objects)) if key in table]
+            for source in doubtful(sources):
+                if source.outline is None:
+                    continue
+                take_digest(source)
+                if not is_same(source.outline, outline(source.instance), source.instance):
+                    _extend(self._changes, source, 0, source.tag, self._ticket - ticket)
+                    del table[id(source.instance)]
+
+    def _take_borrowed(self) -> None:
+        for item, log, slot, known, outlasted in recorder.borrowed:
+            source = Source(item, ~(1 + log), slot, known)
+            if outlasted:
+                self._borrowed[id(item)] = source
+            else:
+                _extend(self._changes, source, 0, slot, self._ticket - self._logs[log])
         recorder.borrowed.clear()
-        return sources
+        self._versions.marked.add(self._ticket + 1)
 
     def _pass_over(
-        self, ticket: int, where: int, group: list[Any], followed: list[Source],
-        arguments: Arguments, kept: bool,
+        self, where: int, group: list[Any], followed: dict[int, Source],
+        replayed: list[Source], reads: list[Source],
     ) -> Matching:  # fmt: skip
-        """Take the one output to hold all that the task kept, and leave the review for later."""
-        matching, joining, since = Matching(ticket, 0, []), [], self._since
-        while followed and followed[-1].where != where:  # Those from a replay's logs.
-            joining.append((followed.pop(), matching.review.moves))
-        if len(followed) <= _SHORT_TRAIL and all(is_small(source.instance) for source in followed):
-            compared = Matching(ticket, since, followed)
-            matching.review.changes.extend(compared.review.changes)
-            followed, since = compared.same, ticket + 1
-        risen = arguments.kept_objects() if kept else []
-        held = {*map(id, risen), *map(id, mutable_objects(risen))} if kept else set()
-        for source in _reads(arguments) if kept else ():
-            item = source.instance
-            if id(item) in held or (isinstance(item, np.ndarray) and id(item.base) in held):
-                joined = source._replace(outline=outline(item), since=ticket + 1)
-                joining.append((joined, matching.review.shares))
-                matching.example = item
-                self._versions.marked.add(ticket + where)
-        for source, runs in joining:
-            self._last_tag -= 1
-            _extend(runs, source, where, self._last_tag, None)
-            followed.append(source._replace(where=where, tag=self._last_tag))
+        """Take the one output to hold all that the task kept, and leave the search for later."""
+        matching, version = Matching(self._changes, []), self._ticket + where
+        if reads:
+            matching.example = reads[-1].instance
+            self._versions.marked.add(version)
+        for sources, runs in (replayed, matching.review.moves), (reads, matching.review.shares):
+            for source in sources:
+                self._last_tag -= 1
+                _extend(runs, source, where, self._last_tag, None)
+                source.where, source.tag = where, self._last_tag
+                followed[id(source.instance)] = _outlined(source)
         if followed:
-            self._trails[ticket + where] = Trail(ticket, group, followed, since)
+            self._trails[version] = Trail(self._ticket, group, followed, is_behind=True)
         self._continued = []
         return matching
 
     def _leave_trail(self, ticket: int, where: int, group: list[Any], matching: Matching) -> None:
-        known = {id(source.instance): source.outline for source in matching.same}
-        taken = matching.taken[where].items()
-        sources = [Source(item, where, tag, known.get(id(item))) for tag, item in taken]
+        known = {id(source.instance): source for source in matching.same}
+        sources = {}
+        for tag, item in matching.taken[where].items():
+            source = sources[id(item)] = known.get(id(item)) or Source(item, where, tag)
+            source.tag = tag
         if sources and type(group[0]) is not recorder.Handle:
-            self._trails[ticket + where] = Trail(ticket, group, sources, 0)
+            self._trails[ticket + where] = Trail(ticket, group, sources, is_behind=False)
+
+
+def _outlined(source: Source) -> Source:
+    if source.outline is None:
+        take_digest(source)
+        source.outline = outline(source.instance)
+    return source
+
+
+def _may_have_relatives(item: Any) -> bool:
+    """Say whether a change to this object could show in another."""
+    return isinstance(item, np.ndarray) and item.base is not None
+
+
+def _kept_reads(arguments: Arguments) -> list[Source]:
+    risen = arguments.kept_objects()
+    held = {*map(id, risen), *map(id, mutable_objects(risen))}
+    return [
+        source
+        for source in _reads(arguments)
+        if id(item := source.instance) in held
+        or (isinstance(item, np.ndarray) and id(item.base) in held)
+    ]
 
 
 def _reads(arguments: Arguments) -> list[Source]:
