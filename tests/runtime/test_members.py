@@ -15,6 +15,7 @@ from tessel.master.copies import Copies
 from tessel.master.extents import Extents
 from tessel.master.hosts import Host
 from tessel.master.writers import Writers
+from tessel.node import memory
 from tessel.node.workers import WorkerPool
 from tessel.wire import template
 from tessel.wire.heads import Member
@@ -138,3 +139,15 @@ def test_a_template_that_is_slow_to_start_gets_every_order_of_a_wide_node(tmp_pa
     with theirs, open(stderr), open(writer, "w"):
         assert uvloop.run(scenario()) == [*map(template.Fork, units), *map(template.Kill, units)]
     assert not session.on_worker.called
+
+
+def test_the_pages_of_a_task_and_its_program_are_walked_only_if_they_may_be_too_many(monkeypatch):
+    """For a node full of large models, each round of walks would take seconds."""
+    model = "import time; data = b'x' * 50_000_000; print('ready', flush=True); time.sleep(600)"
+    walk = mock.Mock(wraps=memory._proportional_bytes)
+    monkeypatch.setattr(memory, "_proportional_bytes", walk)
+    with Command(["sh", "-c", '"$0" -c "$1"; true', sys.executable, model]) as task:
+        task.wait_for(lambda: task.stdout, "the model to start")
+        for limit, walks in (10**9, 0), (10**6, 2):
+            assert 50_000_000 < memory.private_bytes(task.pid, limit) < 100_000_000
+            assert walk.call_count == walks

@@ -5,14 +5,18 @@ from pathlib import Path
 import psutil
 
 
-def private_bytes(pid: int) -> int:
-    """Return what a process and its descendants have in memory, apart from mapped files."""
+def private_bytes(pid: int, exact_above: float) -> int:
+    """Return what a process and its descendants have in memory, apart from mapped files.
+
+    Forked children share pages, and dividing those between them takes 14 ms a gigabyte. So an
+    answer up to `exact_above` may count them more than once.
+    """
     try:
         family = _family(pid)
-        if len(family) == 1:
-            usage = psutil.Process(pid).memory_info()
-            return int(usage.rss - usage.shared)
-        # Forked children share pages. Dividing those between them takes a slow walk of each.
+        usages = [psutil.Process(member).memory_info() for member in family]
+        most: int = sum(usage.rss - usage.shared for usage in usages)
+        if len(family) == 1 or most <= exact_above:
+            return most
         return sum(map(_proportional_bytes, family))
     except (psutil.Error, OSError):  # One has just ended. The next look will do.
         return 0

@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
@@ -28,7 +29,7 @@ from tessel.wire.nodes import Cause, Returned, Stderr, Unfit
 from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Work
 
 _IDLE_SECONDS = 60.0
-_MEMORY_POLL_SECONDS = 0.1
+_MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
@@ -236,13 +237,15 @@ class WorkerPool:
             self._watch_memory(worker, kind.memory, None)
 
     def _watch_memory(self, worker: _Worker, limit: int, baseline: int | None) -> None:
-        used = private_bytes(worker.pid)
+        began = time.thread_time()
+        used = private_bytes(worker.pid, exact_above=0 if baseline is None else baseline + limit)
         if baseline is not None and used - baseline > limit:
             detail = f"ran out of memory: it used {used - baseline:,} bytes and asked for {limit:,}"
             self._lose(worker, Cause.CRASHED, detail)
             return
+        pause = (time.thread_time() - began) * len(self._by_unit) / _MEMORY_POLL_SHARE
         worker.timers["memory"] = self._loop.call_later(
-            _MEMORY_POLL_SECONDS, self._watch_memory, worker, limit, baseline or used
+            max(pause, _MEMORY_POLL_SECONDS), self._watch_memory, worker, limit, baseline or used
         )
 
     def _lose(self, worker: _Worker, cause: Cause, detail: str) -> None:
