@@ -18,7 +18,7 @@ from pathlib import Path
 from bench.clusters import TESSEL
 from bench.fleet.judge import judge_crowd, judge_one
 from bench.fleet.local import VICTIMS, LocalCluster
-from bench.fleet.users import run, run_crowd
+from bench.fleet.users import run, run_crowd, running
 
 
 class Rows:
@@ -83,6 +83,18 @@ class Rows:
         for number, fault in enumerate(faults, 2):
             threading.Timer(number * self._seconds / 10, fault).start()
         return self.crowd(out)
+
+    def behind_long(self, out):
+        """Three latecomers in turn, while a job with tasks of 10 to 170 s fills the cluster."""
+        settings = {"shape": "independent", "members": 20 * self._slots, "seconds": 10}
+        with running(self._cluster, out, "first", settings | {"spread": 16}):
+            time.sleep(20)
+            figures = {}
+            for user, members, count in ("one", 1, 1), ("chain", 1, 20), ("loop", 100, 20):
+                late = {"shape": "rounds", "members": members, "count": count, "seconds": 0.25}
+                ran = judge_one(run(self._cluster, out, user, late), self._slots)
+                figures[user] = {key: ran[key] for key in ("first_task_s", "wall_s")}
+        return figures
 
     def hot(self, out):
         """One version read on every node, beside one copy from node to node."""

@@ -100,6 +100,17 @@ def numbers(members, seconds):
     yield [(result // 2**20 / 1000, seconds) for result in results]
 
 
+def rounds(members, count, seconds):
+    """A solver's loop: it gives up all its cores at each sync."""
+    results = []
+    for _ in range(count):
+        results += tessel.sync([alone(member, seconds) for member in range(members)])
+    yield
+    yield
+    assert [digest for digest, _ in results] == [mix(m, 0) for m in range(members)] * count
+    yield [span for _, span in results]
+
+
 def chains(members, steps, seconds, spread=0):
     states = []
     for member in range(members):

@@ -1,5 +1,6 @@
 """Running the scripts of one user, or of a crowd."""
 
+import contextlib
 import json
 import os
 import random
@@ -14,19 +15,30 @@ from bench.clusters import TESSEL
 USERS = 30
 
 
-def run(cluster, out, user, settings, delay=0.0):
-    """Return the script's figures. If it is killed, it is started again."""
-    time.sleep(delay)
+@contextlib.contextmanager
+def running(cluster, out, user, settings):
+    """Keep a script running for the length of a block."""
     os.makedirs(out, exist_ok=True)
-    files = {kind: Path(out, f"{user}.{kind}") for kind in ("figures", "report", "log", "pid")}
+    files = _files(out, user)
     command = [*TESSEL, "run", "--cluster", cluster, "--job", Path(out).name]
     command += ["--report", files["report"], Path(__file__).with_name("ensemble.py")]
     command.append(json.dumps(settings | {"out": str(files["figures"])}))
-    launched, status = time.time(), -1
-    with files["log"].open("w") as log:
-        while status < 0:
-            script = subprocess.Popen(command, env=os.environ | {"LOGNAME": user}, stderr=log)
-            files["pid"].write_text(str(script.pid))
+    with files["log"].open("a") as log:
+        script = subprocess.Popen(command, env=os.environ | {"LOGNAME": user}, stderr=log)
+    files["pid"].write_text(str(script.pid))
+    try:
+        yield script
+    finally:
+        script.kill()
+        script.wait()
+
+
+def run(cluster, out, user, settings, delay=0.0):
+    """Return the script's figures. If it is killed, it is started again."""
+    time.sleep(delay)
+    launched, status, files = time.time(), -1, _files(out, user)
+    while status < 0:
+        with running(cluster, out, user, settings) as script:
             status = script.wait()
     if status:
         sys.exit(f"{user}'s script failed:\n{files['log'].read_text()[-2000:]}")
@@ -55,3 +67,7 @@ def run_crowd(cluster, out, slots, seconds, shortest, part, parts):
     users = list(crowd(slots, seconds, shortest))[part::parts]
     with ThreadPoolExecutor(len(users)) as pool:
         list(pool.map(lambda user: run(cluster, out, *user), users))
+
+
+def _files(out, user):
+    return {kind: Path(out, f"{user}.{kind}") for kind in ("figures", "report", "log", "pid")}
