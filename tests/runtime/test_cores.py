@@ -3,6 +3,7 @@
 from collections import Counter, deque
 
 from tessel.node.cores import Booking, Cores, Tenant
+from tessel.wire.nodes import Run
 
 
 class Node:
@@ -11,12 +12,19 @@ class Node:
     def __init__(self, cores, memory=100):
         self.cores, self.running = Cores(cores, memory), deque()
 
-    def job(self, user, units, cores=1, memory=0):
-        tenant = Tenant(user, lambda booking: self.running.append((tenant, booking)))
+    def job(self, user, units, cores=1, memory=0, seconds=0, claim=0):
+        tenant = Tenant(user, lambda booking: self.running.append((tenant, booking)), claim)
         self.cores.tenants.append(tenant)
-        for _ in range(units):
-            self.cores.enqueue(tenant, Booking(None, cores, memory))
+        self.add(tenant, units, cores, memory, seconds)
         return tenant
+
+    def add(self, tenant, units, cores=1, memory=0, seconds=0):
+        for _ in range(units):
+            run = Run(0, 0, [], b"", False, seconds=seconds)
+            self.cores.enqueue(tenant, Booking(run, cores, memory))
+
+    def users(self):
+        return Counter(tenant.user for tenant, _ in self.running)
 
     def finish(self, units):
         for _ in range(units):
@@ -87,3 +95,61 @@ def test_cores_are_shared_in_proportion_to_claims():
     node.finish(36)
     assert [job.running_cores for job in jobs] == [6, 2, 4]
     assert [node.cores.share(job) for job in jobs] == [6, 2, 4]
+
+
+def test_a_job_that_pauses_gets_its_cores_back_from_long_units():
+    node = Node(8)
+    solver = node.job("ada", 4, claim=4)
+    node.job("bo", 100, seconds=1200, claim=4)
+    for second in range(10):
+        node.cores.tick(second)
+        node.running = deque(sorted(node.running, key=lambda pair: pair[0] is not solver))
+        node.finish(4)
+        node.cores.tick(second + 0.9)
+        assert node.users() == {"bo": 4}
+        assert node.cores.within_reach(solver) == 4
+        node.add(solver, 6)
+        assert node.users() == {"ada": 4, "bo": 4}
+        while solver.first():
+            node.cores.release(solver, solver.first())
+
+
+def test_long_units_take_cores_that_stay_unused():
+    node = Node(8)
+    absent = node.job("ada", 0, claim=4)
+    node.job("bo", 100, seconds=1200, claim=4)
+    node.cores.tick(2.1)
+    assert node.users() == {"bo": 8}
+    assert node.cores.within_reach(absent) == 0
+
+
+def test_short_units_take_unused_cores_at_once():
+    node = Node(8)
+    absent = node.job("ada", 0, claim=4)
+    node.job("bo", 100, seconds=3, claim=4)
+    assert node.users() == {"bo": 8}
+    node.cores.tick(1)
+    assert node.cores.within_reach(absent) == 8
+    node.cores.tick(7)  # They were not short after all.
+    assert node.cores.within_reach(absent) == 0
+
+
+def test_a_core_is_kept_for_a_unit_whose_inputs_are_on_their_way():
+    node = Node(8)
+    reader = node.job("ada", 0, claim=4)
+    reader.awaited_cores = 1
+    node.job("bo", 100, seconds=1200, claim=4)
+    node.cores.tick(60)
+    assert node.users() == {"bo": 7}
+    node.add(reader, 1)
+    assert node.users() == {"ada": 1, "bo": 7}
+
+
+def test_cores_are_out_of_reach_of_a_job_that_has_waited_in_vain():
+    node = Node(8)
+    node.job("bo", 100, seconds=5, claim=4)
+    late = node.job("ada", 1, claim=4)
+    node.cores.tick(1)
+    assert node.cores.within_reach(late) == 0
+    node.finish(1)
+    assert node.cores.within_reach(late) == 8

@@ -237,7 +237,7 @@ class Crews:
 
     def _can_start(self, crew: _Crew) -> bool:
         extent, cause = self._graph.versions.extent, self._graph.tasks.cause
-        return len(crew.plans) <= self._placement.cores - self._placement.load and not any(
+        return len(crew.plans) <= self._placement.open_cores - self._placement.load and not any(
             any(gather(cause, plan.tasks)) or not all(v < 0 or extent[v] for v in plan.needed)
             for plan in crew.plans
         )

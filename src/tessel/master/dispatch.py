@@ -258,7 +258,8 @@ class Dispatcher:
         wants = [self._copies.want(extent, unit.host) for extent in plan.fetched]
         kind = self._graph.tasks.kind[plan.tasks[0]]
         urgent = urgent or self.ready.awaited in plan.tasks
-        unit.host.send(Run(unit.number, kind, wants, _encode(plan.body), urgent, crew, plan.pieces))
+        seconds, body = plan.seconds if self.estimates.samples[kind] else 0, _encode(plan.body)
+        unit.host.send(Run(unit.number, kind, wants, body, urgent, crew, plan.pieces, seconds))
 
     def _park(self, plan: Plan, now: float) -> None:
         graph = self._graph

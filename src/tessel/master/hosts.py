@@ -26,7 +26,8 @@ class Host:
     low_on_space: bool = False
     stored_bytes: int = 0
     claim: float = 0.0  #: Cores that the job has laid claim to.
-    share: int = 0  #: Cores that the job can count on.
+    share: int = 0  #: Cores that are due to the job.
+    blocked: int = 0  #: The part of that which other jobs' long units have.
     load: int = 0  #: Cores claimed by the units that it has.
     bundled: int = 0  #: The part of that which is for bundles.
     kinds: set[int] = field(default_factory=set)
@@ -37,6 +38,11 @@ class Host:
     def __post_init__(self) -> None:
         #: Its place on the ring that all jobs choose partners from.
         self.rank = xxhash.xxh32_intdigest(self.member.name.encode())
+
+    @property
+    def open_cores(self) -> int:
+        """Those that the job has, or could have soon."""
+        return self.share - self.blocked
 
     def bench(self, now: float) -> None:
         """Give the node no work for a while: longer each time, until it stores something."""

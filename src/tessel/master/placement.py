@@ -43,12 +43,13 @@ def describe_shortfall(kind: Kind, host: Host) -> str:
 class Placement:
     def __init__(self) -> None:
         self.cores = 0  #: The shares of the hosts in use.
+        self.open_cores = 0  #: The part of that which other jobs aren't blocking.
         self.load = 0
         self.usable: dict[Host, None] = {}
         self.roomy: dict[Host, None] = {}  #: Those that can take another unit.
         self.idle: dict[Host, None] = {}  #: Those that could start it now.
         self._queueing: dict[Host, None] = {}  # Those with more than they can run.
-        self._shares: dict[Host, int] = {}
+        self._shares: dict[Host, tuple[int, int]] = {}
         # For each claim that only some hosts can meet: those hosts, and the roomy ones among them.
         self._large: dict[tuple[int, int], tuple[set[Host], dict[Host, None]] | None] = {}
         self._next_rebalance = 0.0
@@ -56,12 +57,15 @@ class Placement:
 
     def update(self, host: Host, usable: bool) -> None:
         """Call whenever a host's share or health may have changed."""
-        self.cores -= self._shares.pop(host, 0)
+        share, open_cores = self._shares.pop(host, (0, 0))
+        self.cores -= share
+        self.open_cores -= open_cores
         if usable != (host in self.usable):
             self._large.clear()
         if usable:
-            self.usable[host], self._shares[host] = None, host.share
+            self.usable[host], self._shares[host] = None, (host.share, host.open_cores)
             self.cores += host.share
+            self.open_cores += host.open_cores
         else:
             self.usable.pop(host, None)
         self.charge(host, 0)
@@ -69,10 +73,10 @@ class Placement:
     def charge(self, host: Host, cores: int) -> None:
         host.load += cores
         self.load += cores
-        usable = host in self.usable
+        usable, open_cores = host in self.usable, host.open_cores
         depth = 1 + min(1.0, _QUEUE_SECONDS / self._unit_seconds)
         most = host.share * depth + host.bundled * _UNREPORTED
-        for hosts, limit in (self.idle, host.share), (self.roomy, most):
+        for hosts, limit in (self.idle, open_cores), (self.roomy, most):
             hosts.pop(host, None)  # So that the longest unused comes first.
             if usable and host.load < limit:
                 hosts[host] = None
@@ -80,7 +84,7 @@ class Placement:
             roomy.pop(host, None)
             if host in large and host in self.roomy:
                 roomy[host] = None
-        if host.load > (host.share if usable else 0):
+        if host.load > (open_cores if usable else 0):
             self._queueing[host] = None
         else:
             self._queueing.pop(host, None)
@@ -90,7 +94,8 @@ class Placement:
 
         The last few long ones wait for an idle core: in a queue, they might miss it.
         """
-        reserve = 0 if self.idle or self._unit_seconds < _QUEUE_SECONDS else self.cores // 8
+        hurry = self.idle or self.load < self.cores or self._unit_seconds < _QUEUE_SECONDS
+        reserve = 0 if hurry else self.cores // 8
         return ready > reserve and bool(self.roomy)
 
     @property
@@ -129,10 +134,10 @@ class Placement:
         if not self.idle or not self._queueing or now < self._next_rebalance:
             return
         self._next_rebalance = now + _REBALANCE_SECONDS_A_HOST * len(self.usable)
-        spare = [host.share - host.load for host in self.idle]
+        spare = [host.open_cores - host.load for host in self.idle]
         left, widest = sum(spare), max(spare)
         for host in self._queueing:
-            queued = host.load - host.share if host in self.usable else host.load
+            queued = host.load - host.open_cores if host in self.usable else host.load
             if now >= host.recall_after:
                 host.recall_after = now + _RECALL_SECONDS
                 host.send(Recall(min(queued, left), widest))

@@ -32,7 +32,7 @@ class Roster:
         self._hosts = copies.hosts
         self._members: set[str] = set()
         self.healthy: dict[Host, None] = {}
-        self._claims = Claims(graph, dispatcher, self._place)
+        self._claims = Claims(graph, dispatcher, self._place, job.id)
         self._began = self._last_usable = now
         self._gathered = self._surveyed = self._enough = self._all_low = False
 
@@ -88,7 +88,9 @@ class Roster:
         self._review(now)
 
     def on_usage(self, host: Host, usage: Usage, now: float) -> None:
-        host.share, was_low = usage.share or host.share, host.low_on_space
+        if usage.share:  # Or the node has yet to hear of a claim.
+            host.share, host.blocked = usage.share, usage.blocked
+        was_low = host.low_on_space
         self._dispatcher.space.set_stored(host, usage.stored_bytes)
         self._dispatcher.space.set_room(host, usage.room)
         if host.low_on_space != was_low:
@@ -128,6 +130,7 @@ class Roster:
                     if now >= host.benched_until:
                         host.benched_until = 0.0
                     self.refresh(host, now)
+        self._claims.borrow(self.healthy, now)
         self.cover_kinds()
         if self._enough or not waiting:
             self._last_usable = now

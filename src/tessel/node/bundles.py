@@ -51,7 +51,9 @@ class Bundles:
             calls = [body.calls[place] for place in places]
             piece, wants = _excerpt(body, calls, unstored, run.inputs)
             bundle.tickets[number], self._by_piece[number] = [call[1] for call in calls], bundle
-            runs.append(Run(number, run.kind, wants, _encode(piece), run.urgent))
+            runs.append(
+                Run(number, run.kind, wants, _encode(piece), run.urgent, seconds=run.seconds)
+            )
         return runs
 
     def hold(self, unit: int, finished: Finished) -> bool:

@@ -2,6 +2,10 @@
 
 Whenever cores are free, the user who has the fewest for the size of their claims goes next. If that
 user's first unit doesn't fit, nothing else starts until it does, so a wide task never starves.
+
+A running unit is never stopped, so a job that let go of a core for a moment could lose it for
+twenty minutes. A long unit therefore starts on *probation* if a job that would have come before it
+has nothing queued: it has the cores but does not run yet, and that job can still take them.
 """
 
 import math
@@ -12,6 +16,9 @@ from dataclasses import dataclass, field
 from tessel.wire.nodes import Run
 
 _LEAST_WEIGHT = 0.001
+_LONG_SECONDS = 10.0
+_STALL_SECONDS = 0.5
+_LENGTH_OVER_PROBATION, _MAX_PROBATION_SECONDS = 50, 2.0
 
 
 @dataclass(eq=False)
@@ -21,6 +28,7 @@ class Booking:
     run: Run
     cores: int
     memory: int
+    since: float = 0.0  #: When it got its cores.
     started: bool = False
     withdrawn: bool = False
 
@@ -33,6 +41,10 @@ class Tenant:
     start: Callable[[Booking], None]
     claim: float = 0.0
     running_cores: int = 0
+    long_cores: int = 0  #: The part of those that won't be free soon.
+    awaited_cores: int = 0  #: For its units whose inputs are on their way.
+    served_at: float = 0.0  #: When it last got cores, or began to wait for them.
+    stalled_until: float = 0.0
     queue: deque[Booking] = field(default_factory=deque)
 
     @property
@@ -52,20 +64,25 @@ class Cores:
         self.busy_cores = 0
         self._busy_memory = 0
         self._by_user: Counter[str] = Counter()
+        self._holders: dict[Booking, Tenant] = {}
+        self._on_probation: dict[Booking, Tenant] = {}
+        self._now = 0.0
 
     def enqueue(self, tenant: Tenant, booking: Booking) -> None:
+        if not tenant.first():
+            tenant.served_at = self._now
         tenant.queue.append(booking)
         self.fill()
 
     def release(self, tenant: Tenant, booking: Booking) -> None:
         """Forget a booking, whether or not it has started."""
         booking.withdrawn = True
-        if booking.started:
-            self._charge(tenant, booking, -1)
+        if booking in self._holders:
+            self._vacate(tenant, booking)
 
     def fill(self) -> None:
         """Start what fits."""
-        while self.busy_cores < self.cores:
+        while self.busy_cores < self.cores or self._on_probation:
             waiting = [tenant for tenant in self.tenants if tenant.first()]
             if not waiting:
                 return
@@ -75,23 +92,84 @@ class Cores:
                 self.busy_cores + booking.cores > self.cores
                 or self._busy_memory + booking.memory > self.memory
             ):
+                if self._displace_for(tenant):
+                    continue
                 return
             tenant.queue.popleft()
             # Ties go to whoever has waited longest.
             self.tenants.remove(tenant)
             self.tenants.append(tenant)
-            booking.started = True
-            self._charge(tenant, booking, 1)
-            tenant.start(booking)
+            wait = booking.run.seconds > _LONG_SECONDS and self._ahead_of(tenant, 0)
+            tenant.served_at, tenant.stalled_until = self._now, 0.0
+            booking.since, self._holders[booking] = self._now, tenant
+            self._charge(tenant, booking.cores, booking.memory)
+            if wait:
+                self._on_probation[booking] = tenant
+            else:
+                self._start(tenant, booking)
+
+    def tick(self, now: float) -> None:
+        self._now = now
+        for booking, tenant in list(self._on_probation.items()):
+            length = min(booking.run.seconds / _LENGTH_OVER_PROBATION, _MAX_PROBATION_SECONDS)
+            ahead = self._ahead_of(tenant, booking.cores)
+            awaited = sum(other.awaited_cores for other in ahead)
+            spare = sum(other.cores for other in self._on_probation) - awaited
+            if not ahead or (now > booking.since + length and spare > 0):
+                del self._on_probation[booking]
+                booking.since = now
+                self._start(tenant, booking)
+        for tenant in self.tenants:
+            tenant.long_cores = 0
+            if tenant.first() and now > tenant.served_at + _STALL_SECONDS:
+                tenant.stalled_until = now + _LONG_SECONDS
+        for booking, tenant in self._holders.items() if len(self.tenants) > 1 else ():
+            expected = booking.run.seconds
+            overdue = now > booking.since + 2 * expected + _STALL_SECONDS
+            if booking.started and (expected > _LONG_SECONDS or overdue):
+                tenant.long_cores += booking.cores
+
+    def within_reach(self, tenant: Tenant) -> int:
+        """Return the cores that a job has, or can expect to come free soon."""
+        if self._now < tenant.stalled_until:  # Whatever was expected, they have not.
+            others = [b.cores for b, t in self._holders.items() if b.started and t is not tenant]
+            return self.cores - sum(others)
+        return self.cores - sum([t.long_cores for t in self.tenants if t is not tenant])
 
     def share(self, tenant: Tenant) -> int:
-        """Return the cores that a job can count on: its fair part, or all that others leave."""
+        """Return the cores that are due to a job: its fair part, or all that others leave."""
         active = [t for t in self.tenants if t is tenant or t.running_cores or t.first()]
         users = sum(map(self._user_weight, {t.user for t in active}))
         jobs = sum(t.weight for t in active if t.user == tenant.user)
         part = self._user_weight(tenant.user) / users * tenant.weight / jobs
         fair = max(1, math.ceil(round(self.cores * part, 1)))
         return max(fair, self.cores - self.busy_cores + tenant.running_cores)
+
+    def _start(self, tenant: Tenant, booking: Booking) -> None:
+        booking.started = True
+        tenant.start(booking)
+
+    def _ahead_of(self, tenant: Tenant, cores: int) -> list[Tenant]:
+        """Return the jobs with a claim that would come before this one, had it `cores` fewer."""
+        self._charge(tenant, -cores, 0)
+        rank = self._rank(tenant)
+        ahead = [other for other in self.tenants if other.claim and self._rank(other) < rank]
+        self._charge(tenant, cores, 0)
+        return ahead
+
+    def _displace_for(self, tenant: Tenant) -> bool:
+        """Put a unit that is on probation back in its queue, if `tenant` comes before it."""
+        for booking, holder in self._on_probation.items():
+            if tenant in self._ahead_of(holder, booking.cores):
+                self._vacate(holder, booking)
+                holder.queue.appendleft(booking)
+                return True
+        return False
+
+    def _vacate(self, tenant: Tenant, booking: Booking) -> None:
+        del self._holders[booking]
+        self._on_probation.pop(booking, None)
+        self._charge(tenant, -booking.cores, -booking.memory)
 
     def _rank(self, tenant: Tenant) -> tuple[float, float]:
         user = tenant.user
@@ -100,8 +178,8 @@ class Cores:
     def _user_weight(self, user: str) -> float:
         return max(sum([t.claim for t in self.tenants if t.user == user]), _LEAST_WEIGHT)
 
-    def _charge(self, tenant: Tenant, booking: Booking, sign: int) -> None:
-        self.busy_cores += sign * booking.cores
-        self._busy_memory += sign * booking.memory
-        self._by_user[tenant.user] += sign * booking.cores
-        tenant.running_cores += sign * booking.cores
+    def _charge(self, tenant: Tenant, cores: int, memory: int) -> None:
+        self.busy_cores += cores
+        self._busy_memory += memory
+        self._by_user[tenant.user] += cores
+        tenant.running_cores += cores

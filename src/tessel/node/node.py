@@ -91,6 +91,7 @@ class Node:
 
     def tick(self, now: float) -> None:
         self._now = now
+        self._cores.tick(now)
         for data in self._jobs.values():
             data.transfers.tick(now)
             data.shelf.reclaim()

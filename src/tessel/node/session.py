@@ -137,10 +137,11 @@ class Session:
 
     def report(self, room: int) -> None:
         share = self._cores.share(self._tenant) if self._tenant.claim else 0
-        usage = Usage(share, self.data.shelf.stored_bytes, _roughly(room))
+        blocked = max(0, share - self._cores.within_reach(self._tenant))
+        usage = Usage(share, blocked, self.data.shelf.stored_bytes, _roughly(room))
         # On a large cluster, a message from each node at each tick would swamp the master.
         self._quiet_ticks += 1
-        gist = share, _roughly(usage.stored_bytes), usage.room
+        gist = share, blocked, _roughly(usage.stored_bytes), usage.room
         if gist != self._gist or (usage != self._usage and self._quiet_ticks >= _QUIET_TICKS):
             self._usage, self._gist, self._quiet_ticks = usage, gist, 0
             self.line.send(usage)
@@ -159,9 +160,11 @@ class Session:
         self._bookings[run.unit] = booking
         if run.crew:
             self.feeds.booked(run.unit)
+        self._tenant.awaited_cores += booking.cores
         self.data.transfers.gather(run.inputs, partial(self._gathered, booking))
 
     def _gathered(self, booking: Booking, missing: list[Extent]) -> None:
+        self._tenant.awaited_cores -= booking.cores
         if booking.withdrawn:
             return
         if not missing:

@@ -86,6 +86,7 @@ class Run(Message):
     crew: Crew | None = None
     #: For a bundle: each piece's calls, by place in the body. Their numbers follow the unit's.
     pieces: list[list[int]] = msgspec.field(default_factory=list)
+    seconds: float = 0.0  #: Expected, if there is anything to go by.
 
 
 class Cancel(Message):
@@ -245,7 +246,8 @@ class Held(Message):
 
 
 class Usage(Message):
-    share: int  #: Cores that the job can count on.
+    share: int  #: Cores that are due to the job.
+    blocked: int  #: Those of them that it won't get soon, since others' long units have them.
     stored_bytes: int
     room: int  #: Bytes that the node can take before it is into its reserve. May be negative.
 
