@@ -66,6 +66,7 @@ class Copies:
         self.caretaker = origin is None  #: It erases nothing, except from a drained node.
         self._extents, self._origin = extents, origin
         self._packs_of: defaultdict[Host, dict[Pack, None]] = defaultdict(dict)
+        self._left_with: dict[str, list[int]] = {}  # Packs, by node that is away.
         self._readers: dict[int, Readers] = {}  # By extent.
         self._have_read: set[Host] = set()  # Since they last shed.
         self._to_review: dict[Pack, None] = {}
@@ -106,7 +107,7 @@ class Copies:
                 self.distrust(self.packs[number], host)
             elif not self.caretaker:
                 self._to_free[host].packs.append(number)
-        for pack in self.packs.values():
+        for pack in filter(None, map(self.packs.get, self._left_with.pop(host.member.name, ()))):
             pack.away.discard(host.member.name)
         self._send_frees()
 
@@ -116,7 +117,9 @@ class Copies:
         self._repairs.pop(host, None)
         self._have_read.discard(host)
         self.room.pop(host, None)
-        for pack in self._packs_of.pop(host, ()):
+        packs = self._packs_of.pop(host, {})
+        self._left_with[host.member.name] = [pack.number for pack in packs]
+        for pack in packs:
             pack.away.add(host.member.name)
             self._forget(pack, host)
             self.changed(pack)
