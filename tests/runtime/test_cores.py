@@ -130,7 +130,7 @@ def test_short_units_take_unused_cores_at_once():
     assert node.users() == {"bo": 8}
     node.cores.tick(1)
     assert node.cores.within_reach(absent) == 8
-    node.cores.tick(7)  # They were not short after all.
+    node.cores.tick(11)  # They were not short after all.
     assert node.cores.within_reach(absent) == 0
 
 
@@ -147,9 +147,10 @@ def test_a_core_is_kept_for_a_unit_whose_inputs_are_on_their_way():
 
 def test_cores_are_out_of_reach_of_a_job_that_has_waited_in_vain():
     node = Node(8)
+    node.job("cy", 1, seconds=1200)
     node.job("bo", 100, seconds=5, claim=4)
     late = node.job("ada", 1, claim=4)
-    node.cores.tick(1)
+    node.cores.tick(2.1)
     assert node.cores.within_reach(late) == 0
     node.finish(1)
     assert node.cores.within_reach(late) == 8

@@ -32,6 +32,10 @@ class Booking:
     started: bool = False
     withdrawn: bool = False
 
+    def ends_soon(self, now: float) -> bool:
+        expected = self.run.seconds
+        return expected <= _LONG_SECONDS and now < self.since + 2 * expected + _STALL_SECONDS
+
 
 @dataclass(eq=False)
 class Tenant:
@@ -41,7 +45,6 @@ class Tenant:
     start: Callable[[Booking], None]
     claim: float = 0.0
     running_cores: int = 0
-    long_cores: int = 0  #: The part of those that won't be free soon.
     awaited_cores: int = 0  #: For its units whose inputs are on their way.
     served_at: float = 0.0  #: When it last got cores, or began to wait for them.
     stalled_until: float = 0.0
@@ -120,21 +123,18 @@ class Cores:
                 booking.since = now
                 self._start(tenant, booking)
         for tenant in self.tenants:
-            tenant.long_cores = 0
             if tenant.first() and now > tenant.served_at + _STALL_SECONDS:
                 tenant.stalled_until = now + _LONG_SECONDS
-        for booking, tenant in self._holders.items() if len(self.tenants) > 1 else ():
-            expected = booking.run.seconds
-            overdue = now > booking.since + 2 * expected + _STALL_SECONDS
-            if booking.started and (expected > _LONG_SECONDS or overdue):
-                tenant.long_cores += booking.cores
 
     def within_reach(self, tenant: Tenant) -> int:
         """Return the cores that a job has, or can expect to come free soon."""
-        if self._now < tenant.stalled_until:  # Whatever was expected, they have not.
-            others = [b.cores for b, t in self._holders.items() if b.started and t is not tenant]
-            return self.cores - sum(others)
-        return self.cores - sum([t.long_cores for t in self.tenants if t is not tenant])
+        now = self._now
+        others = [b for b, holder in self._holders.items() if holder is not tenant and b.started]
+        if not any(max(b.run.seconds, now - b.since) > _LONG_SECONDS for b in others):
+            return self.cores
+        if now >= tenant.stalled_until:  # Or its own wait has shown that no unit is short.
+            others = [b for b in others if not b.ends_soon(now)]
+        return self.cores - sum([booking.cores for booking in others])
 
     def share(self, tenant: Tenant) -> int:
         """Return the cores that are due to a job: its fair part, or all that others leave."""

@@ -137,7 +137,7 @@ class Session:
 
     def report(self, room: int) -> None:
         share = self._cores.share(self._tenant) if self._tenant.claim else 0
-        blocked = max(0, share - self._cores.within_reach(self._tenant))
+        blocked = share and max(0, share - self._cores.within_reach(self._tenant))
         usage = Usage(share, blocked, self.data.shelf.stored_bytes, _roughly(room))
         # On a large cluster, a message from each node at each tick would swamp the master.
         self._quiet_ticks += 1
