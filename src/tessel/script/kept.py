@@ -77,7 +77,9 @@ class Keeper:
             self.trapped.add(kept)
             found, kept.digest = self._outline_of_trapped(instance), 0
         elif checksum is not None:
-            found, kept.digest = array_outline(instance.shape, instance.dtype, checksum), 0
+            found = array_outline(instance.shape, instance.dtype, checksum)
+            if found != kept.outline:
+                kept.digest = 0
         elif kept.outline is None:  # Most objects are never sampled a second time.
             found, kept.digest = outline(instance), 0
         elif kept.digest and kept.digest == digest(instance):

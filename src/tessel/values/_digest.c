@@ -7,11 +7,22 @@
 #include <structmember.h>
 
 enum { OPAQUE, FIELDS, ARRAY }; /* Kinds of object. */
-#define MAX_ARRAY_BYTES 32768
+#define MAX_ARRAY_BYTES 16384
 
 /* By class. Both are dicts with `__missing__`. */
 static PyObject *kinds, *stand_ins;
-static PyObject *dtype_name;
+static PyObject *refresh_name, *holds_name;
+
+/* How a NumPy array begins. */
+typedef struct {
+    PyObject_HEAD
+    char *data;
+    int dimensions;
+    Py_ssize_t *shape, *strides;
+    PyObject *base, *dtype;
+    int flags;
+} Array;
+enum { ROWS_PACKED = 1, COLUMNS_PACKED = 2 };
 
 static void mix(uint64_t *hash, uint64_t word) {
     __uint128_t product = (__uint128_t)(*hash ^ word ^ 0xA0761D6478BD642Fu) * 0xE7037ED1A0B428DBu;
@@ -130,23 +141,23 @@ static int mix_item(PyObject *item, void *hash) {
 }
 
 /* This and `mix_object` return 0 if they cannot tell. */
-static int mix_array(PyObject *array, uint64_t *hash, int is_guarded) {
-    Py_buffer view;
-    if (PyObject_GetBuffer(array, &view, PyBUF_STRIDES) < 0) {
-        PyErr_Clear(); /* Its items are of a kind that no buffer can show. */
+static int mix_array(Array *array, uint64_t *hash, int is_guarded) {
+    Py_ssize_t size = 0; /* In a packed array, the largest stride spans all of it. */
+    for (int axis = 0; axis < array->dimensions; axis++) {
+        Py_ssize_t length = array->shape[axis], stride = array->strides[axis];
+        mix(hash, length);
+        mix(hash, stride);
+        size = length == 0 || size < 0 ? -1 : Py_MAX(size, length > 1 ? length * stride : 0);
+    }
+    mix(hash, (uintptr_t)array->dtype);
+    if (is_guarded || size < 0) {
+        mix(hash, (uintptr_t)array->data);
+    } else if (array->flags & (ROWS_PACKED | COLUMNS_PACKED) && 0 < size && size <= MAX_ARRAY_BYTES) {
+        mix_bytes(hash, array->data, size);
+    } else {
         return 0;
     }
-    int is_known = is_guarded || (view.len <= MAX_ARRAY_BYTES && PyBuffer_IsContiguous(&view, 'A'));
-    if (is_known) {
-        mix_bytes(hash, view.shape, view.ndim * sizeof *view.shape);
-        mix_bytes(hash, view.strides, view.ndim * sizeof *view.strides);
-        is_guarded ? mix(hash, (uintptr_t)view.buf) : mix_bytes(hash, view.buf, view.len);
-    }
-    PyBuffer_Release(&view);
-    PyObject *dtype = PyObject_GetAttr(array, dtype_name);
-    mix(hash, (uintptr_t)dtype);
-    Py_XDECREF(dtype);
-    return dtype == NULL ? -1 : is_known;
+    return 1;
 }
 
 static int mix_fields(PyObject *value, uint64_t *hash) {
@@ -181,16 +192,26 @@ static int mix_object(PyObject *value, uint64_t *hash, int is_guarded) {
     case FIELDS:
         return mix_fields(value, hash) < 0 ? -1 : 1;
     case ARRAY:
-        return mix_array(value, hash, is_guarded);
+        return mix_array((Array *)value, hash, is_guarded);
     default:
         return -1;
     }
 }
 
+/* Return a number that any change to a dict changes, or 0. An instance's may change without. */
+static uint64_t dict_version(PyObject *table) {
+#if PY_VERSION_HEX < 0x030E0000
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+    return ((PyDictObject *)table)->ma_values ? 0 : ((PyDictObject *)table)->ma_version_tag;
+#else
+    return 0;
+#endif
+}
+
 typedef struct {
     PyObject_HEAD
     PyObject *instance, *guard;
-    uint64_t digest;
+    uint64_t digest, dict_version;
     double sampled;
     Py_ssize_t unnamed;
     char saw_write;
@@ -235,42 +256,52 @@ static PyTypeObject SampleType = {
     .tp_members = sample_members,
 };
 
-/* Return whether a sample's guard holds. `answers` has those of the guards asked so far. */
-static int is_guarded(Sample *sample, PyObject **answers) {
+/* Return whether a sample's guard holds. `done` has the refreshers that were called. */
+static int is_guarded(Sample *sample, PyObject **done) {
     if (sample->guard == NULL || sample->guard == Py_None) {
         return 0;
     }
-    if (*answers == NULL && (*answers = PyDict_New()) == NULL) {
+    if (*done == NULL && (*done = PySet_New(NULL)) == NULL) {
         return -1;
     }
-    PyObject *guard = Py_NewRef(sample->guard);
-    PyObject *answer = Py_XNewRef(PyDict_GetItem(*answers, guard));
-    if (answer == NULL && (answer = PyObject_CallNoArgs(guard)) != NULL &&
-        PyDict_SetItem(*answers, guard, answer) < 0) {
-        Py_CLEAR(answer);
+    PyObject *guard = Py_NewRef(sample->guard), *refresh = PyObject_GetAttr(guard, refresh_name);
+    int status = refresh == NULL ? -1 : PySet_Contains(*done, refresh);
+    if (status == 0) {
+        PyObject *result = PyObject_CallNoArgs(refresh);
+        status = result == NULL ? -1 : PySet_Add(*done, refresh);
+        Py_XDECREF(result);
     }
-    int holds = answer == NULL ? -1 : answer == Py_True;
-    Py_XDECREF(answer);
+    PyObject *holds = status < 0 ? NULL : PyObject_GetAttr(guard, holds_name);
+    status = holds == NULL ? -1 : holds == Py_True;
+    Py_XDECREF(holds);
+    Py_XDECREF(refresh);
     Py_DECREF(guard);
-    return holds;
+    return status;
 }
 
-static int is_as_it_was(Sample *sample, PyObject **answers) {
+static int is_as_it_was(Sample *sample, PyObject **done) {
+    uint64_t hash = 0, version = 0;
     if (sample->digest == 0) {
         return 0;
     }
-    uint64_t hash = 0;
+    if (PyDict_CheckExact(sample->instance) && (version = dict_version(sample->instance)) &&
+        version == sample->dict_version) {
+        return 1;
+    }
     PyObject *instance = Py_NewRef(sample->instance);
-    int status = is_guarded(sample, answers);
+    int status = is_guarded(sample, done);
     status = status < 0 ? -1 : mix_object(instance, &hash, status);
     Py_DECREF(instance);
-    return status <= 0 ? status : (hash | 1) == sample->digest;
+    if (status > 0 && (status = (hash | 1) == sample->digest)) {
+        sample->dict_version = version;
+    }
+    return status;
 }
 
 static PyObject *doubtful(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     double time = count > 1 ? PyFloat_AsDouble(args[1]) : 0;
     PyObject *items = count < 1 || PyErr_Occurred() ? NULL : PyObject_GetIter(args[0]);
-    PyObject *found = items == NULL ? NULL : PyList_New(0), *answers = NULL, *item;
+    PyObject *found = items == NULL ? NULL : PyList_New(0), *done = NULL, *item;
     while (found != NULL && (item = PyIter_Next(items)) != NULL) {
         Sample *sample = (Sample *)item;
         int status = -1;
@@ -281,7 +312,7 @@ static PyObject *doubtful(PyObject *module, PyObject *const *args, Py_ssize_t co
             status = 0;
         } else if (count > 1 && sample->sampled == time) {
             status = 1;
-        } else if ((status = is_as_it_was(sample, &answers)) > 0) {
+        } else if ((status = is_as_it_was(sample, &done)) > 0) {
             sample->sampled = time;
             sample->saw_write = count > 2 && args[2] == Py_True;
         }
@@ -291,7 +322,7 @@ static PyObject *doubtful(PyObject *module, PyObject *const *args, Py_ssize_t co
         Py_DECREF(item);
     }
     Py_XDECREF(items);
-    Py_XDECREF(answers);
+    Py_XDECREF(done);
     if (PyErr_Occurred()) {
         Py_CLEAR(found);
     }
@@ -327,8 +358,9 @@ static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._digest",
                                  functions};
 
 PyMODINIT_FUNC PyInit__digest(void) {
-    dtype_name = PyUnicode_InternFromString("dtype");
-    PyObject *module = dtype_name == NULL ? NULL : PyModule_Create(&definition);
+    refresh_name = PyUnicode_InternFromString("refresh");
+    holds_name = PyUnicode_InternFromString("holds");
+    PyObject *module = refresh_name && holds_name ? PyModule_Create(&definition) : NULL;
     if (module != NULL && PyModule_AddType(module, &SampleType) < 0) {
         Py_CLEAR(module);
     }

@@ -1,12 +1,14 @@
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Any, TypeVar
+
+from tessel.values.pages import Guard
 
 class Sample:
     """An object, and what it was like when it was last looked at."""
 
     instance: Any
     digest: int  #: 0 if it has none.
-    guard: Callable[[], bool] | None  #: For an array: says that its memory has not been written.
+    guard: Guard | None
     sampled: float  #: The time of that look.
     saw_write: bool  #: That is a call which writes, perhaps this by another name.
     unnamed: int  #: With this many references, nothing else has the object.

@@ -69,7 +69,7 @@ def take_digest(sample: Sample) -> None:
     elif value.dtype.hasobject:
         sample.digest = 0
     else:
-        sample.guard = guard = pages.guard_of(value) if value.base is not None else None
+        sample.guard = guard = pages.guard_of(value)
         sample.digest = digest(value, guard is not None)
 
 
