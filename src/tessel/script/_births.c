@@ -1,9 +1,9 @@
-/* Hears of each instance of a watched class as it is made and freed, for `census`.
+/* Hears of each instance of a watched class as it is made and freed, for `census` and `escapes`.
  *
  * The hooks run where Python code cannot: at the recursion limit, and while an exception is
  * pending. So they call nothing but the allocator, and keep plain addresses. An address is in
- * `fresh` from birth until `take_fresh`, then in `taken`, and leaves when its memory is freed. The
- * GIL guards both.
+ * `fresh` from birth until `take_fresh`, then in `taken`, and leaves when its memory is freed. Those
+ * of classes that are watched apart stay in `apart` instead. The GIL guards all three.
  */
 #include <Python.h>
 
@@ -13,7 +13,7 @@ typedef struct {
     size_t capacity, count;
 } Set;
 
-static Set fresh, taken;
+static Set fresh, taken, apart;
 
 static size_t home_of(const Set *set, void *address) {
     return ((uintptr_t)address * 0x9E3779B97F4A7C15u >> 32) & (set->capacity - 1);
@@ -94,6 +94,51 @@ static PyObject *allocate_hook(PyTypeObject *cls, Py_ssize_t items) {
     return instance;
 }
 
+static void free_apart(void *instance) {
+    set_discard(&apart, instance);
+    usual_free(Py_TYPE((PyObject *)instance))(instance);
+}
+
+static PyObject *allocate_apart(PyTypeObject *cls, Py_ssize_t items) {
+    PyObject *instance = PyType_GenericAlloc(cls, items);
+    if (instance != NULL && cls->tp_free == free_apart && set_add(&apart, instance) < 0) {
+        Py_CLEAR(instance);
+    }
+    return instance;
+}
+
+static PyObject *watch_apart(PyObject *module, PyObject *args) {
+    PyTypeObject *cls;
+    PyObject *present;
+    if (!PyArg_ParseTuple(args, "O!O!", &PyType_Type, &cls, &PyList_Type, &present)) {
+        return NULL;
+    }
+    cls->tp_alloc = allocate_apart;
+    cls->tp_free = free_apart;
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(present); at++) {
+        PyObject *instance = PyList_GET_ITEM(present, at);
+        if (Py_IS_TYPE(instance, cls) && set_add(&apart, instance) < 0) {
+            return NULL;
+        }
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *living_apart(PyObject *module, PyObject *unused) {
+    PyObject *found = PyList_New(0); /* As in `take_fresh`. */
+    for (size_t at = 0; found != NULL && apart.count && at < apart.capacity; at++) {
+        PyObject *instance = apart.slots[at];
+        if (instance != NULL && Py_REFCNT(instance) > 0 && PyList_Append(found, instance) < 0) {
+            Py_CLEAR(found);
+        }
+    }
+    return found;
+}
+
+static PyObject *shares_its_keys(PyObject *module, PyObject *table) {
+    return PyBool_FromLong(PyDict_CheckExact(table) && ((PyDictObject *)table)->ma_values);
+}
+
 static PyObject *watch(PyObject *module, PyObject *args) {
     PyTypeObject *cls;
     if (!PyArg_ParseTuple(args, "O!", &PyType_Type, &cls)) {
@@ -142,6 +187,9 @@ static PyMethodDef functions[] = {
     {"adopt", adopt, METH_O},
     {"take_fresh", take_fresh, METH_NOARGS},
     {"living", living, METH_O},
+    {"watch_apart", watch_apart, METH_VARARGS},
+    {"living_apart", living_apart, METH_NOARGS},
+    {"shares_its_keys", shares_its_keys, METH_O},
     {NULL},
 };
 

@@ -11,3 +11,13 @@ def take_fresh() -> list[Any]:
 
 def living(address: int, /) -> Any:
     """Return the instance from `take_fresh` that lives at an address now, or None."""
+
+def watch_apart(cls: type, present: list[Any], /) -> None:
+    """Have `living_apart` give a class's instances: those in the list, and all new ones.
+
+    If the class has its own allocator, that must take its memory from Python's.
+    """
+
+def living_apart() -> list[Any]: ...
+def shares_its_keys(table: object, /) -> bool:
+    """Say whether this is a dict that is, or was copied from, an ordinary object's `__dict__`."""

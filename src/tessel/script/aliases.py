@@ -18,8 +18,8 @@ from typing import Any
 
 import numpy as np
 
-from tessel.script import native
-from tessel.script.copies import CALL, DROP, EXPOSE, OVERWRITE, SWEPT, SYNC, WAKE, Copies
+from tessel.script import native, pointers, twins
+from tessel.script.copies import CALL, COMPARE, DROP, EXPOSE, OVERWRITE, SWEPT, SYNC, WAKE, Copies
 from tessel.script.future import Future
 from tessel.script.kept import TICK, Keeper, Kept
 from tessel.script.link import Link
@@ -33,11 +33,12 @@ from tessel.values.encoder import Encoder
 from tessel.values.errors import TaskMisuse
 from tessel.values.members import WITHOUT_IDENTITY, decoded_identities, numbered
 from tessel.values.outlines import Allowance
-from tessel.values.report import Review, Window
+from tessel.values.reducers import own_dict
+from tessel.values.report import Review, View
 from tessel.values.windows import through
 
 #: The share of the script's time for sweeps that clear suspects: of a few, and of many.
-_SHARE_FOR_FEW, _SHARE_FOR_MANY, _FEW = 0.02, 0.25, 256
+_SHARE_FOR_FEW, _SHARE_FOR_MANY, _FEW = 0.02, 0.1, 256
 _LONG_LOG = 512
 _NO_TOKENS: dict[int, int] = {}
 _NO_OBJECTS: set[Kept] = set()
@@ -61,11 +62,12 @@ def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
 class Aliases:
     def __init__(self, link: Link, sites: Sites, objects: Objects) -> None:
         self._link, self._sites, self._objects = link, sites, objects
-        self._copies = Copies()
+        self._copies = Copies(self._tells_twins_apart)
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
         self._ticket = 0  # Of the last call.
+        self._last_given: tuple[list[int], dict[int, int]] = [], _NO_TOKENS
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
         self._read: set[int] = set()
         self._written: set[int] = set()
@@ -125,6 +127,7 @@ class Aliases:
             suspects.note_call(groups, lent, ticket, first, writes)
         carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
         self._log((CALL, ticket, site, inputs, carried, first, tokens))
+        self._last_given = inputs, tokens
         if written and tokens:
             bare = {id(g[0]) for g in writes if type(g) is list and codec.is_bare(g)}
             for group in writes if inputs else ():
@@ -142,6 +145,22 @@ class Aliases:
         if len(self._newest) > _LONG_LOG:
             with self._copies.lock:
                 self._copies.log.compress()
+
+    def note_compared(self, argument: object, site: int) -> None:
+        """The last call compares this argument, or looks it up; see `tessel.script.twins`."""
+        kept = self._keeper.by_id.get(id(argument))
+        if kept is not None and native.real_type(argument).__eq__ is object.__eq__:  # type: ignore[comparison-overlap]
+            self._log((COMPARE, self._ticket, kept.token, site))
+
+    def gave_twins(self, ticket: int) -> bool:
+        """Say whether the last call got two copies of one object. That may need its reports."""
+        inputs, tokens = self._last_given
+        if ticket != self._ticket or len(inputs) + bool(tokens) < 2:
+            return False
+        self._link.wait(ticket)
+        self._advance()
+        with self._copies.lock:
+            return bool(self._copies.twins(inputs, tokens))
 
     def note_trapped(self, array: object) -> None:
         if (kept := self._keeper.by_id.get(id(array))) is not None:
@@ -221,6 +240,7 @@ class Aliases:
         self._raise_fault()
 
     def sweep(self, time: float = 0) -> None:
+        pointers.let_go()
         reached, copied = self._advance(), self._copies.in_script
         self._keeper.sweep(
             time or self._now(),
@@ -304,11 +324,12 @@ class Aliases:
                 found[tag] = functools.partial(self._stand_in, kept, window, used, tag)
         return found
 
-    def _stand_in(
-        self, kept: Kept, window: Window | None, used: list[int], tag: int, copy: Any
-    ) -> Any:
+    def _stand_in(self, kept: Kept, window: View, used: list[int], tag: int, copy: Any) -> Any:
         own = kept.instance
-        if window is not None:
+        if window == ():  # If this is a dict, it has the object's attributes.
+            own = own_dict(own) if type(copy) is dict and not hooks.is_pending(own) else None
+            kept.has_lent_its_dict |= own is not None
+        elif window:
             look = functools.partial(through, window=window, writeable=copy.flags.writeable)
             is_trapped = type(own) in native.real_types
             own = self._objects.peek(own, None, look) if is_trapped else look(own)
@@ -317,15 +338,30 @@ class Aliases:
         used.append(tag)
         return own
 
+    def _tells_twins_apart(self, site: int) -> bool:
+        code = getattr(self._sites.by_number[site].function, "__code__", None)
+        return code is not None and twins.tests_identity(code)
+
     def _raise_fault(self) -> None:
-        if not (causes := self._copies.fault):
+        confusion, causes = self._copies.confusion, self._copies.fault
+        if not (causes := causes or (confusion[1] if confusion else ())):
             return
         sites = [self._sites.by_number[cause.site] for cause in causes]
+        if self._copies.fault or not confusion:
+            trouble = (
+                "one of the two was changed while the other was still in use. Line by line the"
+                " change would show in both, but here they are copies. Have the task return or"
+                " store a copy (`x.copy()`)"
+            )
+        else:
+            sites.append(self._sites.by_number[confusion[0]])
+            trouble = (
+                f"{sites[-1].name} gets both and tests for identity. Line by line they are one"
+                " object, but here they are copies. Call tessel.sync on its arguments first"
+            )
         error = TaskMisuse(
             f"{sites[0].name} returned or stored an object that {causes[0].parameter} also holds,"
-            " and one of the two was changed while the other was still in use. Line by line the"
-            " change would show in both, but here they are copies. Have the task return or store a"
-            " copy (`x.copy()`)"
+            f" and {trouble}"
         )
         for site in dict.fromkeys(sites):
             error.add_note(f"The task {site.name} was called here:\n{site}")

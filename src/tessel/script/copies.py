@@ -18,18 +18,18 @@ import itertools
 import marshal
 import threading
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
 from tessel.script.originals import Cause, Copy, Fault, Form, Holder, Original, Place
 from tessel.values import arrays
 from tessel.values.codec import WHOLE
 from tessel.values.nodes import MARSHAL_VERSION
-from tessel.values.report import Review, Run, Window
+from tessel.values.report import Review, Run, View
 from tessel.values.windows import Extent, may_overlap, phantom
 
 #: Events. Each is a tuple of one of these, its time, and the other arguments of its method below.
-CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE = range(11)
+CALL, SYNC, CHANGE, GONE, MERGE, ADJOIN, OVERWRITE, WAKE, SWEPT, DROP, EXPOSE, COMPARE = range(12)
 _CHUNK = 512  # Few, so that events are gone before the collector has moved them twice.
 _LOOSE_CHUNKS = 512  # About 20 MB. Beyond that, memory matters more than the time that zlib takes.
 Tokens = dict[int, int]  #: By tag.
@@ -78,7 +78,11 @@ class Log:
 class Copies:
     """Hold `lock` around each method."""
 
-    def __init__(self) -> None:
+    def __init__(self, tells_twins_apart: Callable[[int], bool]) -> None:
+        """The function takes a site; see `tessel.script.twins`."""
+        self._tells_twins_apart = tells_twins_apart
+        #: The site of the first call that could tell two copies apart, and the calls behind them.
+        self.confusion: tuple[int, Fault] | None = None
         self.lock, self.log = threading.Lock(), Log()
         self.reviews: dict[int, list[Review]] = {}  #: By ticket.
         self.in_script: dict[int, Place] = {}  #: By token.
@@ -90,7 +94,7 @@ class Copies:
         self._handlers: list[Any] = [
             *(self._call, self._sync, self._script_changed),
             *(self._gone, self._merged, self._adjoined, self._overwritten),
-            *(self._woken, self._swept, self._dropped, self._exposed),
+            *(self._woken, self._swept, self._dropped, self._exposed, self._compared),
         ]
 
     def advance(self, settled: int) -> float:
@@ -111,13 +115,13 @@ class Copies:
                     self._handlers[kind](*event[1:])
         return float("inf")
 
-    def heirs(self, version: int) -> Iterator[tuple[int, int, Window | None]]:
-        """Yield a tag, and the token of that very object or of an array with it in this window."""
+    def heirs(self, version: int) -> Iterator[tuple[int, int, View]]:
+        """Yield a tag, and the token of that very object or of one that it is this view of."""
         for tag, place in self._places(version).items():
             for _, form in _current(place):
                 if form.view != ():
                     yield tag, form.heir, None
-                if form.view:
+                if form.view is not None:
                     yield tag, form.original.whole.heir, form.view
 
     def sources(self, version: int, last: int) -> set[int]:
@@ -143,6 +147,22 @@ class Copies:
         others = [other for form in forms for other in form.original.overlapping(form)]
         return {token for other in others for token in (other.heir, *other.named)}
 
+    def twins(self, versions: list[int], tokens: Tokens) -> Fault:
+        """Return the calls behind two copies of one object among these, if there are any."""
+        holders = [self._holders[version] for version in versions if version in self._holders]
+        found = [(p, holder.aside) for holder in holders for p in holder.places.values()]
+        found += [(self.in_script.get(token, []), frozenset()) for token in tokens.values()]
+        seen: dict[Original, list[tuple[Copy, Form]]] = {}
+        for place, aside in found:
+            for copy, form in _current(place):
+                if copy in aside:
+                    continue
+                for other, its_form in seen.setdefault(form.original, []):
+                    if other is not copy and form.may_overlap(its_form):
+                        return form.blame(copy, other)
+                seen[form.original].append((copy, form))
+        return ()
+
     def has_copies(self, version: int) -> bool:
         return bool(self._places(version))
 
@@ -161,6 +181,8 @@ class Copies:
             for version in () if is_replay else inputs:
                 if (holder := holders.get(version)) is not None:
                     holder.used, self.fault = ticket, self.fault or holder.fault
+            if inputs and not (is_replay or self.confusion) and self._tells_twins_apart(site):
+                self.confusion = (site, why) if (why := self.twins(inputs, tokens)) else None
             for new, old in enumerate(writes, first):
                 self._overwritten(inputs[1] if is_replay else ticket, old)
                 if (holder := holders.pop(old, None)) is not None:
@@ -260,10 +282,20 @@ class Copies:
 
     def _exposed(self, ticket: int, token: int) -> None:
         """The last call may write this very object. It could read another copy, and then undo."""
+        self.fault = self.fault or self._twin_in_input(ticket, token, if_written=False)
+
+    def _compared(self, ticket: int, token: int, site: int) -> None:
+        """The last call compares this object, which equals only itself."""
+        if not self.confusion and (why := self._twin_in_input(ticket, token, if_written=True)):
+            self.confusion = site, why
+
+    def _twin_in_input(self, ticket: int, token: int, *, if_written: bool) -> Fault:
         for copy, form in _current(self.in_script.get(token, [])):
             for other, holder in form.holders.items():
-                if holder.used == ticket and holder.ticket != ticket and other not in holder.aside:
-                    self.fault = self.fault or form.blame(copy, other)
+                is_given = holder.used == ticket and (if_written or holder.ticket != ticket)
+                if is_given and other not in holder.aside:
+                    return form.blame(copy, other)
+        return ()
 
     def _merged(self, time: float, view: int, base: int) -> None:
         for copy, form in _current(self.in_script.pop(view, [])):

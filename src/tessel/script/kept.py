@@ -33,13 +33,17 @@ _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 
 
 class Kept(Sample):
-    __slots__ = ("base", "is_over_a_buffer", "key", "lent", "outline", "token", "views")
+    __slots__ = (
+        *("base", "has_lent_its_dict", "is_over_a_buffer", "key", "lent", "outline", "token"),
+        "views",
+    )
 
     def __init__(self, instance: object, token: int) -> None:
         self.instance, self.token, self.unnamed = instance, token, 1
         self.outline: object = None  #: As it was sampled. None if it is only the base of a view.
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
+        self.has_lent_its_dict = False  #: A sync has put its `__dict__` into a result.
         self.base: Kept | None = None
         self.views: dict[object, Kept] | None = None
         self.key: object = None  #: Its own among the views of its base.
@@ -246,6 +250,10 @@ class Keeper:
     def _is_named(self, kept: Kept, besides: int = 0) -> bool:
         if kept.is_over_a_buffer and sys.getrefcount(owner_of(kept.instance)) > 2:
             return True
+        if kept.has_lent_its_dict:
+            ours = 2 + (id(own_dict(kept.instance)) in self.by_id)
+            if sys.getrefcount(own_dict(kept.instance)) > ours:
+                return True
         own = 2 + besides + len(kept.views or ())  # With that of the call which counts them.
         return sys.getrefcount(kept.instance) > own + self._objects.references_to(id(kept.instance))
 

@@ -10,10 +10,12 @@ from typing import Any
 import numpy as np
 
 from tessel.values import hooks
+from tessel.values.by_class import ByClass
 from tessel.values.codec import TOO_DEEP, WHOLE, is_bare
 from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
 from tessel.values.marks import Apply, Blank, Recorder, Ref
+from tessel.values.modules import is_user_class
 from tessel.values.reducers import own_dict
 
 SEALING_LIBRARIES = ("pandas", "xarray")
@@ -26,8 +28,8 @@ _times_shared: Counter[type] = Counter()
 def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]:
     """Return the roots, and the mutable objects in them that something outside also refers to.
 
-    Views are always listed, since their memory has another owner. So is each object for which
-    `stop` is true, but nothing inside it.
+    Views are always listed, since their memory has another owner, and so are objects with a
+    `__del__`, which must outlast a sync. So is each for which `stop` is true, but nothing in it.
     """
     if len(roots) == 1 and type(roots[0]) is np.ndarray and not roots[0].dtype.hasobject:
         return list(roots)
@@ -49,9 +51,16 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
     listed = [
         value
         for value in inside
-        if id(value) in held or (isinstance(value, np.ndarray) and value.base is not None)
+        if id(value) in held
+        or (isinstance(value, np.ndarray) and value.base is not None)
+        or _has_finalizer[type(value)]
     ]
     return [*roots, *(value for value in [*listed, *stopped.values()] if id(value) not in given)]
+
+
+@ByClass
+def _has_finalizer(cls: type) -> bool:
+    return any("__del__" in vars(base) and is_user_class(base) for base in cls.__mro__)
 
 
 def _held_outside(inside: list[Any]) -> set[int]:
