@@ -30,6 +30,25 @@ static PyObject *place_of(PyObject *module, PyObject *frame) {
     return place;
 }
 
+static PyObject *nearest(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2 || !PyFrame_Check(args[0]) || !PyDict_Check(args[1])) {
+        return PyErr_Format(PyExc_TypeError, "expected a frame and a dict");
+    }
+    PyObject *frame = Py_NewRef(args[0]), *found = Py_None;
+    while (frame != NULL && found == Py_None) {
+        PyObject *place = place_of(module, frame);
+        found = place ? PyDict_GetItemWithError(args[1], place) : NULL;
+        Py_XDECREF(place);
+        if (found == NULL && !PyErr_Occurred()) {
+            return frame;
+        }
+        Py_SETREF(frame, found == Py_None ? (PyObject *)PyFrame_GetBack((PyFrameObject *)frame) : NULL);
+    }
+    return PyErr_Occurred() ? NULL : Py_NewRef(found);
+}
+
+static PyObject *address(PyObject *module, PyObject *item) { return PyLong_FromVoidPtr(item); }
+
 static PyObject *set_type(PyObject *module, PyObject *const *args, Py_ssize_t count) {
     if (count != 2 || !PyType_Check(args[1])) {
         return PyErr_Format(PyExc_TypeError, "expected an object and a class");
@@ -57,6 +76,8 @@ static PyMethodDef functions[] = {
     {"calling_frame", calling_frame, METH_NOARGS},
     {"code_of", code_of, METH_O},
     {"place_of", place_of, METH_O},
+    {"nearest", (PyCFunction)nearest, METH_FASTCALL},
+    {"address", address, METH_O},
     {"set_type", (PyCFunction)set_type, METH_FASTCALL},
     {"make_finish", make_finish, METH_O},
     {NULL},

@@ -1,6 +1,8 @@
 from collections.abc import Callable
 from types import CodeType, FrameType
-from typing import Any
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 def calling_frame() -> FrameType:
     """Return what `sys._getframe(1)` would."""
@@ -8,6 +10,12 @@ def calling_frame() -> FrameType:
 def code_of(frame: FrameType, /) -> CodeType: ...
 def place_of(frame: FrameType, /) -> int:
     """Return a number for the instruction that a frame is at. It holds while the code is alive."""
+
+def nearest(frame: FrameType, by_place: dict[int, T | None], /) -> T | FrameType | None:
+    """Go out from a frame, and return the first entry that is not None, or a frame with none."""
+
+def address(item: object, /) -> int:
+    """Return what `id` would, with no audit event."""
 
 def set_type(instance: object, cls: type, /) -> None:
     """Change an object's type. Its own type must come back before it can be freed."""

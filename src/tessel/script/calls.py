@@ -3,8 +3,9 @@
 This is the hot path, so whatever can be is worked out once for each task, shape of call or site.
 """
 
+import functools
 import threading
-import time
+from time import perf_counter
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
@@ -19,7 +20,7 @@ from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
 from tessel.script.plan import unwrap
 from tessel.script.sites import Site, Sites
-from tessel.script.submit import Form
+from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
 from tessel.script.trap import is_plain_index
 from tessel.values import builtin
@@ -34,7 +35,7 @@ if TYPE_CHECKING:
 class Prepared:
     """What all calls of one task share."""
 
-    __slots__ = ("forms", "packed", "results", "returned", "returned_array", "sites")
+    __slots__ = ("forms", "lines", "packed", "results", "returned", "returned_array")
 
     def __init__(self, task: Task, packer: Packer) -> None:
         cores, memory, timeout, retries, returns = task.options
@@ -56,14 +57,39 @@ class Prepared:
             self.returned = sources.returned_parameter(code, in_place=False)
             self.returned_array = sources.returned_parameter(code, in_place=True)
         self.forms: dict[object, Form] = {}
-        self.sites: dict[int, Site] = {}  # By place in the calling code.
+        self.lines: dict[tuple[int, object], Line] = {}  #: By place and shape.
+
+
+class Line:
+    """What all calls of one task from one place share, if they have the same shape."""
+
+    __slots__ = ("form", "is_usual", "key", "prepared", "site", "submit")
+
+    def __init__(
+        self, key: object, prepared: Prepared, form: Form, site: Site, submit: Submit
+    ) -> None:
+        self.key, self.prepared, self.form = key, prepared, form
+        self.site, self.submit = site, submit
+        self.is_usual = prepared.results == 1 and not prepared.returned_array
+
+    def results(self, ticket: int, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
+        prepared = self.prepared
+        if prepared.results > 1:
+            return tuple(map(make_future, range(ticket + 1, ticket + 1 + prepared.results)))
+        result = make_future(ticket + 1)
+        # A task that returns its own parameter gives the very argument.
+        if (place := self.form.shape.keys.get(prepared.returned_array or "")) is not None:
+            argument = unwrap(args[place] if type(place) is int else kwargs[place])
+            if prepared.returned or native.real_type(argument) is np.ndarray:
+                set_value(result, argument)
+        return result
 
 
 class Caller:
     def __init__(self, link: Link, waiter: "Waiter", sites: Sites, lock: threading.RLock) -> None:
         self.first_call = self.last_call = 0.0
         self._link, self._waiter, self._sites, self._lock = link, waiter, sites, lock
-        self._submit, self._packer = waiter.submitter.submit, waiter.submitter.packer
+        self._way, self._packer = functools.cache(waiter.submitter.way), waiter.submitter.packer
         self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._helpers = 0
@@ -78,24 +104,20 @@ class Caller:
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
         with self._lock:
-            prepared = task.prepared or self._prepare(task)
-            site = prepared.sites.get(place_of(caller)) or self._find_site(task, prepared, caller)
             key = (len(args), *kwargs) if kwargs else len(args)
-            form = prepared.forms.get(key)
-            if form is None:
-                form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
-                prepared.forms[key] = form
+            line = task.lines.get(place_of(caller))
+            if line is None or line.key != key:
+                line = task.lines[place_of(caller)] = self._find_line(
+                    task, key, args, kwargs, caller
+                )
             if not untouched():
                 self._waiter.draws.look(self._link.next_ticket)
-            ticket, written, must_wait = self._submit(form, site, args, kwargs)
-            result: Any
-            if prepared.results > 1:
-                result = tuple(map(make_future, range(ticket + 1, ticket + 1 + prepared.results)))
-            else:
-                result = make_future(ticket + 1)
-                if prepared.returned_array:
-                    _give_back_argument(result, prepared, form.shape, args, kwargs)
-            self.last_call = time.perf_counter()
+            submit, site = line.submit, line.site
+            ticket, written, must_wait = submit(args, kwargs)
+            result = (
+                make_future(ticket + 1) if line.is_usual else line.results(ticket, args, kwargs)
+            )
+            self.last_call = perf_counter()
             if not (must_wait or (site.may_wait and self._sites.must_wait(site, caller))):
                 return result
         return self._waiter.wait_for_call(result, ticket, list(written))
@@ -107,9 +129,7 @@ class Caller:
             if not (search.met_future or search.trapped):
                 return make_future(self._link.put(encode([value])))
             # Some of it may be on the cluster already, so a task puts it together.
-            ticket, _, _ = self._submit(
-                self._identity, self._sites.find(caller, "put"), (value,), {}
-            )
+            ticket, _, _ = self._way(self._identity, self._sites.find(caller, "put"))((value,), {})
             self._helpers += 1
             return make_future(ticket + 1)
 
@@ -125,20 +145,36 @@ class Caller:
             if site.may_wait and self._sites.must_wait(site, caller):
                 return False
             part = array[(*parts, ...)]
-            ticket, _, must_wait = self._submit(self._assign, site, (part, value), {})
+            ticket, _, must_wait = self._way(self._assign, site)((part, value), {})
             self._link.drop(ticket + 1)
             self._helpers += 1
         if must_wait:
             self._waiter.release([part])
         return True
 
-    def _prepare(self, task: Task) -> Prepared:
-        self.first_call = self.first_call or time.perf_counter()
-        task.prepared = Prepared(task, self._packer)
-        return task.prepared
+    def _find_line(
+        self,
+        task: Task,
+        key: object,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        caller: FrameType,
+    ) -> Line:
+        self.first_call = self.first_call or perf_counter()
+        prepared = task.prepared = task.prepared or Prepared(task, self._packer)
+        place = place_of(caller)
+        if (place, key) in prepared.lines:
+            return prepared.lines[place, key]
+        site = self._find_site(task, caller)
+        if (form := prepared.forms.get(key)) is None:
+            form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
+            prepared.forms[key] = form
+        submit = self._waiter.submitter.way(form, site)
+        line = prepared.lines[place, key] = Line(key, prepared, form, site, submit)
+        return line
 
-    def _find_site(self, task: Task, prepared: Prepared, caller: FrameType) -> Site:
-        site = prepared.sites[place_of(caller)] = self._sites.find(caller, task.name)
+    def _find_site(self, task: Task, caller: FrameType) -> Site:
+        site = self._sites.find(caller, task.name)
         site.function = task.function
         if loader.is_ungated(caller):
             if loader.has_script:
@@ -150,13 +186,3 @@ class Caller:
                 self._has_noticed = True
                 site.advise(f"Tessel did not load this code and cannot check it, so {advice}")
         return site
-
-
-def _give_back_argument(
-    result: Future, prepared: Prepared, shape: Shape, args: tuple[Any, ...], kwargs: dict[str, Any]
-) -> None:
-    """Make the result of a task that returns its own parameter the very argument."""
-    if (place := shape.keys.get(prepared.returned_array or "")) is not None:
-        argument = unwrap(args[place] if type(place) is int else kwargs[place])
-        if prepared.returned or native.real_type(argument) is np.ndarray:
-            set_value(result, argument)

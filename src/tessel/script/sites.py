@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from types import CodeType, FrameType
 
 from tessel.script import native, sources
-from tessel.script._calling import place_of
+from tessel.script._calling import nearest, place_of
 from tessel.script.containers import is_users_class
 from tessel.script.link import Link
 from tessel.values.by_class import ByClass
@@ -46,7 +46,6 @@ class Site:
         self.code, self.file, self.line = frame.f_code, frame.f_code.co_filename, frame.f_lineno
         #: Whether calls give plain values. A library would not know what to do with a future.
         self.is_direct = not sources.is_users(self.file)
-        self.around = around
         self.may_wait = self.is_direct or around in (_TRY, _NOTHING)
         self.function: object = None  #: What it called last.
         self._waits = 0
@@ -91,9 +90,10 @@ class Sites:
         #: By ticket, for each replay of updates from several sites: the site of each.
         self.of_replays: dict[int, Sequence[int]] = {}
         self._link = link
-        # Both are by `place_of`, so their values keep the code alive.
+        # Both are by `place_of`, which holds while the code is alive.
         self._sites: dict[tuple[int, str], Site] = {}
-        self._around: dict[int, tuple[Around, CodeType]] = {}
+        self.around: dict[int, Around | None] = {}  #: None for nothing.
+        self._codes: list[CodeType] = []
 
     def find(self, frame: FrameType, name: str) -> Site:
         key = place_of(frame), name
@@ -106,11 +106,8 @@ class Sites:
     def must_wait(self, site: Site, caller: FrameType) -> bool:
         if site.is_direct:
             return True
-        around, frame = site.around, caller.f_back
-        while around is _NOTHING and frame is not None:
-            known = self._around.get(place_of(frame))
-            around = known[0] if known else self._around_frame(frame)
-            frame = frame.f_back if around is _NOTHING else None
+        while type(around := nearest(caller, self.around)) is FrameType:
+            self._around_frame(around)
         if around is not _TRY:
             return False
         site.advise_if_repeated(
@@ -133,7 +130,7 @@ class Sites:
 
     def _around_frame(self, frame: FrameType) -> Around:
         code, key = frame.f_code, place_of(frame)
-        if key not in self._around:
+        if key not in self.around:
             around = Around.NOTHING
             if code.co_name.endswith(("comp>", "genexpr>")):
                 around = Around.LOOP
@@ -144,8 +141,9 @@ class Sites:
                 around = _around(sources.tree_of(code.co_filename), place, Around.NOTHING)
             if around is _NOTHING and code.co_name == "<module>":
                 around = Around.MODULE
-            self._around[key] = around, code
-        return self._around[key][0]
+            self.around[key] = None if around is _NOTHING else around
+            self._codes.append(code)
+        return self.around[key] or _NOTHING
 
 
 def _around(parent: ast.AST, place: tuple[int, int], nearest: Around) -> Around:

@@ -1,11 +1,15 @@
 """Submitting a call, and renaming what it writes.
 
 Nearly every call only reads, or writes one thing that an earlier task made or wrote. Those take a
-short way. All others, and any of those that meets an alias, are planned by `tessel.script.plan`.
+short way, which is laid out once for each site. All others, and any of those that meets an alias,
+are planned by `tessel.script.plan`.
 """
 
+import functools
+from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
+from tessel.script._calling import address
 from tessel.script.cell import Cell
 from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
@@ -38,9 +42,7 @@ from tessel.values.calls import (
     Known,
     PackedTask,
     Packer,
-    Writes,
 )
-from tessel.values.calls import Files as CallFiles
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder
 from tessel.values.marks import Recorder, Slot
@@ -59,6 +61,10 @@ _PATH_MODES = {
 _ACCUMULATE, _READ_WRITE = Mode.ACCUMULATE, Mode.READ_WRITE
 _RECORDING = ([Recorder()],)
 
+#: The ticket, the argument behind each object output, and whether to wait.
+Submitted = tuple[int, Any, bool]
+Submit = Callable[[tuple[Any, ...], dict[str, Any]], Submitted]
+
 
 class Form:
     """A task, and one shape of call."""
@@ -71,12 +77,11 @@ class Form:
             for use in shape.paths
         ]
         self.slots = {use.key: Slot(index) for index, use in enumerate(shape.paths)}
-        self.only_reads = not (shape.objects or shape.paths)
         #: Whether it writes one object at most, and every argument with a mode is given as it is.
-        self.is_simple = len(shape.objects) <= 1 and not (
-            shape.more_args or shape.more_kwargs or shape.tuples
-        )
         self.sole = shape.objects[0] if shape.objects else None
+        self.is_simple = len(shape.objects) <= 1 and not (
+            shape.more_args or shape.more_kwargs or shape.tuples or (self.sole and self.sole.depth)
+        )
         #: What stands for those arguments, if the call reads the object's version, and if not.
         self.continuing: Known = {key: Encoder().node(slot) for key, slot in self.slots.items()}
         self.replacing = dict(self.continuing)
@@ -91,7 +96,6 @@ class Submitter:
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
         self._files, self._before_call = files, output.before_call
-        self._drop, self._held = link.drop, waiter.objects.held
         self._reader = Reader(waiter.objects)
         self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call)
         link.on_dropped.append(self.packer.holdings.forget)
@@ -99,75 +103,70 @@ class Submitter:
         self.replays = Replays(link, replay, sites, output)
         self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE))
 
-    def submit(
-        self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> tuple[int, Any, bool]:
-        """Return the ticket, the argument behind each object output, and whether to wait."""
-        reader = self._reader
-        try:
-            if form.only_reads:
-                self._before_call()
-                return form.packed.submit_reading(site.number, args, kwargs), (), False
-            if form.is_simple and (done := self._continue(form, site, args, kwargs)):
-                return done
-        except (Replan, UnusualPaths):
-            pass
-        finally:
-            reader.continued = None
-            if reader.lent or reader.hashed:
-                reader.end_call()
-        return self._submit_with_plan(form, site, args, kwargs)
+    def way(self, form: Form, site: Site) -> Submit:
+        """Return the function that submits a site's calls of this form."""
+        planned = functools.partial(self._submit_with_plan, form, site)
+        if not form.is_simple:
+            return planned
+        reader, drop, table = self._reader, self._link.drop, self._objects.held
+        describe = self._files.describer(form.paths) if form.paths else None
+        send, send_replacing = (
+            form.packed.sender(site.number, known, self._before_call, self._files.commit)
+            for known in (form.continuing, form.replacing)
+        )
+        key: Any = form.sole and form.sole.key
+        mode, first = form.sole and form.sole.mode, form.first_written
 
-    def _continue(
-        self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> tuple[int, Any, bool] | None:
-        """The short way. Return None if it does not apply."""
-        # This may sync, so it comes before the look at what is pending.
-        files = self._files.describe(form.paths, args, kwargs) if form.paths else NO_FILES
-        if form.sole is None:
-            return self._send(form, site, args, kwargs, (), files, form.continuing), (), False
-        key, _, mode, depth = form.sole
-        item = args[key] if type(key) is int else kwargs[key]  # type: ignore[index]
-        if depth:
-            return None
-        if type(item) is Future:
-            if version := pending_version(item):
-                if mode is _ACCUMULATE:
-                    return None
-                ticket = self._send(form, site, args, kwargs, (version,), files, form.continuing)
-                set_version(item, ticket + form.first_written)
-                self._drop(version)
-                return ticket, (item,), False
-            item = unwrap(item)
-        held = self._held.get(id(item))
-        if held is None or (cell := cell_of(held)) is None:
-            return None
-        if mode is _ACCUMULATE and cell.logs:  # With logs waiting, no read of it can go unseen.
-            ticket = self._send(form, site, args, kwargs, _RECORDING, files, form.replacing)
-            if self.replays.add(cell, ticket + form.first_written, site):
-                self.replays.submit_due([cell])
-        elif mode is _ACCUMULATE or cell.logs:
-            return None
-        else:
-            blank = None if mode is _READ_WRITE else blank_for(cell)
-            self._reader.continued, self._reader.is_replaced = cell, blank is not None
-            if blank is None:
-                ticket = self._send(
-                    form, site, args, kwargs, (cell.version,), files, form.continuing
-                )
-            else:
-                ticket = self._send(form, site, args, kwargs, ([blank],), files, form.replacing)
-            if mode is not _READ_WRITE:
-                self._waiter.aliases.note_overwrite(cell.version)
-            version, cell.version = cell.version, ticket + form.first_written
-            self._drop(version)
-            if catalog.is_tracking and cell.is_plain:
-                self.packer.holdings.forget([cell.version])
-        return ticket, (item,), site.has_escapes
+        def submit(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Submitted:
+            try:
+                # This may sync, so it comes before the look at what is pending.
+                files = NO_FILES if describe is None else describe(args, kwargs)
+                if key is None:
+                    return send(args, kwargs, (), files), (), False
+                item = args[key] if type(key) is int else kwargs[key]
+                if type(item) is Future:
+                    if (version := pending_version(item)) and mode is not _ACCUMULATE:
+                        ticket = send(args, kwargs, (version,), files)
+                        set_version(item, ticket + first)
+                        drop(version)
+                        return ticket, (item,), False
+                    item = unwrap(item)
+                held = table.get(address(item))
+                cell = None if held is None else cell_of(held)
+                if cell is None or (mode is _ACCUMULATE) is not bool(cell.logs):
+                    pass  # An accumulator needs logs waiting, so that no read of it goes unseen.
+                elif mode is _ACCUMULATE:
+                    ticket = send_replacing(args, kwargs, _RECORDING, files)
+                    if self.replays.add(cell, ticket + first, site):
+                        self.replays.submit_due([cell])
+                    return ticket, (item,), site.has_escapes
+                else:
+                    blank = None if mode is _READ_WRITE else blank_for(cell)
+                    reader.continued, reader.is_replaced = cell, blank is not None
+                    if blank is None:
+                        ticket = send(args, kwargs, (cell.version,), files)
+                    else:
+                        ticket = send_replacing(args, kwargs, ([blank],), files)
+                    if mode is not _READ_WRITE:
+                        self._waiter.aliases.note_overwrite(cell.version)
+                    version, cell.version = cell.version, ticket + first
+                    drop(version)
+                    if catalog.is_tracking and cell.is_plain:
+                        self.packer.holdings.forget([cell.version])
+                    return ticket, (item,), site.has_escapes
+            except (Replan, UnusualPaths):
+                pass
+            finally:
+                reader.continued = None
+                if reader.lent or reader.hashed:
+                    reader.end_call()
+            return planned(args, kwargs)
+
+        return submit
 
     def _submit_with_plan(
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
-    ) -> tuple[int, Any, bool]:
+    ) -> Submitted:
         aliased: list[object] | None = None  # Once known to be: the read arguments involved.
         given, slots = form.shape.spread(args, kwargs), dict[int | str, object](form.slots)
         while True:
@@ -210,23 +209,12 @@ class Submitter:
         if plan.finish():
             self._reader.plan = plan
         args, kwargs = form.shape.gather(given)
-        return self._send(form, site, args, kwargs, tuple(plan.writes), files, {}), plan
-
-    def _send(
-        self,
-        form: Form,
-        site: Site,
-        args: tuple[Any, ...],
-        kwargs: dict[str, Any],
-        writes: Writes,
-        files: CallFiles,
-        known: Known,
-    ) -> int:
         self._before_call()
-        ticket = form.packed.submit(site.number, args, kwargs, writes, files, known)
-        if files is not NO_FILES:
+        skips = self._reader.plan is None
+        ticket = form.packed.submit(site.number, args, kwargs, tuple(plan.writes), files, {}, skips)
+        if form.paths:
             self._files.commit(ticket, self._link.next_ticket)
-        return ticket
+        return ticket, plan
 
     def _rename(self, plan: Plan, first: int, site: Site) -> bool:
         """Give what a call writes its new versions. Return whether the call must wait."""

@@ -14,7 +14,7 @@ from tessel.values import hooks
 from tessel.wire.sizes import parse_size
 
 if TYPE_CHECKING:
-    from tessel.script.calls import Prepared
+    from tessel.script.calls import Line, Prepared
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 __tessel__ = None  # The gate lets futures through to functions whose module has this name.
@@ -39,6 +39,7 @@ class Task:
         self.function, self.options = function, options
         self.name: str = getattr(function, "__name__", type(function).__name__)
         self.prepared: Prepared | None = None
+        self.lines: dict[int, Line] = {}  #: The last one at each place in the calling code.
 
     @functools.cached_property
     def parameters(self) -> Parameters:

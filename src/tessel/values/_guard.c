@@ -55,7 +55,7 @@ static uint64_t version_of(PyObject *table) {
 }
 
 /* Return 1 if the check holds, 0 if not, and -1 with an exception. */
-static int holds(Check check) {
+static inline int holds(Check check) {
     switch (check.kind) {
     case ENTRY: {
         PyObject *found = PyDict_GetItemWithError(check.subject, check.name);
@@ -70,7 +70,7 @@ static int holds(Check check) {
         return memcmp(one->buf, PyMemoryView_GET_BUFFER(check.expected)->buf, one->len) == 0;
     }
     default: {
-        PyObject *result = check.name ? PyObject_GetAttr(check.subject, check.name)
+        PyObject *result = check.name ? PyObject_GenericGetAttr(check.subject, check.name)
                                       : PyObject_CallNoArgs(check.subject);
         int answer = result == NULL        ? -1
                      : check.kind == EQUAL ? PyObject_RichCompareBool(result, check.expected, Py_EQ)
@@ -81,20 +81,25 @@ static int holds(Check check) {
     }
 }
 
-static PyObject *guard_call(PyObject *self, PyObject *const *args, size_t count, PyObject *names) {
-    Guard *guard = (Guard *)self;
+static int all_hold(Guard *guard) {
     for (Py_ssize_t at = 0; at < guard->count; at++) {
-        Check *check = &guard->checks[at];
-        if (check->version && check->version == version_of(check->subject)) {
-            at += check->followers;
-            continue;
+        Py_ssize_t first = at, last = at + guard->checks[at].followers;
+        uint64_t version = guard->checks[at].version ? version_of(guard->checks[at].subject) : 0;
+        for (; at <= last && !(version && version == guard->checks[first].version); at++) {
+            int answer = holds(guard->checks[at]);
+            if (answer <= 0) {
+                return answer;
+            }
         }
-        int answer = holds(*check);
-        if (answer <= 0) {
-            return answer < 0 ? NULL : Py_NewRef(Py_False);
-        }
+        guard->checks[first].version = version;
+        at = last;
     }
-    Py_RETURN_TRUE;
+    return 1;
+}
+
+static PyObject *guard_call(PyObject *self, PyObject *const *args, size_t count, PyObject *names) {
+    int answer = all_hold((Guard *)self);
+    return answer < 0 ? NULL : PyBool_FromLong(answer);
 }
 
 static PyObject *add(Guard *self, Check check) {

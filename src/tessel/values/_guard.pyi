@@ -15,7 +15,9 @@ class Guard:
 
     def expect_same(self, read: Callable[[], object], result: object, /) -> None: ...
     def expect_equal(self, read: Callable[[], object], result: object, /) -> None: ...
-    def expect_attribute(self, owner: object, name: str, equal: object, /) -> None: ...
+    def expect_attribute(self, owner: object, name: str, equal: object, /) -> None:
+        """The attribute is read as `object.__getattribute__` would."""
+
     def expect_memory(self, one: memoryview, other: bytearray, /) -> None:
         """The two must have the same bytes, whatever those are by then."""
 

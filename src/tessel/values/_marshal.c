@@ -78,7 +78,18 @@ static PyObject *dumps(PyObject *module, PyObject *tree) {
                                    : PyMarshal_WriteObjectToString(tree, MARSHAL_VERSION);
 }
 
-static PyMethodDef functions[] = {{"dumps", dumps, METH_O}, {NULL}};
+static PyObject *dumps_if_small(PyObject *module, PyObject *tree) {
+    Buffer out;
+    out.size = 0;
+    return put_tree(&out, tree, 0) ? PyBytes_FromStringAndSize(out.bytes, out.size)
+                                   : Py_NewRef(Py_None);
+}
+
+static PyMethodDef functions[] = {
+    {"dumps", dumps, METH_O},
+    {"dumps_if_small", dumps_if_small, METH_O},
+    {NULL},
+};
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._marshal", NULL, -1,
                                  functions};

@@ -14,17 +14,22 @@
 
 typedef struct {
     PyObject_HEAD
-    PyObject *refer, *objects, *numbers, *arrays, *positions, *found, *sealed, *parts;
+    PyObject *refer, *objects, *numbers, *arrays, *positions, *found, *sealed, *parts, *inputs;
     Py_ssize_t written_objects, written_inputs;
-    int depth;
+    int depth, skips_containers, is_light, has_given_up;
 } Walker;
 
 #define EACH_FIELD(DO)                                                                             \
-    DO(refer) DO(objects) DO(numbers) DO(arrays) DO(positions) DO(found) DO(sealed) DO(parts)
+    DO(refer)                                                                                      \
+    DO(objects) DO(numbers) DO(arrays) DO(positions) DO(found) DO(sealed) DO(parts) DO(inputs)
 
 static PyObject *NO_ITEMS, *NO_ENTRIES;
 static PyObject *ATOMS, *SEEN, *INPUT, *ATOM_TUPLE, *Ref;
 static PyObject *HANDLERS_NAME, *SUBSTITUTE_NAME, *REFUSE_CYCLE_NAME;
+
+static int is_container(PyObject *value) {
+    return PyDict_CheckExact(value) || PyList_CheckExact(value) || PyTuple_CheckExact(value);
+}
 
 static int is_atom(PyObject *value) {
     for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(ATOMS); at++) {
@@ -77,7 +82,11 @@ static int open_field(PyObject **field) {
     return 0;
 }
 
+/* A light walk ends here, with no exception set. */
 static int open_for_handlers(Walker *self) {
+    if (self->is_light) {
+        return self->has_given_up = 1;
+    }
     return open_field(&self->objects) || open_field(&self->numbers) || open_field(&self->arrays) ||
            open_field(&self->found) || open_field(&self->sealed);
 }
@@ -137,7 +146,7 @@ static PyObject *object_node(Walker *self, PyObject *value, PyObject *key) {
                    ? PyTuple_Pack(2, SEEN, number)
                    : PyObject_CallMethodOneArg((PyObject *)self, REFUSE_CYCLE_NAME, value);
     }
-    if (self->refer == Py_None) {
+    if (self->refer == Py_None || (self->skips_containers && is_container(value))) {
         return contents_node(self, value, key);
     }
     /* This may release a trap, and so change the object's type. */
@@ -186,10 +195,10 @@ static int extend(Walker *self, PyObject *nodes, PyObject *values) {
         Py_DECREF(value);
     }
     Py_XDECREF(iterator);
-    return PyErr_Occurred() ? -1 : 0;
+    return PyErr_Occurred() ? -1 : status;
 }
 
-/* Make the list of a call's parts, with room for those that the caller adds too. */
+/* Make the list of a call's parts, with room for all. */
 static int start_call(Walker *self) {
     PyObject *parts = PyList_New(CALL_PARTS);
     if (parts == NULL) {
@@ -253,19 +262,43 @@ static int walk_keywords(Walker *self, PyObject *kwargs, PyObject *known) {
     return status;
 }
 
+/* Add the parts that follow the nodes, and list the inputs. */
+static int end_call(Walker *self, PyObject *description, PyObject *file_inputs) {
+    Py_SETREF(self->inputs, PyList_GetSlice(file_inputs, 0, PY_SSIZE_T_MAX));
+    PyObject *version, *parts = self->parts;
+    int status = self->inputs ? 0 : -1;
+    for (Py_ssize_t at = 0; status == 0 && PyDict_Next(self->positions, &at, &version, NULL);) {
+        status = PyList_Append(self->inputs, version);
+    }
+    return status || PyList_Append(parts, Py_None) || PyList_Append(parts, Py_None) ||
+           PyList_Append(parts, description) ||
+           append_new(parts, PyLong_FromSsize_t(PyList_GET_SIZE(file_inputs))) ||
+           append_new(parts, PyLong_FromSsize_t(self->written_inputs)) ||
+           PyList_Append(parts, Py_None);
+}
+
 static PyObject *walk_call(Walker *self, PyObject *const *given, Py_ssize_t count) {
-    if (count != 6 || !PyTuple_Check(given[0]) || !PyTuple_Check(given[3]) ||
-        !PyDict_Check(given[4]) || !PyDict_Check(given[5])) {
+    if (count != 7 || !PyTuple_Check(given[0]) || !PyTuple_Check(given[3]) ||
+        !PyDict_Check(given[4]) || !PyDict_Check(given[5]) || !PyTuple_Check(given[6]) ||
+        PyTuple_GET_SIZE(given[6]) < 2 || !PyList_Check(PyTuple_GET_ITEM(given[6], 1))) {
         return PyErr_Format(PyExc_TypeError, "wrong arguments for Walker.call");
     }
-    PyObject *bound, *known = given[5];
+    PyObject *bound, *known = given[5], *files = given[6];
     if (start_call(self) < 0 || walk_writes(self, given[0]) < 0 ||
         (bound = next_part(self, PyList_New(0))) == NULL || extend(self, bound, given[1]) < 0 ||
         append_new(self->parts, node_of(self, given[2])) < 0 ||
-        walk_positional(self, given[3], known) < 0 || walk_keywords(self, given[4], known) < 0) {
-        return NULL;
+        walk_positional(self, given[3], known) < 0 || walk_keywords(self, given[4], known) < 0 ||
+        end_call(self, PyTuple_GET_ITEM(files, 0), PyTuple_GET_ITEM(files, 1))) {
+        return self->has_given_up ? Py_NewRef(Py_None) : NULL;
     }
     return Py_NewRef(self->parts);
+}
+
+static PyObject *walk_light_call(Walker *self, PyObject *const *given, Py_ssize_t count) {
+    self->is_light = 1;
+    PyObject *parts = walk_call(self, given, count);
+    self->is_light = self->has_given_up = 0;
+    return parts;
 }
 
 static PyObject *walker_extend(Walker *self, PyObject *const *args, Py_ssize_t count) {
@@ -286,6 +319,8 @@ static PyObject *walker_new(PyTypeObject *cls, PyObject *args, PyObject *keyword
         return NULL;
     }
     self->refer = Py_NewRef(PyTuple_GET_SIZE(args) ? PyTuple_GET_ITEM(args, 0) : Py_None);
+    self->skips_containers = PyTuple_GET_SIZE(args) > 1 && PyTuple_GET_ITEM(args, 1) == Py_True;
+    self->inputs = Py_NewRef(NO_ITEMS);
     self->objects = Py_NewRef(NO_ITEMS);
     self->numbers = Py_NewRef(NO_ENTRIES);
     self->arrays = Py_NewRef(NO_ITEMS);
@@ -323,6 +358,7 @@ static PyMethodDef walker_methods[] = {
     {"extend", (PyCFunction)walker_extend, METH_FASTCALL},
     {"number", (PyCFunction)walker_number, METH_FASTCALL},
     {"call", (PyCFunction)walk_call, METH_FASTCALL},
+    {"light_call", (PyCFunction)walk_light_call, METH_FASTCALL},
     {NULL},
 };
 

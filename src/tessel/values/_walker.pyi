@@ -18,10 +18,15 @@ class Walker:
     #: Ranges of numbers that lie inside objects with rules of their own, and those objects.
     sealed: list[tuple[range, Any]]
     parts: list[Any]  #: What `call` returns. After an exception, as far as it got.
+    inputs: list[int]  #: After `call`: the versions of its files, and then the `positions`.
     written_objects: int  #: How many of the objects are in the call's writes.
     written_inputs: int  #: The same for the input versions.
 
-    def __init__(self, refer: Callable[[Any], Any] | None = None, /) -> None: ...
+    def __init__(
+        self, refer: Callable[[Any], Any] | None = None, skips_containers: bool = False, /
+    ) -> None:
+        """With `skips_containers`, `refer` is not asked about a plain dict, list or tuple."""
+
     def node(self, value: Any, /) -> Node: ...
     def extend(self, nodes: list[Node], values: Iterable[Any], /) -> None:
         """Append a node for each value."""
@@ -37,12 +42,16 @@ class Walker:
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
         known: dict[Any, Node],
+        files: tuple[Any, list[int], int],
         /,
     ) -> list[Any]:
-        """Return the first five parts of a call; see `calls`.
+        """Return a call's parts, with None for its arrays and the process state; see `calls`.
 
         `known` has nodes that stand for some arguments, by position or keyword.
         """
+
+    def light_call(self, *as_for_call: Any) -> list[Any] | None:
+        """Do as `call`, but return None as soon as a handler would have to run."""
 
 def is_flat(value: object, /) -> bool:
     """Say whether this is a dict, list or tuple, of no subclass, that holds only atoms."""

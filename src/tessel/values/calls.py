@@ -17,6 +17,7 @@ from types import FunctionType
 from typing import Any, Protocol
 
 from tessel.values import builtin, codec, definitions, hooks, nodes, process, reach
+from tessel.values._marshal import dumps_if_small
 from tessel.values._walker import is_flat
 from tessel.values.arrays import INLINE_BYTES
 from tessel.values.catalog import catalog
@@ -32,15 +33,18 @@ from tessel.wire.work import Kind
 MAX_INLINE_BYTES = 4096
 _LARGE_ARRAY_BYTES = 64 * 1024
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
-NO_FILES = None, (), 0
 #: A call's first write, if that is a version, or else the first object in it.
 WRITTEN_VERSION, WRITTEN_OBJECT = (nodes.INPUT, 0, 0), (nodes.SEEN, 0)
 _EMPTY: dict[Any, Any] = {}
 _all_bytes = {bytes}.issuperset
 
-Files = tuple[Any, Sequence[int], int]
+#: The sandbox's description, its input versions and its number of outputs.
+Files = tuple[Any, list[int], int]
+NO_FILES: Files = None, [], 0
 Writes = tuple[int | list[Any], ...]
 Known = dict[int | str, Node]  #: Nodes that stand for some arguments, by position or keyword.
+Send = Callable[[tuple[Any, ...], dict[str, Any], Writes, Files], int]
+_TABLE, _BLOCKS, _STATE = 5, 6, 10  # Positions in a call.
 
 
 class Link(Protocol):
@@ -120,30 +124,58 @@ class Packer:
 
 
 class PackedTask:
-    __slots__ = ("_is_plain", "_note", "_refer", "_send", "function", "packer", "program")
+    __slots__ = ("function", "packer", "program")
 
     def __init__(self, packer: Packer, program: Program, function: Any) -> None:
         """`function` is None unless each call must bring it."""
         self.packer, self.program, self.function = packer, program, function
-        self._refer, self._send, self._note = packer.refer, packer.link.submit, packer.note
-        options = program.options
-        self._is_plain = function is None and options.results == 1 and not options.split
 
-    def submit_reading(self, site: int, args: tuple[Any, ...], kwargs: dict[str, Any]) -> int:
-        """Do as `submit`, for a task that writes nothing and has no paths."""
-        program = self.program
-        if (
-            is_flat(args)
-            and self._is_plain
-            and not kwargs
-            and program.is_current is not never
-            and not program.reach.dynamic
-            and not (catalog.is_tracking and program.tracked())
-            and program.is_current()
-            and len(data := codec.dumps(args)) <= MAX_INLINE_BYTES
-        ):
-            return self._send(program.kind, site, data, [], 1)
-        return self.submit(site, args, kwargs)
+    def sender(
+        self, site: int, known: Known, before: Callable[[], None], after: Callable[[int, int], None]
+    ) -> Send:
+        """Return a function that does as `submit`, with all that a site's calls share decided.
+
+        It calls `before` first. If there are files, `after` gets the ticket and the next one.
+        A *light* call, of atoms, flat containers and versions, skips the steps that it cannot need.
+        """
+        program, function, submit = self.program, self.function, self.submit
+        refer, enter, note = self.packer.refer, self.packer.link.submit, self.packer.note
+        first = 1 + program.options.results
+        may_be_bare = function is None and first == 2 and not (known or program.options.split)
+
+        def send(
+            args: tuple[Any, ...], kwargs: dict[str, Any], writes: Writes, files: Files
+        ) -> int:
+            before()
+            is_current = program.is_current
+            if may_be_bare and not kwargs and is_flat(args):
+                if (
+                    program.is_static
+                    and not (catalog.is_tracking and program.tracked())
+                    and is_current()
+                    and (data := dumps_if_small(args) or _dumps_if_inline(args))
+                ):
+                    return enter(program.kind, site, data, [], 1)
+            elif program.is_static and not catalog.is_tracking:
+                encoder = Encoder(refer, True)
+                if (
+                    (call := encoder.light_call(writes, (), function, args, kwargs, known, files))
+                    and (program.reach.epoch == catalog.epoch or not encoder.positions)
+                    and is_current()
+                    and (data := dumps_if_small(call))
+                ):
+                    inputs, end = encoder.inputs, first + len(writes) + files[2]
+                    ticket = enter(program.kind, site, data, inputs, end - 1)
+                    note(ticket, site, inputs, writes, ticket + first, encoder, _EMPTY)
+                    if files is not NO_FILES:
+                        after(ticket, ticket + end)
+                    return ticket
+            ticket = submit(site, args, kwargs, writes, files, known)
+            if files is not NO_FILES:
+                after(ticket, ticket + first + len(writes) + files[2])
+            return ticket
+
+        return send
 
     def submit(
         self,
@@ -153,19 +185,19 @@ class PackedTask:
         writes: Writes = (),
         files: Files = NO_FILES,
         known: Known = _EMPTY,
+        skips_containers: bool = True,
     ) -> int:
         """Submit a call and return its ticket. Its outputs are its results, writes and files.
 
         An item of `writes` is an input version that the task changes, or a new group of objects.
-        `files` is the sandbox's description, its input versions and its number of outputs.
         """
         program = self.program
         state = None if program.is_current() else program.refresh()
         while True:
-            encoder, found = Encoder(self._refer), program.reach
+            encoder, found = Encoder(self.packer.refer, skips_containers), program.reach
             bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
             try:
-                call = encoder.call(writes, bound, self.function, args, kwargs, known)
+                call = encoder.call(writes, bound, self.function, args, kwargs, known, files)
             except CannotTravel as error:
                 self._strand_or_raise(program, error, encoder.parts, writes, args, kwargs)
                 continue
@@ -180,17 +212,13 @@ class PackedTask:
             may_be_stale = encoder.found or (encoder.positions and found.epoch != catalog.epoch)
             if not (may_be_stale and program.widen(encoder)):
                 break
-        brought = None
         if program.is_current is never:
-            brought = program.select(state or process.current())
-        description, file_inputs, file_outputs = files
-        inputs = [*file_inputs, *encoder.positions]
+            call[_STATE] = program.select(state or process.current())
+        inputs, checksums = encoder.inputs, _EMPTY
         blobs: list[Blob] = []  # Held until the call is in.
-        table, blocks, checksums = None, None, _EMPTY
         if encoder.arrays:
-            table, blocks = encoder.tabulate(encoder.written_objects)
+            call[_TABLE], call[_BLOCKS] = table, blocks = encoder.tabulate(encoder.written_objects)
             checksums = self._move_blocks(encoder, table, blocks, blobs, len(inputs))
-        call += table, blocks, description, len(file_inputs), encoder.written_inputs, brought
         data = codec.dumps(call)
         if len(data) > MAX_INLINE_BYTES:
             self._spill(call, blobs, len(inputs))
@@ -198,11 +226,11 @@ class PackedTask:
         if blobs:
             inputs += [blob.version for blob in blobs]
         results = program.options.results
-        outputs = results + len(writes) + file_outputs
-        ticket = self._send(program.kind, site, data, inputs, outputs)
+        outputs = results + len(writes) + files[2]
+        ticket = self.packer.link.submit(program.kind, site, data, inputs, outputs)
         if catalog.is_tracking:
             self.packer.holdings.add(range(ticket + 1, ticket + 1 + outputs), program.tracked())
-        self._note(ticket, site, inputs, writes, ticket + (1 + results), encoder, checksums)
+        self.packer.note(ticket, site, inputs, writes, ticket + (1 + results), encoder, checksums)
         return ticket
 
     def _strand_or_raise(
@@ -275,6 +303,10 @@ class PackedTask:
             list(map(spill, positional)),
             keywords and {name: spill(node) for name, node in keywords.items()},
         )
+
+
+def _dumps_if_inline(tree: Any) -> bytes | None:
+    return data if len(data := codec.dumps(tree)) <= MAX_INLINE_BYTES else None
 
 
 def _is_sealed(encoder: Encoder, number: int) -> bool:

@@ -22,8 +22,7 @@ _MAX_VARIANTS = 4096
 _MAX_WIDENINGS = 16  #: Of one program, before new definitions are tracked.
 
 
-def never() -> bool:
-    return False
+never: Callable[[], bool] = bool
 
 
 @dataclasses.dataclass(frozen=True)
@@ -51,6 +50,7 @@ class Program:
         self.kind = 0  #: For the process state of the last call.
         #: Says whether the code and the process are as they were then, so that `kind` is right.
         self.is_current: Callable[[], bool] = never
+        self.is_static = False  #: Whether it has no dynamic places, which each call would bring.
         self._holds: Callable[[], bool] = never
         self.reach: Reach
         self._define_kind, self._refer = define, refer
@@ -75,6 +75,7 @@ class Program:
         )
         self._tracked = 0, frozenset()
         self._holds, self.is_current = self.reach.holds, never
+        self.is_static = not self.reach.dynamic
         self._kinds.clear()
 
     def refresh(self) -> process.State:

@@ -1,6 +1,7 @@
 """The script's files: which version each path holds, and when that reaches the disk.
 
 describe   a call's path arguments, as workers need them
+repeats    the same again, for paths that a site has passed before
 table      the paths whose newest content is on the cluster
 snapshots  the script's own files, as versions
 names      from a spelling to the one real path

@@ -45,6 +45,7 @@ from tessel.values.tree import (
 )
 
 Paths = list[tuple[int | str, int]]  #: The position or keyword of each, and its mode.
+Write = tuple[int, Name, int]
 _WHOLE = (("", ""),)
 _STREAMS = ("/dev/stdout", "/dev/stderr", "/dev/fd/", "/proc/")
 # An entry's mode has this if the folder held files before the job wrote to it.
@@ -79,7 +80,7 @@ def _calling_line() -> str:
 
 
 class Describer:
-    """Describes one call, then commits its writes to the table."""
+    """Describes one call at a time, and enters its new paths in the table."""
 
     def __init__(
         self,
@@ -99,54 +100,53 @@ class Describer:
         self._inputs: list[int] = []
         self._directory = ""
         self._linked: list[str] = []
-        self.writes: list[tuple[Name, int]] = []
+        self._writes: list[tuple[Name, int]] = []
+        #: In the order to enter them: how far before the call's end its version is, name and mode.
+        self.writes: list[Write] = []
+        #: Whether the last description came only from its paths' entries and known snapshots.
+        self.is_repeatable = False
         self.drawn: dict[int, tuple[object, list[object]]] = {}  #: By id: an iterator, its items.
 
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
-        self._inputs, self.writes, self._linked, self._directory = [], [], [], ""
-        arguments = []
+        self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
+        arguments, self.is_repeatable = [], True
         for key, mode in paths:
             value = args[key] if type(key) is int else kwargs[key]
             arguments.append(self._argument(mode, value))
         if self._linked:
             arguments += self._linked_files()
+            self.is_repeatable = False
+        count = len(self._writes)
+        self.writes = (
+            [(count - at, *write) for at, write in enumerate(self._writes)] if count else []
+        )
+        if count > 1:  # A folder goes before the paths inside it.
+            self.writes.sort(key=lambda write: len(write[1].real))
         description = dumps((self._disk.umask, self._directory, arguments))
-        return description, self._inputs, len(self.writes)
+        return description, self._inputs, count
 
-    def commit(self, ticket: int, end: int) -> None:
-        """Enter the call's writes. `end` is the first version that is not the call's."""
-        entries = self._entries
-        writes: Any = enumerate(self.writes, end - len(self.writes))
-        if len(self.writes) > 1:  # A folder goes before the paths inside it.
-            writes = sorted(writes, key=lambda write: len(write[1][0].real))
-        for version, (name, mode) in writes:
-            path = name.real
-            if path in self._below:
-                self._clear_inside(path, ticket)
-            if (entry := entries.get(path)) is not None:
-                self._discard(entry.version)
-                self._history.add(ticket, path, entry.version)
-                entry.version, entry.ticket, entry.mode = version, ticket, mode
-            else:
-                entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
-                if snapshot := self._snapshots.known.get(path):
-                    entry.links = snapshot.links
-                    self._snapshots.forget(path)
-                self._table.add(path, entry)
-                if entry.guarded and exists(path):
-                    entry.guarded = False
-                    self._publisher.overwriting[path] = ticket, _calling_line()
-                    with unwatched:
-                        entry.guarded = self._disk.guard(path)
+    def enter(self, name: Name, version: int, ticket: int, mode: int) -> None:
+        """Enter a write of a path that is not pending."""
+        path, entries = name.real, self._entries
+        entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
+        if snapshot := self._snapshots.known.get(path):
+            entry.links = snapshot.links
+            self._snapshots.forget(path)
+        self._table.add(path, entry)
+        if entry.guarded and exists(path):
+            entry.guarded = False
+            self._publisher.overwriting[path] = ticket, _calling_line()
+            with unwatched:
+                entry.guarded = self._disk.guard(path)
 
     def items_of(self, iterator: Iterator[object]) -> list[object]:
         """Return the same items for as long as one call is described, which may be many times."""
         if id(iterator) not in self.drawn:
             # A generator may call tasks, and those are described in the meantime.
-            state = self._inputs, self.writes, self._linked, self._directory, self.drawn
+            state = self._inputs, self._writes, self._linked, self._directory, self.drawn
             self.drawn = {}
             items = list(iterator)
-            self._inputs, self.writes, self._linked, self._directory, self.drawn = state
+            self._inputs, self._writes, self._linked, self._directory, self.drawn = state
             self.drawn[id(iterator)] = iterator, items
         return self.drawn[id(iterator)][1]
 
@@ -159,7 +159,7 @@ class Describer:
             if self._table.covers(name.real) or _is_modest_file(name.real)
         ]
 
-    def _clear_inside(self, folder: str, ticket: int) -> None:
+    def clear_inside(self, folder: str, ticket: int) -> None:
         for path in list(self._table.inside(folder)):
             self._discard(version := self._table.remove(path).version)
             self._history.add(ticket, path, version)
@@ -179,7 +179,7 @@ class Describer:
             folder = claim.folder
             if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
-            self.writes.append((Name(text, None), mode))  # The first use of its folder.
+            self._writes.append((Name(text, None), mode))  # The first use of its folder.
             return mode, PATH, text, None, ()
         if value is None:
             return None
@@ -222,7 +222,7 @@ class Describer:
             if mode & WRITE:
                 mode |= REPLACES | entry.mode & _PERMISSIONS
                 mode |= entry.mode & _MERGING and _MERGING | READ
-                self.writes.append((name, mode))
+                self._writes.append((name, mode))
                 if not mode & READ:
                     return mode, form, spelling, name.route, ()
         self._inputs.append(version)
@@ -243,6 +243,7 @@ class Describer:
 
     def _general_path(self, mode: int, form: int, spelling: str, name: Name) -> object:
         path, table, entries = name.real, self._table, self._entries
+        self.is_repeatable = False
         if caught := self._publisher.caught:
             related = [*table.above(path), *table.inside(path)]
             with unwatched:
@@ -268,7 +269,7 @@ class Describer:
             mode |= READ | (mode & WRITE and REPLACES)
         sources = self._sources(path, top) if mode & READ else ()
         if mode & WRITE:
-            self.writes.append((name, mode))
+            self._writes.append((name, mode))
         if mode & DATED and top is None and sources:
             with unwatched:
                 times = tuple((part, status.st_mtime_ns) for part, status in walk(path, entries))

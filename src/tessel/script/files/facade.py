@@ -5,7 +5,7 @@ import marshal
 import os
 import sys
 import threading
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -17,12 +17,14 @@ from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import Names
 from tessel.script.files.publish import Publisher
+from tessel.script.files.repeats import Describe, Repeats
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.table import Table
 from tessel.script.files.watcher import Watcher
 from tessel.script.link import Link
 from tessel.values import tree
+from tessel.values._guard import Guard
 from tessel.wire.script import Report
 
 _MAX_LISTINGS = 100_000
@@ -68,6 +70,7 @@ class Files:
         self._describer = describer = Describer(
             table, names, snapshots, scratch, disk, publisher, history, resolve
         )
+        self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._watcher = Watcher(
             self._lock, table, names, snapshots, scratch, disk, publisher, describer
         )
@@ -81,17 +84,30 @@ class Files:
                 self._catch_up()
             return self._describer.describe(paths, args, kwargs)
 
+    def describer(self, paths: Paths) -> Describe:
+        """Return a function that does as `describe`, for a site whose paths may recur."""
+        return self._repeats.describer(paths, self.describe)
+
     def commit(self, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""
+        describer, table, drop = self._describer, self._table, self._link.drop
         with self._lock:
-            self._describer.drawn.clear()
-            if self._describer.writes:
-                self.active = True
-                self._describer.commit(ticket, end)
-                if len(self._table.entries) > self._publish_at:
-                    self._publish_oldest()
+            for back, name, mode in describer.writes:
+                if (path := name.real) in table.below:
+                    describer.clear_inside(path, ticket)
+                if (entry := table.entries.get(path)) is None:
+                    self.active = True
+                    describer.enter(name, end - back, ticket, mode)
+                else:
+                    drop(entry.version)
+                    self._history.add(ticket, path, entry.version)
+                    entry.version, entry.ticket, entry.mode = end - back, ticket, mode
+            if len(table.entries) > self._publish_at:
+                self._publish_oldest()
             while self._unneeded:
-                self._link.drop(self._unneeded.pop())
+                drop(self._unneeded.pop())
+            if describer.drawn:
+                describer.drawn.clear()
 
     def plain(self, value: object) -> object:
         """Return the value of a future, or the items of an iterator, in an argument with paths."""
@@ -186,6 +202,13 @@ class Files:
         self.active = False
         with unwatched:
             self._disk.close(finished)
+
+    def _expect_calm(self, guard: Guard) -> None:
+        """Have a guard test all that any description depends on, apart from its own paths."""
+        guard.expect_attribute(self, "_checked", True)
+        guard.expect_attribute(self._disk, "umask", self._disk.umask)
+        guard.expect_attribute(self._publisher, "caught", set())
+        guard.expect_attribute(self._scratch, "ended", deque())
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""
