@@ -44,7 +44,7 @@ forgets one task in 50.
 
 No run gave a value, line or file whose truth differed from the oracle's. Bugs 5, 10, 12, 14, 15, 18
 and 20 ran done tasks again, so with random tasks a resume could show other values, or stop. Bug 16 took
-finished files away.
+finished files away, and bug 22 printed lines twice.
 
 | | Fault | Cause | Fix |
 | --- | --- | --- | --- |
@@ -69,6 +69,8 @@ finished files away.
 | 19 | Such a resume is refused for ever. | An input that had been published once was a placeholder, which no receipt named. | 4a7893b |
 | 20 | A job with `Accumulate` that began on 1425837 does not resume from 619c9c8 on. | The code of Tessel's own `replay` is in its tasks' fingerprints. | Fixed by 5a418ef |
 | 21 | A job that fills small disks stops another job that stores almost nothing. | Not every write was held to the disk's limits. | e6d3617 |
+| 22 | A task's lines are printed twice, from two attempts, and the run exits 0. | A worker kept the text of an attempt whose output found no room, and gave it to its next task. | b7a1a35 |
+| 23 | A full disk fails a task, and so the job. | A task's own write to its `WriteFile` counted as its error, if there was room to report that. | b7a1a35 |
 
 Bugs 6, 7, 11 and 12 showed only under real loss of power.
 
@@ -201,3 +203,42 @@ resumed at 01e6c73, dd67f0a and 5a418ef, and none at 619c9c8 or 5f53d42. No test
 At 2357a75 that form failed 7 runs of 10, and the earlier form its only run: bug 21. At 9c272e4 the earlier
 form passed 10 of 10, and the other 9. The tenth failed in its set-up, which tests twice a condition that
 can turn false again.
+
+## The fourth check
+
+**Added, from a comparison with the manual.** Faults: damage to a running node's disk, a killed etcd,
+slow links, reset connections and stray clients. Load: views of one array, and `ReadWriteDir`. `--large`
+forces bundles and folded ledgers, which only the simulator had put under faults. On other machines, a
+finished job's files are now read again after the next loss of power. Two named tests cover a task that
+is killed 8 times, and a job with one node.
+
+**Bugs 22 and 23** were in code that the earlier runs had passed. Each needs a disk to fill during one
+attempt. The old load found both on a new seed, so one clean run of 500 faults says little about such a
+window. `test_full_for_a_moment.py` forces both.
+
+The runs on one machine had `--gap 0.3`, and all but seeds 62 and 64 had `--lanes 4`.
+
+| Commit | Heads | Seed | File system | Kinds of fault | Faults (cuts) | Jobs | Attempts | Broken jobs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 55b81ff | etcd | 61 | ext4 | the third check's | 500 (71) | 103 | 166,484 | 1: bug 22; 1: bug 23 |
+| a08dd6d | etcd | 62 | | the new ones and kills, with bundles | 60 | 19 | 30,278 | 0 |
+| 07d8034 | etcd | 63 | ext4 | all, with `--large` | 400 (36) | 97 | 159,314 | 1: bug 22; 1: bug 23 |
+| 59703f8 | SQLite | 64 | | full and damaged disks | 200 | 111 | 179,473 | 0 |
+
+The mode for other machines was rehearsed at c15021e on seven loop devices with ext4: 28 cuts of the
+driver's, five of them with all the others, and one wipe. None of 29 jobs broke.
+
+**The simulator** ran 12,505 new seeds at 55b81ff, 7,000 of them coupled, and 6,505 at 59703f8. Each set
+had 1,500 bundled and 5 at 1,000 nodes. One failed, coupled seed 720038, and the simulator was wrong: it
+had killed one task's worker 8 times, which by the manual fails the task. It now stops at 7.
+
+**Upgrades.** Twelve of this check's jobs were stopped under 1425837, by `kill -9` or Ctrl-C: four each on
+SQLite, on etcd and embedded. At 55b81ff and 59703f8 all resumed and passed the judge. At 619c9c8, which
+has bug 20, none did.
+
+**Changed tests** were checked for lost strictness. Both still fail when a bug is planted.
+
+| Change | Finding |
+| --- | --- |
+| `test_an_input_that_is_made_again_is_named` waits until the value's files are gone, not for three syncs. | As strict: the assertion and the time limit are the same, and its premise is now certain. |
+| `test_sharing.py` names a running task's mark by its worker, not its number. | As strict: two jobs of one user no longer share marks, so the counts are exact. Shares by job in place of user pass its second stage on the way, and fail the third. |

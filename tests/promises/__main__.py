@@ -71,7 +71,8 @@ def run_load(given, history, cluster, testbed=None):
         write_files(given.folder, {"site/sitecustomize.py": EAGER_MASTER + EAGER_FOLDS})
         load.env = {"PYTHONPATH": str(given.folder / "site")}
     names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
-    faults = draw_faults(names, given.faults, given.seed)
+    # A driver that keeps losing power would otherwise repeat its first few faults.
+    faults = draw_faults(names, given.faults, given.seed + 1000 * load.earlier_jobs)
     with contextlib.closing(load):
         load.start(given.users)
         rage(load, testbed, faults, lanes=given.lanes, gap=given.gap, longest=given.longest)

@@ -216,8 +216,8 @@ class Load:
         self._jobs, self._threads = [], []
         self._ending = threading.Event()
         self.admission = threading.Lock()  #: Held to keep new jobs from starting.
-        self._unfinished, count = self._recall()
-        self._numbers = itertools.count(count)
+        self._unfinished, self.earlier_jobs = self._recall()
+        self._numbers = itertools.count(self.earlier_jobs)
 
     @property
     def jobs(self):
