@@ -12,6 +12,7 @@ the script's own, and a change counts even if it is later undone.
 import contextlib
 import functools
 import gc
+import math
 import time
 from collections.abc import Iterable, Iterator, Sequence, Set
 from typing import Any
@@ -25,7 +26,7 @@ from tessel.script.kept import TICK, Keeper, Kept
 from tessel.script.link import Link
 from tessel.script.objects import Objects
 from tessel.script.sites import Sites
-from tessel.script.suspects import Groups, Suspects
+from tessel.script.suspects import NO_GROUPS, Groups, Suspects
 from tessel.values import codec, hooks
 from tessel.values._walker import is_flat
 from tessel.values.by_class import ByClass
@@ -66,6 +67,8 @@ class Aliases:
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
+        #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
+        self._last_lent: dict[int, tuple[dict[int, int], dict[int, int], set[Kept]] | None] = {}
         self._ticket = 0  # Of the last call.
         self._last_given: tuple[list[int], dict[int, int]] = [], _NO_TOKENS
         #: The versions that calls have read, and have written. No other can hold an unmarked copy.
@@ -90,58 +93,37 @@ class Aliases:
         encoder: Encoder, checksums: dict[int, int],
     ) -> None:  # fmt: skip
         """See `tessel.values.calls.Note`."""
-        keeper, self._ticket, written = self._keeper, ticket, encoder.written_objects
+        keeper, suspects, self._ticket = self._keeper, self._suspects, ticket
+        written, groups, tokens, lent = encoder.written_objects, NO_GROUPS, _NO_TOKENS, _NO_OBJECTS
         if writes:
             keeper.last_writer = ticket
-        # If the call gets all that is kept, none of it has gone, and it is all sampled below.
-        has_others = keeper.by_id and (
-            written or encoder.sealed or not keeper.by_id.keys() <= encoder.numbers.keys()
-        )
-        suspects = self._suspects
-        groups = suspects.of(inputs) if inputs else ()
-        # A replay never looks at what its inputs hold.
-        is_user = inputs and first > ticket + 1
-        may_use_copies = has_others and is_user and (groups or suspects.synced)
-        if may_use_copies and self._for_sweeps.is_left():
-            self._clear_suspects(ticket)
-        if has_others:
+            if len(writes) == 1:
+                self._written.add(first)
+            else:
+                self._written.update(range(first, first + len(writes)))
+        if inputs:
+            self._read.update(inputs)
+            groups = suspects.of(inputs) if len(inputs) > 1 else suspects.get(inputs[0], groups)
+        if keeper.has_young:
             self._look_around(ticket)
-        tokens, lent = _NO_TOKENS, _NO_OBJECTS
         if encoder.objects:
-            tokens, lent = {}, set()
-            for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
-                # A written object that no call has read has no copies.
-                if _can_be_lent[type(item)] and (
-                    number >= written or id(item) in keeper.by_id or keeper.has_relatives(item)
-                ):
-                    kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
-                    tokens[number] = kept.token
-                    if number < written:
-                        keeper.absorb_views(kept)
-                    lent.add(kept)
-                    if kept.base is not None:
-                        lent.add(kept.root)
-        if may_use_copies:
+            last = self._last_lent.get(site)
+            is_usual = last and last[0] == encoder.numbers and not (written or encoder.sealed)
+            if last and is_usual and keeper.lend_again(last[2], ticket):
+                _, tokens, lent = last
+            else:
+                tokens, lent = self._lend(ticket, site, encoder, checksums)
+        has_suspects = groups and (len(groups) > 1 or not groups[0] <= lent)
+        # A replay never looks at what its inputs hold.
+        if (has_suspects or (inputs and suspects.synced)) and first > ticket + 1:
             self._inspect(groups, ticket)
         if groups or lent:
             suspects.note_call(groups, lent, ticket, first, writes)
         carried = writes if is_flat(writes) else [one if type(one) is int else 0 for one in writes]
-        self._log((CALL, ticket, site, inputs, carried, first, tokens))
+        self._newest.append((CALL, ticket, site, inputs, carried, first, tokens))
         self._last_given = inputs, tokens
         if written and tokens:
-            bare = {id(g[0]) for g in writes if type(g) is list and codec.is_bare(g)}
-            for group in writes if inputs else ():
-                if type(group) is list and (root := keeper.by_id.get(id(group[0]))):
-                    self._log((EXPOSE, ticket, root.token))
-            for number, token in tokens.items():
-                if number < written and (given := keeper.by_token.get(token)):
-                    keeper.hand_over(given, ticket, is_changed=id(encoder.objects[number]) in bare)
-        for version in inputs:
-            self._read.add(version)
-        if len(writes) == 1:
-            self._written.add(first)
-        elif writes:
-            self._written.update(range(first, first + len(writes)))
+            self._hand_over(ticket, inputs, writes, encoder, tokens)
         if len(self._newest) > _LONG_LOG:
             with self._copies.lock:
                 self._copies.log.compress()
@@ -239,9 +221,10 @@ class Aliases:
         self._advance()
         self._raise_fault()
 
-    def sweep(self, time: float = 0) -> None:
+    def sweep(self, time: float = 0, unlogged: float = math.inf) -> None:
+        """`unlogged` is the ticket of a call that has been lent objects and is not in the log."""
         pointers.let_go()
-        reached, copied = self._advance(), self._copies.in_script
+        reached, copied = min(self._advance(), unlogged), self._copies.in_script
         self._keeper.sweep(
             time or self._now(),
             lambda kept: kept.lent + 1 >= reached or kept.token in copied,
@@ -261,6 +244,42 @@ class Aliases:
             self._keeper.hand_over(kept, self._now(), is_changed=True)
         if type(instance) is np.ndarray:
             gc.collect(1)
+
+    def _lend(
+        self, ticket: int, site: int, encoder: Encoder, checksums: dict[int, int]
+    ) -> tuple[dict[int, int], set[Kept]]:
+        """Keep and sample a call's objects. Return their tokens by number, and them as suspects."""
+        keeper, written, tokens, lent = self._keeper, encoder.written_objects, {}, set()
+        for number, item in _carried(encoder) if encoder.sealed else enumerate(encoder.objects):
+            # A written object that no call has read has no copies.
+            if _can_be_lent[type(item)] and (
+                number >= written or id(item) in keeper.by_id or keeper.has_relatives(item)
+            ):
+                kept = keeper.lend(item, ticket, checksums.get(number) if checksums else None)
+                tokens[number] = kept.token
+                if number < written:
+                    keeper.absorb_views(kept)
+                lent.add(kept)
+                if kept.base is not None:
+                    lent.add(kept.root)
+        # Ids tell only while their objects are kept, and a view may be kept by way of its like.
+        if len(lent) == len(tokens) == len(encoder.numbers) and not (checksums or encoder.sealed):
+            is_kept = encoder.numbers.keys() <= keeper.by_id.keys()
+            self._last_lent[site] = (dict(encoder.numbers), tokens, lent) if is_kept else None
+        return tokens, lent
+
+    def _hand_over(
+        self, ticket: int, inputs: list[int], writes: Sequence[Any], encoder: Encoder,
+        tokens: dict[int, int],
+    ) -> None:  # fmt: skip
+        keeper, groups = self._keeper, [group for group in writes if type(group) is list]
+        for group in groups if inputs else ():
+            if root := keeper.by_id.get(id(group[0])):
+                self._log((EXPOSE, ticket, root.token))
+        bare = {id(group[0]) for group in groups if codec.is_bare(group)}
+        for number, token in tokens.items():
+            if number < encoder.written_objects and (given := keeper.by_token.get(token)):
+                keeper.hand_over(given, ticket, is_changed=id(encoder.objects[number]) in bare)
 
     def _note_dropped(self, versions: list[int]) -> None:
         self._read.difference_update(versions)
@@ -284,15 +303,14 @@ class Aliases:
         if len(keeper.by_id) + len(self._suspects.synced) // 2 > keeper.sweep_at:
             self.sweep(before)
 
-    def _clear_suspects(self, ticket: int) -> None:
-        """Sweep sooner than memory needs, so that calls stop looking at what has no copies."""
-        allowance, began = self._for_sweeps, time.perf_counter()
-        self.sweep(ticket - TICK / 2)
-        allowance.share = _SHARE_FOR_MANY if len(self._keeper.by_id) > _FEW else _SHARE_FOR_FEW
-        allowance.spend(began)
-
     def _inspect(self, groups: Groups, ticket: int) -> None:
         """Look at the objects of which a call's inputs may hold copies."""
+        # Sweep sooner than memory needs, so that calls stop looking at what has no copies.
+        if (allowance := self._for_sweeps).is_left():
+            began = time.perf_counter()
+            self.sweep(ticket - TICK / 2, unlogged=ticket)
+            allowance.share = _SHARE_FOR_MANY if len(self._keeper.by_id) > _FEW else _SHARE_FOR_FEW
+            allowance.spend(began)
         synced = self._suspects.synced
         if gone := self._keeper.inspect([*groups, synced] if synced else groups, ticket):
             for group in groups:

@@ -59,6 +59,7 @@ class Keeper:
         self.by_token: dict[int, Kept] = {}
         #: Those that were new at the last few calls. Most are temporaries, and some are large.
         self.young: collections.deque[list[Kept]] = collections.deque([[]])
+        self.has_young = False
         self.sweep_at = _FIRST_SWEEP
         self._objects, self._log = objects, log
         self.trapped: set[Kept] = set()  #: Arrays that tasks may be writing by another name.
@@ -71,6 +72,16 @@ class Keeper:
         kept.lent = time
         self.sample(kept, time, checksum)
         return kept
+
+    def lend_again(self, objects: Collection[Kept], time: float) -> bool:
+        """Do as `lend` for each of these. Return False if one of them is kept no more."""
+        for kept in objects:
+            if kept.instance is None:
+                return False
+            kept.lent = time
+        for kept in doubtful(objects, time, time == self.last_writer):
+            self.sample(kept, time)
+        return True
 
     def sample(self, kept: Kept, time: float, checksum: int | None = None) -> None:
         instance, is_trapped = kept.instance, False
@@ -162,13 +173,12 @@ class Keeper:
 
     def sweep_young(self, time: float) -> None:
         young = self.young
-        if len(young) == 1 and not young[0]:
-            return
         for batch in young:
             self._bury_unnamed(batch, time)
         young.append([])
         while len(young) > _YOUNG_CALLS or (len(young) > 1 and not young[0]):
             young.popleft()
+        self.has_young = len(young) > 1
 
     def sweep(self, time: float, matters: Callable[[Kept], bool]) -> None:
         """Let go of what no copy is known or suspected of, and of what the script has dropped."""
@@ -199,6 +209,7 @@ class Keeper:
             kept.is_over_a_buffer = type(owner_of(instance)) in (bytearray, array.array)
         self.by_id[id(instance)] = self.by_token[kept.token] = kept
         self.young[-1].append(kept)
+        self.has_young = True
         return kept
 
     def _remove(self, kept: Kept) -> None:

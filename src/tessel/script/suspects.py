@@ -13,7 +13,7 @@ from tessel.values import codec
 
 Groups = Sequence[set[Kept]]
 _MAX_GROUPS, _FIRST_PRUNING = 8, 4096
-_NONE: Groups = ()
+NO_GROUPS: Groups = ()
 _BARE: Groups = []  # For a version that is one array of numbers, and so can keep nothing.
 
 
@@ -22,11 +22,12 @@ class Suspects:
         #: Synced objects, with the time of the sync. Any version may have a copy of one.
         self.synced: dict[Kept, float] = {}
         self._by_version: dict[int, Groups] = {}
+        self.get = self._by_version.get
         self._prune_at = _FIRST_PRUNING
-        self._last: Groups = _NONE  # Calls in a loop often have the same.
+        self._last: Groups = NO_GROUPS  # Calls in a loop often have the same.
 
     def of(self, versions: list[int]) -> Groups:
-        found = _NONE
+        found = NO_GROUPS
         for version in versions:
             if (groups := self._by_version.get(version)) and groups is not found:
                 if found:
@@ -39,21 +40,16 @@ class Suspects:
         self, groups: Groups, lent: set[Kept], ticket: int, first: int, writes: Sequence[Any]
     ) -> None:
         """`groups` are those of its inputs. `first` is the output of the first of `writes`."""
-        for group in groups:
-            lent = lent - group
-        if lent or len(groups) > _MAX_GROUPS:
-            groups = [*filter(None, groups), lent] if lent else groups
-            if len(groups) == 1 == len(self._last) and groups[0] == self._last[0]:
-                groups = self._last
-            groups = self._last = _merged(groups) if len(groups) > _MAX_GROUPS else groups
-        table = self._by_version
-        for version in range(ticket + 1, first) if groups else ():
+        if len(groups) != 1 or not lent <= groups[0]:
+            groups = self._joined(groups, lent)
+        table, version = self._by_version, ticket + 1
+        while version < first:
             table[version] = groups
-        for version, write in enumerate(writes, first):
-            if table.get(write) is _BARE if type(write) is int else codec.is_bare(write):
-                table[version] = _BARE
-            elif groups:
-                table[version] = groups
+            version += 1
+        for write in writes:
+            is_bare = table.get(write) is _BARE if type(write) is int else codec.is_bare(write)
+            table[version] = _BARE if is_bare else groups
+            version += 1
         if len(table) > self._prune_at:
             self._prune()
 
@@ -62,9 +58,21 @@ class Suspects:
         for version in versions if self._by_version else ():
             self._by_version.pop(version, None)
 
+    def _joined(self, groups: Groups, lent: set[Kept]) -> Groups:
+        if not groups:
+            if len(self._last) != 1 or self._last[0] != lent:
+                self._last = [lent.copy()]
+            return self._last
+        for group in groups:
+            lent = lent - group
+        groups = [*filter(None, groups), lent] if lent else groups
+        return _merged(groups) if len(groups) > _MAX_GROUPS else groups
+
     def _prune(self) -> None:
         for version, groups in list(self._by_version.items()):
-            if groups and not any(kept.instance is not None for one in groups for kept in one):
+            if groups is not _BARE and not any(
+                kept.instance is not None for one in groups for kept in one
+            ):
                 self._by_version.pop(version, None)
         self._prune_at = _FIRST_PRUNING + 2 * len(self._by_version)
 
