@@ -4,6 +4,7 @@ import marshal
 import sys
 import threading
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -106,8 +107,12 @@ def test_the_guard_sees_each_change(change):
     assert not holds()
 
 
-def test_atoms_decode_together():
+def test_constants_decode_together():
     atoms = [None, True, 2**80, -0.0, 1j, "é", b"\x00"]
     groups = [b"".join(codec.encode([atom])) for atom in atoms]
-    assert marshal.dumps(codec.decode_atoms(groups), 2) == marshal.dumps(atoms, 2)
-    assert codec.decode_atoms([*groups, b"".join(codec.encode([[1]]))]) is None
+    assert marshal.dumps(codec.decode_constants(groups), 2) == marshal.dumps(atoms, 2)
+    others = [(1, "a"), np.float64(2), ((), (np.int32(3), 4))]
+    groups += [b"".join(codec.encode([other])) for other in others]
+    assert repr(codec.decode_constants(groups)) == repr(atoms + others)
+    for mutable in [1], (1, [2]), np.zeros(1), (np.zeros(1000),):
+        assert codec.decode_constants([*groups, b"".join(codec.encode([mutable]))]) is None

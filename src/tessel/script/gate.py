@@ -15,11 +15,12 @@ import operator
 import sys
 import types
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import loader, native, text
 from tessel.script._calling import calling_frame, code_of, make_finish
+from tessel.script._passing import passing_classes, passing_functions, passing_to_callers
 from tessel.script.callees import (
     is_compiled,
     keeps_futures,
@@ -32,6 +33,7 @@ from tessel.script.forwarding import ARITHMETIC
 from tessel.script.future import Future, is_settled, value_of
 from tessel.script.rewrite import NAME, look_up
 from tessel.values import hooks, patches
+from tessel.values.by_class import ByClass
 
 if TYPE_CHECKING:
     from tessel.script.files import Files
@@ -80,6 +82,7 @@ _LOOK_AHEAD = 65536
 _FUNCTION, _BUILTIN = types.FunctionType, types.BuiltinFunctionType
 #: Arguments whose futures, or rewritten code, only turn up later.
 _LATE = _ITERATORS | {types.GeneratorType, _FUNCTION, type}
+_Gate = Callable[[Any], Any]
 _all_atoms = ATOMS.issuperset
 _partial, _trap_classes = functools.partial, native.real_types
 
@@ -93,10 +96,15 @@ def open_for(waiter: "Waiter", files: "Files") -> None:
     _waiter, _files = waiter, files
 
 
-def known(item: Any) -> Any:
-    return value_of(item) if type(item) is Future else item
+def _unless_class(passes: Callable[[type], bool]) -> Callable[[_Gate], _Gate]:
+    """Return a decorator that has instances of some classes come back as they are."""
+    return _partial(passing_classes, ByClass(passes))
 
 
+known = _unless_class(lambda cls: cls is not Future)(value_of)
+
+
+@_unless_class(lambda cls: cls is not Future and cls not in _trap_classes)
 def value(item: Any) -> Any:
     if type(item) is Future:
         item = value_of(item)
@@ -122,10 +130,9 @@ def leading(left: Any) -> Any:
     return _List(left) if type(left) in _SEQUENCES and _holds_futures(left) else left
 
 
+@_unless_class(ATOMS.__contains__)
 def compared(item: Any) -> Any:
     """Return an operand of `==` or `<`."""
-    if type(item) in ATOMS:
-        return item
     item = value(item)
     return deep(item) if type(item) in _SEQUENCES and _holds_futures(item) else item
 
@@ -192,12 +199,10 @@ def deep(item: Any) -> Any:
     return _waiter.sync(item, paths=False)
 
 
+@_partial(passing_functions, NAME)
 def callee(function: Any) -> Any:
     cls = type(function)
-    if cls is _FUNCTION:
-        if NAME in function.__globals__:
-            return function
-    elif passes_futures(function, cls) or not callable(function):
+    if cls is not _FUNCTION and (passes_futures(function, cls) or not callable(function)):
         return _EXACTING.get(id(function), function)
     return _partial(_prepare, function)
 
@@ -234,13 +239,14 @@ def decorator(function: Any) -> Any:
     return function
 
 
+@_unless_class(lambda cls: cls not in _MAY_HOLD_FUTURES)
+@_partial(passing_to_callers, NAME)
 def returned(item: Any) -> Any:
     """Sync what a function returns or yields if it goes to a library, or to Python itself."""
-    if type(item) in _MAY_HOLD_FUTURES:
-        frame = calling_frame()
-        is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
-        if is_callback or (type(item) is Future and code_of(frame).co_name in _CONVERSIONS):
-            return deep(item)
+    frame = calling_frame()
+    is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
+    if is_callback or (type(item) is Future and code_of(frame).co_name in _CONVERSIONS):
+        return deep(item)
     return item
 
 
@@ -283,10 +289,8 @@ for _name in ARITHMETIC:
     setattr(_Reflected, f"__r{_name}__", _synced_left(_operation))
 
 
+@_unless_class(keeps_futures.__getitem__)
 def target(container: Any) -> Any:
-    cls = type(container)
-    if cls is list or cls is dict or keeps_futures[cls]:
-        return container
     return _Store(container)
 
 

@@ -28,7 +28,7 @@ from tessel.script.objects import Objects
 from tessel.script.output import Output
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
-from tessel.values.codec import decode_atoms
+from tessel.values.codec import decode_constants
 from tessel.wire.script import Report
 
 _FETCH_AT_ONCE = 16384
@@ -185,18 +185,18 @@ class Waiter:
         if versions := list(map(get_version, batch)):
             values = self._link.fetch(versions)
             with self._lock:
-                if len(batch) < _MANY or not self._settle_atoms(batch, versions, values):
+                if len(batch) < _MANY or not self._settle_constants(batch, versions, values):
                     self._settle(batch, versions, values, failed)
 
-    def _settle_atoms(
+    def _settle_constants(
         self, futures: list[Future], versions: list[int], values: list[Value]
     ) -> bool:
-        """Do what `_settle` would, in bulk, if each future is new and each value is an atom."""
+        """Do what `_settle` would, in bulk, if each future is new and each value a constant."""
         if (
             list(map(get_version, futures)) != versions
             or len(set(versions)) < len(versions)
             or not all(map(operator.is_, map(get_value, futures), repeat(PENDING)))
-            or (atoms := decode_atoms(values)) is None
+            or (atoms := decode_constants(values)) is None
         ):
             return False
         steps = zip(

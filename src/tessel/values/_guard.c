@@ -8,7 +8,7 @@
 #include <stddef.h>
 #include <unistd.h>
 
-typedef enum { ENTRY, SIZE, FIELD, MEMORY, SAME, EQUAL } Kind;
+typedef enum { ENTRY, SIZE, EMPTY, FIELD, MEMORY, SAME, EQUAL } Kind;
 
 typedef struct {
     Kind kind;
@@ -54,6 +54,15 @@ static uint64_t version_of(PyObject *table) {
 #endif
 }
 
+static PyObject *read_now(Check check) {
+    if (check.name == NULL) {
+        return PyObject_CallNoArgs(check.subject);
+    }
+    return PyUnicode_Check(check.name)
+               ? PyObject_GenericGetAttr(check.subject, check.name)
+               : Py_TYPE(check.name)->tp_descr_get(check.name, check.subject, NULL);
+}
+
 /* Return 1 if the check holds, 0 if not, and -1 with an exception. */
 static inline int holds(Check check) {
     switch (check.kind) {
@@ -63,6 +72,8 @@ static inline int holds(Check check) {
     }
     case SIZE:
         return PyDict_GET_SIZE(check.subject) == check.number;
+    case EMPTY:
+        return PyObject_Not(check.subject);
     case FIELD:
         return field_at(check.subject, check.number) == check.expected;
     case MEMORY: {
@@ -70,8 +81,7 @@ static inline int holds(Check check) {
         return memcmp(one->buf, PyMemoryView_GET_BUFFER(check.expected)->buf, one->len) == 0;
     }
     default: {
-        PyObject *result = check.name ? PyObject_GenericGetAttr(check.subject, check.name)
-                                      : PyObject_CallNoArgs(check.subject);
+        PyObject *result = read_now(check);
         int answer = result == NULL        ? -1
                      : check.kind == EQUAL ? PyObject_RichCompareBool(result, check.expected, Py_EQ)
                                            : result == check.expected;
@@ -171,8 +181,21 @@ static PyObject *expect_equal(Guard *self, PyObject *args) { return expect(self,
 
 static PyObject *expect_attribute(Guard *self, PyObject *args) {
     Check check = {EQUAL};
-    int is_parsed = PyArg_ParseTuple(args, "OUO", &check.subject, &check.name, &check.expected);
-    return is_parsed ? add(self, check) : NULL;
+    if (!PyArg_ParseTuple(args, "OUO", &check.subject, &check.name, &check.expected)) {
+        return NULL;
+    }
+    /* A slot's or a compiled class's getter takes the name's place, which saves looking it up. */
+    PyObject *names = Py_TYPE(check.subject)->tp_dict;
+    PyObject *getter = names ? PyDict_GetItem(names, check.name) : NULL;
+    if (getter != NULL &&
+        (Py_IS_TYPE(getter, &PyGetSetDescr_Type) || Py_IS_TYPE(getter, &PyMemberDescr_Type))) {
+        check.name = getter;
+    }
+    return add(self, check);
+}
+
+static PyObject *expect_empty(Guard *self, PyObject *container) {
+    return add(self, (Check){EMPTY, container});
 }
 
 static PyObject *expect_memory(Guard *self, PyObject *args) {
@@ -236,6 +259,7 @@ static PyMethodDef guard_methods[] = {
     {"expect_same", (PyCFunction)expect_same, METH_VARARGS},
     {"expect_equal", (PyCFunction)expect_equal, METH_VARARGS},
     {"expect_attribute", (PyCFunction)expect_attribute, METH_VARARGS},
+    {"expect_empty", (PyCFunction)expect_empty, METH_O},
     {"expect_memory", (PyCFunction)expect_memory, METH_VARARGS},
     {NULL},
 };

@@ -1,4 +1,4 @@
-from collections.abc import Callable
+from collections.abc import Callable, Sized
 from types import CellType, FunctionType
 from typing import Any
 
@@ -18,6 +18,7 @@ class Guard:
     def expect_attribute(self, owner: object, name: str, equal: object, /) -> None:
         """The attribute is read as `object.__getattribute__` would."""
 
+    def expect_empty(self, container: Sized, /) -> None: ...
     def expect_memory(self, one: memoryview, other: bytearray, /) -> None:
         """The two must have the same bytes, whatever those are by then."""
 

@@ -29,6 +29,7 @@ WHOLE = -1
 #: By tag, a function from a decoded object to the one that is to take its place.
 StandIns = dict[int, Callable[[Any], Any]]
 _TREE_FORMS = _TREE_FORM + _SHARED_TREE_FORM
+_CONSTANT_TAGS = nodes.ATOM_TUPLE, nodes.SCALAR
 _ALIGNMENT = 64
 #: Smaller blocks are copied out, so that a small array does not keep a mapping alive.
 _MAPPED_BYTES = 64 * 1024
@@ -220,11 +221,35 @@ def is_bare(group: Sequence[Any]) -> bool:
     return len(group) == 1 and type(group[0]) is np.ndarray and not group[0].dtype.hasobject
 
 
-def decode_atoms(groups: list[Any]) -> list[Any] | None:
-    """Return the atom of each group, all at once, or None unless each is one atom in `bytes`."""
-    if set(map(type, groups)) != {bytes} or set(map(_form, groups)) != set(ATOM_FORM):
+def decode_constants(groups: list[Any]) -> list[Any] | None:
+    """Return the member of each group, all at once, if each is a constant, and in `bytes`.
+
+    A constant is an atom, a NumPy number, or a tuple of those. Nothing can be shared with one.
+    """
+    if set(map(type, groups)) != {bytes}:
         return None
-    return marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))  # type: ignore[no-any-return]
+    forms = bytes(map(_form, groups))
+    if (
+        (has_trees := bool(forms.strip(ATOM_FORM)))
+        and (
+            forms.strip(ATOM_FORM + _TREE_FORM)
+            or max(map(len, groups)) >= arrays.INLINE_BYTES  # Blocks may follow a tree that long.
+            or not _is_constant(marshal.loads(groups[forms.index(_TREE_FORM)][1:])[0][0])
+        )
+    ):
+        return None
+    loaded: list[Any] = marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))
+    if not has_trees:
+        return loaded
+    members = [item[0][0] if type(item) is tuple else item for item in loaded]
+    return Decoder([], []).each(members) if all(map(_is_constant, members)) else None
+
+
+def _is_constant(node: nodes.Node) -> bool:
+    if type(node) is not tuple:
+        return type(node) in ATOMS
+    tag = node[0]
+    return tag in _CONSTANT_TAGS or (tag == nodes.TUPLE and all(map(_is_constant, node[1])))
 
 
 def is_shared(data: Buffer) -> bool:

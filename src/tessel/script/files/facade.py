@@ -5,7 +5,7 @@ import marshal
 import os
 import sys
 import threading
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -207,8 +207,8 @@ class Files:
         """Have a guard test all that any description depends on, apart from its own paths."""
         guard.expect_attribute(self, "_checked", True)
         guard.expect_attribute(self._disk, "umask", self._disk.umask)
-        guard.expect_attribute(self._publisher, "caught", set())
-        guard.expect_attribute(self._scratch, "ended", deque())
+        guard.expect_empty(self._publisher.caught)
+        guard.expect_empty(self._scratch.ended)
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""
