@@ -49,13 +49,13 @@ static PyObject *pending_version(PyObject *module, PyObject *item) {
 }
 
 /* `steps` bounds the work, since parts may be shared or hold themselves. */
-static int is_data(PyObject *item, int depth, Py_ssize_t *steps) {
+static int is_data(PyObject *item, int depth, int with_text, Py_ssize_t *steps) {
     if (--*steps < 0) {
         return 0;
     }
     if (depth > 0 && (PyTuple_CheckExact(item) || PyList_CheckExact(item))) {
         for (Py_ssize_t at = 0; at < PySequence_Fast_GET_SIZE(item); at++) {
-            if (!is_data(PySequence_Fast_GET_ITEM(item, at), depth - 1, steps)) {
+            if (!is_data(PySequence_Fast_GET_ITEM(item, at), depth - 1, with_text, steps)) {
                 return 0;
             }
         }
@@ -64,19 +64,23 @@ static int is_data(PyObject *item, int depth, Py_ssize_t *steps) {
     if (depth > 0 && PyDict_CheckExact(item)) {
         PyObject *key, *value;
         for (Py_ssize_t at = 0; PyDict_Next(item, &at, &key, &value);) {
-            if (!is_data(key, depth - 1, steps) || !is_data(value, depth - 1, steps)) {
+            if (!is_data(key, depth - 1, with_text, steps) || !is_data(value, depth - 1, with_text, steps)) {
                 return 0;
             }
         }
         return 1;
     }
     return item == Py_None || PyBool_Check(item) || PyLong_CheckExact(item) ||
-           PyFloat_CheckExact(item) || PyUnicode_CheckExact(item);
+           PyFloat_CheckExact(item) || (with_text && PyUnicode_CheckExact(item));
 }
 
-static PyObject *is_plain_data(PyObject *module, PyObject *item) {
+static PyObject *is_plain_data(PyObject *module, PyObject *args) {
+    PyObject *item;
+    int with_text;
     Py_ssize_t steps = 1 << 20;
-    return PyBool_FromLong(is_data(item, 8, &steps));
+    return PyArg_ParseTuple(args, "Op", &item, &with_text)
+               ? PyBool_FromLong(is_data(item, 8, with_text, &steps))
+               : NULL;
 }
 
 static PyObject *on_drop(PyObject *module, PyObject *function) {
@@ -142,7 +146,7 @@ static PyMethodDef functions[] = {
     {"set_version", (PyCFunction)set_version, METH_FASTCALL},
     {"set_value", (PyCFunction)set_value, METH_FASTCALL},
     {"pending_version", pending_version, METH_O},
-    {"is_plain_data", is_plain_data, METH_O},
+    {"is_plain_data", is_plain_data, METH_VARARGS},
     {"on_drop", on_drop, METH_O},
     {NULL},
 };

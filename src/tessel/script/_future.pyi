@@ -16,8 +16,8 @@ def set_value(future: Fields, value: Any, /) -> None: ...
 def pending_version(item: object, /) -> int:
     """Return the version of a future that has no value yet, and 0 for anything else."""
 
-def is_plain_data(item: object, /) -> bool:
-    """Return True only for numbers and text in tuples, lists and dicts, which hide no future."""
+def is_plain_data(item: object, with_text: bool, /) -> bool:
+    """Return True only for numbers, and text if asked, in tuples, lists and dicts."""
 
 def on_drop(function: Callable[[int], None] | None, /) -> None:
     """Have `function` called with the version of each future that dies with one."""

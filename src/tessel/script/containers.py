@@ -121,7 +121,7 @@ class Search:
         values = list(map(get_value, futures))
         if any(map(get_version, futures)) or any(map(operator.is_, values, repeat(PENDING))):
             return False
-        if not self._wants_paths and is_plain_data(values):
+        if is_plain_data(values, not self._wants_paths):
             return True
         inner = Search(paths=self._wants_paths, thorough=self._is_thorough)
         inner.add(values)

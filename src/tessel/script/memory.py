@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
+from tessel.script._calling import address
 from tessel.script.cell import Cell, Held
 from tessel.script.census import owner_of
 from tessel.script.layout import Layout, assemble
@@ -43,10 +44,10 @@ def _is_array_class(cls: type) -> bool:
 def layout_of(array: Any) -> Layout:
     """Describe an array, even a trapped one."""
     cls = type(array)
-    native.set_type(array, native.real_types.get(cls, cls))
-    layout = Layout(native.array_address(array), _shape(array), _strides(array), _dtype(array))
+    native.set_type(array, native.real_type(array))
+    fields = native.array_address(array), _shape(array), _strides(array), _dtype(array)
     native.set_type(array, cls)
-    return layout
+    return tuple.__new__(Layout, fields)
 
 
 class _Pointer:
@@ -90,10 +91,9 @@ class Region:
         self.writeable = native.is_writeable(array)
         while is_array(base := native.array_base(array)):
             array = base
-        self.anchor, self.owner = (
-            id(array),
-            id(owner_of(array)),
-        )  #: The outermost array, and beyond.
+        self.anchor = self.owner = address(array)  #: The outermost array, and what is beyond it.
+        if base is not None:
+            self.owner = address(owner_of(array))
         self.low, self.high = layout.bounds() if all(layout.shape) else (0, 0)
         self.period, self.start, self.width = 0, self.low, self.high - self.low
         self._window: Array | None = None
@@ -113,8 +113,8 @@ class Region:
 
     def view_of(self, owner: object) -> Array:
         """Return a new array over the same memory, which keeps the owner of that alive."""
-        address, shape, strides, dtype = self.layout
-        interface = {"version": 3, "data": (address, not self.writeable), "shape": shape}
+        start, shape, strides, dtype = self.layout
+        interface = {"version": 3, "data": (start, not self.writeable), "shape": shape}
         interface.update(
             strides=strides, typestr="|O" if dtype.kind == "O" else f"|V{dtype.itemsize}"
         )

@@ -108,8 +108,8 @@ class Shape:
                 given[key] = tuple.__new__(whole.__class__, parts)
             elif whole is not None:
                 given[key] = parts if isinstance(whole, list) else tuple(parts)
-        args = tuple(value for key, value in given.items() if type(key) is int)
-        return args, {key: value for key, value in given.items() if type(key) is str}
+        keywords = {key: given.pop(key) for key in list(given) if type(key) is str}
+        return tuple(given.values()), keywords
 
 
 class Parameters:

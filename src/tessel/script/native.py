@@ -5,7 +5,6 @@ through CPython's public C API. Only a few words of memory are read or written d
 `self_test` checks each of them before the first use.
 """
 
-import _ctypes
 import _thread
 import ctypes
 import sys
@@ -14,14 +13,16 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.script._calling import set_type as set_type
+from tessel.script._fields import array_address as array_address
+from tessel.script._fields import array_base as array_base
+from tessel.script._fields import is_writeable as is_writeable
+from tessel.script._fields import real_type as real_type
+from tessel.script._fields import real_types as real_types
 
 _WORD = 8
 #: All of memory, as words: index it with `address >> 3`.
 _words = memoryview((ctypes.c_char * (1 << 57)).from_address(0)).cast("B").cast("Q")
 
-# Positions, in words, in PyArrayObject.
-_ARRAY_DATA, _ARRAY_BASE, _ARRAY_FLAGS = 2, 6, 8
-_ARRAY_WRITEABLE = 0x400
 # Numbers from typeslots.h, and flags from object.h.
 _SLOT_GETBUFFER, _SLOT_TRAVERSE = 1, 71
 _FLAG_GC = 1 << 14
@@ -58,9 +59,6 @@ def _address(function: Any) -> int:
 _get_slot = _api("PyType_GetSlot", _ADDRESS, ctypes.py_object, ctypes.c_int)
 _from_spec = _api("PyType_FromSpec", ctypes.py_object, ctypes.POINTER(_Spec))
 _get_buffer = _GETBUFFER(("PyObject_GetBuffer", ctypes.pythonapi))
-_object_at = _ctypes.PyObj_FromPtr
-#: The real type behind each class from `make_stand_in`.
-real_types: dict[type, type] = {}
 _forever: list[object] = []  # What C code points to.
 
 
@@ -68,26 +66,6 @@ class _Slotless:
     """Lends its `tp_traverse`, which looks at nothing but the object's type."""
 
     __slots__ = ()
-
-
-def array_address(array: object) -> int:
-    """Return the address of an array's first item, whatever type it has for now."""
-    return _words[(id(array) >> 3) + _ARRAY_DATA]
-
-
-def array_base(array: object) -> Any:
-    """Return an array's `base`, whatever type it has for now."""
-    address = _words[(id(array) >> 3) + _ARRAY_BASE]
-    return _object_at(address) if address else None
-
-
-def is_writeable(array: object) -> bool:
-    return bool(_words[(id(array) >> 3) + _ARRAY_FLAGS] & _ARRAY_WRITEABLE)
-
-
-def real_type(instance: object) -> type:
-    cls = type(instance)
-    return real_types.get(cls, cls)
 
 
 def make_stand_in(real: type, name: str, before_buffer: Callable[[object], None]) -> type:
@@ -138,10 +116,10 @@ def self_test() -> None:
 
 def self_test_arrays(view: Any) -> None:
     """Refuse a NumPy whose arrays are not laid out as this module expects."""
-    words = _words[id(view) >> 3 :]
+    view.flags.writeable = False
     if (
-        words[_ARRAY_DATA] != view.ctypes.data
-        or words[_ARRAY_BASE] != id(view.base)
-        or words[_ARRAY_FLAGS] & 0xFFFF != view.flags.num
+        array_address(view) != view.ctypes.data
+        or array_base(view) is not view.base
+        or (is_writeable(view), is_writeable(view.base)) != (False, True)
     ):
         raise RuntimeError("Tessel does not know the memory layout of this version of NumPy")
