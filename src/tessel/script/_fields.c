@@ -24,8 +24,22 @@ static PyObject *real_type(PyObject *module, PyObject *instance) {
     return real == NULL && PyErr_Occurred() ? NULL : Py_NewRef(real ? real : cls);
 }
 
-static PyObject *array_address(PyObject *module, Array *array) {
-    return PyLong_FromVoidPtr(array->data);
+static PyObject *tuple_of(Py_ssize_t *numbers, int count) {
+    PyObject *tuple = PyTuple_New(count);
+    for (int at = 0; tuple != NULL && at < count; at++) {
+        PyObject *number = PyLong_FromSsize_t(numbers[at]);
+        PyTuple_SET_ITEM(tuple, at, number);
+        if (number == NULL) {
+            Py_CLEAR(tuple);
+        }
+    }
+    return tuple;
+}
+
+static PyObject *array_layout(PyObject *module, Array *array) {
+    return Py_BuildValue("NNNO", PyLong_FromVoidPtr(array->data),
+                         tuple_of(array->shape, array->dimensions),
+                         tuple_of(array->strides, array->dimensions), array->dtype);
 }
 
 static PyObject *array_base(PyObject *module, Array *array) {
@@ -38,7 +52,7 @@ static PyObject *is_writeable(PyObject *module, Array *array) {
 
 static PyMethodDef functions[] = {
     {"real_type", real_type, METH_O},
-    {"array_address", (PyCFunction)array_address, METH_O},
+    {"array_layout", (PyCFunction)array_layout, METH_O},
     {"array_base", (PyCFunction)array_base, METH_O},
     {"is_writeable", (PyCFunction)is_writeable, METH_O},
     {NULL},

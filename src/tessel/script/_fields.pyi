@@ -4,8 +4,8 @@ from typing import Any
 real_types: dict[type, type]
 
 def real_type(instance: object, /) -> type: ...
-def array_address(array: object, /) -> int:
-    """Return the address of the first item. This and the next two must be given an array."""
+def array_layout(array: object, /) -> tuple[int, tuple[int, ...], tuple[int, ...], Any]:
+    """Return the address, shape, strides and dtype. This and the rest must be given an array."""
 
 def array_base(array: object, /) -> Any: ...
 def is_writeable(array: object, /) -> bool: ...

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from tessel.script import loader, native, sources
+from tessel.script import loader, native, sources, twins
 from tessel.script._calling import place_of
 from tessel.script.containers import Search
 from tessel.script.future import Future, make_future, set_value
@@ -27,6 +27,7 @@ from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
 from tessel.values.generators import untouched
+from tessel.values.nodes import ATOMS
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -35,7 +36,7 @@ if TYPE_CHECKING:
 class Prepared:
     """What all calls of one task share."""
 
-    __slots__ = ("forms", "lines", "packed", "results", "returned", "returned_array")
+    __slots__ = ("compared", "forms", "lines", "packed", "results", "returned", "returned_array")
 
     def __init__(self, task: Task, packer: Packer) -> None:
         cores, memory, timeout, retries, returns = task.options
@@ -56,6 +57,7 @@ class Prepared:
         if code is not None and self.results == 1 and not hasattr(task.function, "__wrapped__"):
             self.returned = sources.returned_parameter(code, in_place=False)
             self.returned_array = sources.returned_parameter(code, in_place=True)
+        self.compared = twins.compared_parameters(code) if code else []
         self.forms: dict[object, Form] = {}
         self.lines: dict[tuple[int, object], Line] = {}  #: By place and shape.
 
@@ -63,26 +65,27 @@ class Prepared:
 class Line:
     """What all calls of one task from one place share, if they have the same shape."""
 
-    __slots__ = ("form", "is_usual", "key", "prepared", "site", "submit")
+    __slots__ = (
+        "compared",
+        "is_usual",
+        "key",
+        "results",
+        "returned",
+        "returns_any",
+        "site",
+        "submit",
+    )
 
     def __init__(
-        self, key: object, prepared: Prepared, form: Form, site: Site, submit: Submit
+        self, key: object, prepared: Prepared, shape: Shape, site: Site, submit: Submit
     ) -> None:
-        self.key, self.prepared, self.form = key, prepared, form
-        self.site, self.submit = site, submit
-        self.is_usual = prepared.results == 1 and not prepared.returned_array
-
-    def results(self, ticket: int, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        prepared = self.prepared
-        if prepared.results > 1:
-            return tuple(map(make_future, range(ticket + 1, ticket + 1 + prepared.results)))
-        result = make_future(ticket + 1)
-        # A task that returns its own parameter gives the very argument.
-        if (place := self.form.shape.keys.get(prepared.returned_array or "")) is not None:
-            argument = unwrap(args[place] if type(place) is int else kwargs[place])
-            if prepared.returned or native.real_type(argument) is np.ndarray:
-                set_value(result, argument)
-        return result
+        self.key, self.site, self.submit = key, site, submit
+        self.results, self.returns_any = prepared.results, bool(prepared.returned)
+        places = {name: at for name, at in shape.keys.items() if type(at) in (int, str)}
+        #: Where the argument is that the task returns, and those that it compares.
+        self.returned = places.get(prepared.returned_array or "")
+        self.compared = [places[name] for name in prepared.compared if name in places]
+        self.is_usual = self.results == 1 and self.returned is None and not self.compared
 
 
 class Caller:
@@ -114,9 +117,10 @@ class Caller:
                 self._waiter.draws.look(self._link.next_ticket)
             submit, site = line.submit, line.site
             ticket, written, must_wait = submit(args, kwargs)
-            result = (
-                make_future(ticket + 1) if line.is_usual else line.results(ticket, args, kwargs)
-            )
+            if line.is_usual:
+                result = make_future(ticket + 1)
+            else:
+                result = self._finish(line, ticket, args, kwargs)
             self.last_call = perf_counter()
             if not (must_wait or (site.may_wait and self._sites.must_wait(site, caller))):
                 return result
@@ -131,7 +135,10 @@ class Caller:
             # Some of it may be on the cluster already, so a task puts it together.
             ticket, _, _ = self._way(self._identity, self._sites.find(caller, "put"))((value,), {})
             self._helpers += 1
-            return make_future(ticket + 1)
+            snapshot = make_future(ticket + 1)
+            if self._waiter.aliases.gave_twins(ticket):  # A sync makes them one.
+                return make_future(self._link.put(encode([self._waiter.sync(value, paths=False)])))
+            return snapshot
 
     def assign(self, array: Any, index: Any, value: Future, caller: FrameType) -> bool:
         """Try to make `array[index] = value` a task, so that a loop of them need not wait."""
@@ -152,6 +159,20 @@ class Caller:
             self._waiter.release([part])
         return True
 
+    def _finish(self, line: Line, ticket: int, args: Any, kwargs: Any) -> Any:
+        """Return the result of a call that needs more than one new future."""
+        for place in line.compared:
+            if type(given := (args if type(place) is int else kwargs)[place]) not in ATOMS:
+                self._waiter.aliases.note_compared(unwrap(given), line.site.number)
+        if line.results > 1:
+            return tuple(map(make_future, range(ticket + 1, ticket + 1 + line.results)))
+        result = make_future(ticket + 1)
+        if line.returned is not None:
+            argument = unwrap((args if type(line.returned) is int else kwargs)[line.returned])
+            if line.returns_any or native.real_type(argument) is np.ndarray:
+                set_value(result, argument)
+        return result
+
     def _find_line(
         self,
         task: Task,
@@ -170,7 +191,7 @@ class Caller:
             form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
             prepared.forms[key] = form
         submit = self._waiter.submitter.way(form, site)
-        line = prepared.lines[place, key] = Line(key, prepared, form, site, submit)
+        line = prepared.lines[place, key] = Line(key, prepared, form.shape, site, submit)
         return line
 
     def _find_site(self, task: Task, caller: FrameType) -> Site:

@@ -26,10 +26,6 @@ _OVERLAP_EFFORT: Any = 100_000
 _THIN = 8
 _start, _stamp = operator.attrgetter("start"), operator.attrgetter("stamp")
 _stamps = itertools.count()
-# These look past a subclass's properties.
-_shape, _strides, _dtype = (
-    vars(np.ndarray)[name].__get__ for name in ("shape", "strides", "dtype")
-)
 
 
 def is_array(instance: object) -> bool:
@@ -43,11 +39,7 @@ def _is_array_class(cls: type) -> bool:
 
 def layout_of(array: Any) -> Layout:
     """Describe an array, even a trapped one."""
-    cls = type(array)
-    native.set_type(array, native.real_type(array))
-    fields = native.array_address(array), _shape(array), _strides(array), _dtype(array)
-    native.set_type(array, cls)
-    return tuple.__new__(Layout, fields)
+    return tuple.__new__(Layout, native.array_layout(array))
 
 
 class _Pointer:

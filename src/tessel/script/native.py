@@ -13,8 +13,8 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.script._calling import set_type as set_type
-from tessel.script._fields import array_address as array_address
 from tessel.script._fields import array_base as array_base
+from tessel.script._fields import array_layout as array_layout
 from tessel.script._fields import is_writeable as is_writeable
 from tessel.script._fields import real_type as real_type
 from tessel.script._fields import real_types as real_types
@@ -118,7 +118,7 @@ def self_test_arrays(view: Any) -> None:
     """Refuse a NumPy whose arrays are not laid out as this module expects."""
     view.flags.writeable = False
     if (
-        array_address(view) != view.ctypes.data
+        array_layout(view) != (view.ctypes.data, view.shape, view.strides, view.dtype)
         or array_base(view) is not view.base
         or (is_writeable(view), is_writeable(view.base)) != (False, True)
     ):

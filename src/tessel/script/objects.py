@@ -301,7 +301,9 @@ def _overwrite_unnamed(cell: Cell, group: list[Any]) -> None:
     """Update the memory of arrays that are gone, since other views may still show it."""
     for region in cell.regions:
         if cell.members[region.index] is None and region.writeable:
-            overwrite(region.window, group[region.index])
+            new = group[region.index]
+            # A sync may have put a trapped array here, and a look at that would start another.
+            overwrite(region.window, Region(new).window if type(new) in native.real_types else new)
 
 
 def _check_peeks(members: list[Held], regions: list[Region]) -> None:
