@@ -93,7 +93,7 @@ def test_a_graph_has_the_versions_between_tasks(tmp_path):
     outcome = GRAPH.run(tmp_path, args=["2", "--for-the-script"])
     assert outcome.status == 0, str(outcome)
     assert "[2, 2]" in outcome.stderr
-    names = dict(re.findall(r'(t\d+) \[label="([\w.]+)\\nscript.py:\d+"', outcome.stdout))
+    names = dict(re.findall(r'(t\d+) \[label="([\w.]+)[ #\d]*\\nscript.py:\d+"', outcome.stdout))
     writers = {version: task for task, version in re.findall(r"(t\d+) -> (v\d+)", outcome.stdout)}
     edges = Counter(
         (names[writers[version]], names[task])
@@ -101,6 +101,9 @@ def test_a_graph_has_the_versions_between_tasks(tmp_path):
     )
     for edge in ("start", "step"), ("step", "step"), ("step", "add"), ("add", "tessel.replay"):
         assert edges[edge] == 2
+    labels = Counter(re.findall(r'v\d+ \[label="(\w+)', outcome.stdout))
+    assert (labels["result"], labels["state"], labels["total"]) == (2, 4, 3)
+    assert '"step #4' in outcome.stdout
     assert "No unfinished jobs" in tessel("jobs")
 
 

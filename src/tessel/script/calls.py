@@ -15,6 +15,7 @@ from tessel.script import loader, native, sources, twins
 from tessel.script._calling import place_of
 from tessel.script.containers import Search
 from tessel.script.future import Future, make_future, set_value
+from tessel.script.labels import Labels
 from tessel.script.layout import assign
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
@@ -95,6 +96,7 @@ class Caller:
         self._way, self._packer = functools.cache(waiter.submitter.way), waiter.submitter.packer
         self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
+        self._labels = Labels(link)
         self._helpers = 0
         self._has_noticed = False
 
@@ -190,6 +192,7 @@ class Caller:
         if (form := prepared.forms.get(key)) is None:
             form = Form(prepared.packed, prepared.results, task.shape(args, kwargs))
             prepared.forms[key] = form
+            self._labels.add(task.function, prepared.results, form.shape)
         submit = self._waiter.submitter.way(form, site)
         line = prepared.lines[place, key] = Line(key, prepared, form.shape, site, submit)
         return line

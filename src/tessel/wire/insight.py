@@ -34,7 +34,14 @@ class Cell(Message):
     lines: list[str]
 
 
-Observe = Doing | Recording | Cell
+class Outputs(Message):
+    """What to call a task's outputs, if each of its written arguments gives one."""
+
+    task: str
+    names: list[str]
+
+
+Observe = Doing | Recording | Cell | Outputs
 
 
 class Limit(msgspec.Struct):

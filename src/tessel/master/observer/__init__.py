@@ -19,7 +19,7 @@ from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
 from tessel.wire.framing import Message
 from tessel.wire.heads import JobStatus
-from tessel.wire.insight import Cell, Doing, Failed, Insight, Observe, Snapshot
+from tessel.wire.insight import Cell, Doing, Failed, Insight, Observe, Outputs, Recording, Snapshot
 from tessel.wire.script import Notice
 
 _SNAPSHOT_SECONDS = 0.5
@@ -33,6 +33,7 @@ class Observer:
         self._spans, self._losses, self._pace = Spans(), Losses(master), Pace(master)
         self._trace: Trace | None = None
         self._graph_file = ""
+        self._outputs: dict[str, list[str]] = {}
         self._is_broken = False
         self._failures: list[Failed] = []
         self._failures_by_site: Counter[int] = Counter()
@@ -43,18 +44,16 @@ class Observer:
 
     def on_message(self, message: Observe) -> None:
         """Take in a message from the script."""
-        if isinstance(message, Doing):
-            self._losses.doing = message
-            return
-        if isinstance(message, Cell):
-            self._losses.cells[message.file] = message
-            return
-        self._graph_file = message.graph
-        if message.trace:
-            try:
-                self._trace = Trace(message.trace, self._master.graph, self._began)
-            except OSError as error:  # Such as for a pipe, which cannot be rewound.
-                self._to_script(Notice(f"there will be no trace: {error}"))
+        match message:
+            case Doing():
+                self._losses.doing = message
+            case Cell(file):
+                self._losses.cells[file] = message
+            case Outputs(task, names):
+                self._outputs[task] = names
+            case Recording(trace, graph):
+                self._graph_file = graph
+                self._start_trace(trace)
 
     def tick(self) -> None:
         """Call many times a second."""
@@ -71,12 +70,19 @@ class Observer:
         """The run is ending."""
         self._guarded(self._publish)
         if self._graph_file and not drawing.is_too_large(self._master.graph):
-            Path(self._graph_file).write_text(drawing.draw(self._master.graph), errors="replace")
+            text = drawing.draw(self._master.graph, self._outputs)
+            Path(self._graph_file).write_text(text, errors="replace")
 
     def status(self) -> JobStatus:
         last = self._latest
         counts = last.submitted, last.done, last.skipped, last.running, last.failed
         return JobStatus(*counts, last.insight)
+
+    def _start_trace(self, path: str) -> None:
+        try:
+            self._trace = Trace(path, self._master.graph, self._began) if path else None
+        except OSError as error:  # Such as for a pipe, which cannot be rewound.
+            self._to_script(Notice(f"there will be no trace: {error}"))
 
     def _guarded(self, method: Callable[..., None], *arguments: object) -> None:
         """A fault in the watching must not end a run that has taken hours."""
