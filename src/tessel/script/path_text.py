@@ -39,6 +39,7 @@ from tessel.values.spellings import NAME, PATH_MEMBERS, TEXT_FUNCTIONS, TEXT_KEY
 _DECLARED = re.compile(r"(Read|Write)(File|Dir)\b")
 #: A helper may be in another file than its task, so its parameters' names have to tell.
 _NAMED = re.compile(r"(^|_|^in|^out)((file|dir)_?(name|path)?|path|fname|folder|directory)s?$")
+_LETTER_TESTS = ("isdigit", "isnumeric", "isdecimal", "isalpha", "isalnum")
 _PADDED = re.compile(r"%(\(\w+\))?[-.\d]+[sr]|{[^{}]*:[^{}]*\d}")
 
 
@@ -83,6 +84,10 @@ def _call(function: str, node: ast.expr, *more: ast.expr) -> ast.expr:
 
 def _is_padding(node: ast.expr) -> bool:
     return isinstance(node, ast.Constant) and bool(_PADDED.search(str(node.value)))
+
+
+def _tests_letters(node: ast.expr) -> bool:
+    return any(getattr(part, "attr", "") in _LETTER_TESTS for part in ast.walk(node))
 
 
 def _is_metadata(node: ast.expr) -> bool:
@@ -147,6 +152,7 @@ class _Rewriter(ast.NodeTransformer):
         if not isinstance(cut := node.slice, ast.Slice):
             node.slice = self._key(cut, node.value)
         elif self._has_path(*ast.walk(cut)) or ast.unparse(cut) == ":-1":
+            self.generic_visit(cut)
             return node  # The bounds come from the private text, or its pieces are to be joined.
         is_cut = isinstance(cut, ast.Slice) and self._has_path(node.value)
         node.value = _call("both", self.visit(node.value)) if is_cut else self.visit(node.value)
@@ -171,6 +177,12 @@ class _Rewriter(ast.NodeTransformer):
             conversion = ast.Constant(node.conversion)
             node.value = _call("field", node.value, node.format_spec, conversion)
             node.format_spec, node.conversion = None, -1
+        return node
+
+    def visit_comprehension(self, node: ast.comprehension) -> ast.AST:
+        is_sifted = any(map(_tests_letters, node.ifs)) and self._has_path(node.iter)
+        self.generic_visit(node)
+        node.iter = _call("letters", node.iter) if is_sifted else node.iter
         return node
 
     def visit_BinOp(self, node: ast.BinOp) -> ast.AST:
@@ -213,6 +225,8 @@ class _Rewriter(ast.NodeTransformer):
         self.generic_visit(node)
         if key is not None:
             node.args.insert(0, key)
+        elif name == "filter" and len(node.args) == 2 and _tests_letters(node.args[0]):
+            node.args[1] = _call("letters", node.args[1])
         elif _is_padding(owner):
             node.func = _call("padding", node.func)
         elif _is_metadata(node.func):

@@ -5,7 +5,10 @@ user's functions, and so to their globals.
 """
 
 import gc
+import io
+import operator
 import sys
+from contextlib import suppress
 from types import FunctionType, ModuleType
 from typing import Any
 
@@ -31,13 +34,19 @@ class _Globals:
         self._places = sorted(places, key=lambda place: not _has_own_finalizer(place[2]))
 
     def __del__(self) -> None:
-        for owner, name, _ in self._places:
-            if type(owner) is dict:
-                owner.pop(name, None)
-            elif name in vars(owner):
-                delattr(owner, name)
+        files = []  # Tessel still holds those that a task's code names.
+        for owner, name, cls in self._places:
+            table = owner if type(owner) is dict else vars(owner)
+            if name in table:
+                if issubclass(cls, io.IOBase):
+                    files.append(table[name])
+                (operator.delitem if table is owner else delattr)(owner, name)
         flush_open_files()  # Something else may hold one, such as a function's default.
         gc.collect()
+        for file in reversed(files):
+            with suppress(OSError, ValueError):
+                if file.fileno() > 2:
+                    file.close()
 
 
 def _is_data(name: str, cls: type) -> bool:

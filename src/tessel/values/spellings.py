@@ -14,9 +14,12 @@ from pathlib import PurePath
 from typing import Any
 
 NAME = "__tessel_spellings__"
-#: Left out are those whose result goes on to compiled code, or into a slice of the private text.
+#: Left out are those whose result may go on to compiled code.
 TEXT_METHODS = frozenset(name for name in dir(str) if name[0] != "_") - {"encode", "join", "format"}
-TEXT_METHODS -= {"find", "rfind", "index", "rindex"}
+#: Their results go into slices of the private text.
+_FINDING = ("find", "rfind", "index", "rindex")
+#: Functions of `re` whose results may be opened.
+_EDITING = ("sub", "subn", "split")
 PATH_MEMBERS = frozenset({"parts", "relative_to", "is_relative_to", "match", "full_match"})
 _HASHES = "md5 sha1 sha256 sha512 blake2b"
 _LABELS = (
@@ -24,7 +27,8 @@ _LABELS = (
 )
 #: By package: the functions that open none of their arguments. The others may take `TEXT_KEYWORDS`.
 _OF_TEXT = {
-    "builtins": "len hash",
+    "builtins": "len hash strptime",
+    "time": "strptime",
     "re": "match fullmatch search findall finditer",
     "fnmatch": "fnmatch",
     "posixpath": "relpath",
@@ -39,11 +43,11 @@ _OF_TEXT = {
     "netCDF4": "setncattr setncatts",
     "xarray": "assign_attrs",
     "numpy": "savez savez_compressed",  # Not their first.
-    "pandas": "",
+    "pandas": "to_datetime",
 }
 #: These open their first argument, and name it in the archive as their second says.
 _ARCHIVING = {("zipfile", "write"), ("tarfile", "add")}
-TEXT_FUNCTIONS = frozenset(" ".join([*_OF_TEXT.values(), "write add"]).split())
+TEXT_FUNCTIONS = frozenset(" ".join([*_OF_TEXT.values(), *_EDITING, "write add"]).split())
 TEXT_KEYWORDS = frozenset({"attrs", "metadata", "label", "title", "arcname"})
 _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 
@@ -83,6 +87,11 @@ def scripts(value: Any) -> Any:
     return value
 
 
+def letters(value: Any) -> Any:
+    """Paths in a container stay as they are, since they may be opened."""
+    return restore(value) if type(value) is str else value
+
+
 def key(path: Any, table: Any) -> Any:
     """The task may have filled the table itself, or have it from the script."""
     spelling = scripts(path)
@@ -118,7 +127,7 @@ def taking_text(function: Any) -> Any:
     package = (getattr(function, "__module__", None) or type(owner).__module__).partition(".")[0]
     name = getattr(function, "__name__", "").removeprefix("openssl_")
     if function is len:
-        return lambda sized: len(restore(sized) if type(sized) is str else sized)
+        return lambda sized: len(letters(sized))
     if package not in _OF_TEXT:
         return function
 
@@ -128,6 +137,8 @@ def taking_text(function: Any) -> Any:
             return function(
                 args[0], scripts(args[0] if given is None else given), *args[2:], **kwargs
             )
+        if package == "re" and name in _EDITING and scripts(pair := (args, kwargs)) is not pair:
+            return _either(function, all_text(function), args, kwargs)
         # With no folder to start from, a relative path is one to open.
         if name in _OF_TEXT[package].split() and (name != "relpath" or args[1:] or kwargs):
             return all_text(function, package == "numpy")(*args, **kwargs)
@@ -174,7 +185,7 @@ def both(value: Any) -> Any:
 
 
 class _Both:
-    """Does a thing to both spellings. The private result is preferred, since it can be opened."""
+    """Does a thing to both spellings."""
 
     def __init__(self, private: str | PurePath) -> None:
         self._private = private
@@ -189,12 +200,24 @@ class _Both:
         return functools.partial(self._call, name) if is_pure else getattr(self._private, name)
 
     def _call(self, name: str, /, *args: Any, **kwargs: Any) -> Any:
-        right = getattr(scripts(self._private), name)(*scripts(args), **kwargs)
-        try:
-            private = getattr(self._private, name)(*args, **kwargs)
-        except ValueError:
-            return right
-        return private if scripts(private) == right else right
+        private, spelling = self._private, scripts(self._private)
+        on_private, on_spelling = getattr(private, name), all_text(getattr(spelling, name))
+        if name not in _FINDING:
+            return _either(on_private, on_spelling, args, kwargs)
+        if len(args) > 1 or not str(private).endswith(spelling):
+            return on_private(*args, **kwargs)
+        position = on_spelling(*args)
+        return position if position < 0 else position + len(str(private)) - len(spelling)
+
+
+def _either(on_private: Any, on_spelling: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+    """Prefer the private result, which can be opened, if it maps back to the right one."""
+    right = on_spelling(*args, **kwargs)
+    try:
+        private = on_private(*args, **kwargs)
+    except ValueError:
+        return right
+    return private if scripts(private) == right else right
 
 
 vars(builtins)[NAME] = sys.modules[__name__]
