@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from tessel.script.files import journal
+from tessel.script.files.homes import locked, remove_if_unused
 from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT, read_files, write_files
 
@@ -178,12 +179,12 @@ def test_a_run_that_ends_cannot_take_the_home_from_one_that_starts(tmp_path):
 
     def come_and_go():
         for _ in range(300):
-            with journal.locked(home):
+            with locked(home):
                 inside.append(1)
                 time.sleep(0)
                 assert inside == [1]
                 inside.pop()
-                journal.remove_if_unused(home)
+                remove_if_unused(home)
 
     with ThreadPoolExecutor(3) as pool:
         for run in [pool.submit(come_and_go) for _ in range(3)]:

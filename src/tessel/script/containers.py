@@ -19,9 +19,9 @@ from tessel.script._future import is_plain_data
 from tessel.script.future import PENDING, Future, get_value, get_version
 from tessel.script.sources import is_users
 from tessel.values.by_class import ByClass
+from tessel.values.nodes import ATOMS
 
-_NUMBERS = frozenset({bool, int, float, complex, types.NoneType})
-ATOMS = _NUMBERS | {str, bytes}
+_NUMBERS = ATOMS - {str, bytes}
 _DICT_VIEWS: tuple[type, ...] = (type({}.keys()), type({}.values()), type({}.items()))
 _NESTED_OBJECTS = 100
 _LEAF, _LIST, _DICT, _TUPLE, _INSTANCE, _VIEW, _SET, _PATH = range(8)

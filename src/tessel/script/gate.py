@@ -28,12 +28,12 @@ from tessel.script.callees import (
     package_of,
     passes_futures,
 )
-from tessel.script.containers import ATOMS
 from tessel.script.forwarding import ARITHMETIC
 from tessel.script.future import Future, is_settled, value_of
 from tessel.script.rewrite import NAME, look_up
 from tessel.values import hooks, patches
 from tessel.values.by_class import ByClass
+from tessel.values.nodes import ATOMS
 
 if TYPE_CHECKING:
     from tessel.script.files import Files

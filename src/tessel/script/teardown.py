@@ -13,8 +13,9 @@ from types import FunctionType, ModuleType
 from typing import Any
 
 from tessel.script import loader
-from tessel.script.containers import ATOMS, is_users_class
+from tessel.script.containers import is_users_class
 from tessel.values.finalizers import flush_open_files
+from tessel.values.nodes import ATOMS
 
 
 def arrange() -> None:

@@ -6,14 +6,13 @@ call's inputs go where. They are written into the worker's `Mirror`, or moved th
 """
 
 import errno
-import glob
 import marshal
 import os
 import posix
 import re
 import shutil
 import time
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path, PurePath
@@ -35,6 +34,7 @@ from tessel.values.tree import (
 )
 from tessel.wire.work import Call
 from tessel.worker.file_outputs import Appends, OpenFiles
+from tessel.worker.links import Links, is_inside
 from tessel.worker.mirror import Mirror
 from tessel.worker.private_text import pack_output
 from tessel.worker.shelf import Shelf
@@ -88,12 +88,12 @@ class Sandbox:
         tree.worker_folder = real = os.path.realpath(folder)
         self._mirror = Mirror(real)
         self.marker = self._mirror.marker
-        self._shelf = Shelf(real)
+        self._shelf, self._links = Shelf(real), Links(self._mirror)
         self._held = self._shelf.held
         self._open_files, self._appends = OpenFiles(), Appends()
         self._notes: list[tuple[str, Any]] = []
         self._tidy = True
-        spellings.restore, spellings.reveal = self.restore, self._reveal
+        spellings.restore, spellings.reveal = self.restore, self._links.reveal
         spellings.mend_joins = self._mirror.mend_joins
 
     def begin(
@@ -145,7 +145,7 @@ class Sandbox:
         self._usual_mode = S_IFREG | 0o666 & ~umask
         self._call, self._directory = call, _absolute(origin.directory, directory)
         self._uses: list[_Use] = []
-        self._links: dict[str, str] = {}  # Links that lead to the paths or out of them.
+        self._links.targets.clear()
         self._passed: set[str] = set()  # Folders that a spelling goes through.
         versions = iter(call[4])
         for argument in arguments:
@@ -185,7 +185,7 @@ class Sandbox:
         if written:
             self._open_files.finish(self._is_output)
         faults = [self._check(use) for use in self._uses if use.signature is not None]
-        faults += [self._check_link(link, target) for link, target in self._links.items()]
+        faults += map(self._links.remove, self._links.targets)
         first = self._call[1] + self._call[2] + 1 - len(written)
         faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
         for use in self._uses:
@@ -195,7 +195,7 @@ class Sandbox:
                 self._shelf.cache(*use.cached, root + use.real)
             else:
                 tree.remove(root + use.real)
-        if strays := self._mirror.sweep({*self._declared, *self._links}):
+        if strays := self._mirror.sweep({*self._links.declared, *self._links.targets}):
             faults.append(
                 f"the task left {', '.join(strays[:5])} beside its declared paths, where it would "
                 "be lost; give it a WriteFile parameter, use a WriteDir, or remove it in the task"
@@ -229,7 +229,9 @@ class Sandbox:
             if route:
                 start = origin.directory
                 real = _absolute(start, route[0])
-                self._links.update((_absolute(start, link), target) for link, target in route[1])
+                self._links.targets.update(
+                    (_absolute(start, link), target) for link, target in route[1]
+                )
                 self._passed.update(_absolute(start, folder) for folder in route[2])
             else:
                 real = spelling if spelling[0] == "/" else f"{self._directory}/{spelling}"
@@ -251,26 +253,22 @@ class Sandbox:
         return None
 
     def _lay_out(self) -> None:
-        uses = self._uses
-        self._declared = declared = {use.real for use in uses}
+        uses, links = self._uses, self._links
+        links.declared = declared = {use.real for use in uses}
         self._nested = len(uses) > 1 and (
-            len(declared) < len(uses) or any(self._inside(path, declared) for path in declared)
+            len(declared) < len(uses) or any(is_inside(path, declared) for path in declared)
         )
-        folders = {path.rpartition("/")[0] for path in (*declared, *self._links)} | self._passed
+        folders = {path.rpartition("/")[0] for path in (*declared, *links.targets)} | self._passed
         missing = {use.real.rpartition("/")[0] for use in uses if use.mode & NO_FOLDER}
         if missing:
             missing -= {use.real.rpartition("/")[0] for use in uses if use.sources}
-        self._missing = missing
+        links.missing = missing
         self._mirror.renew(folders, declared | missing)
         root = self._mirror.root
         for use in sorted(uses, key=lambda use: use.real) if self._nested else uses:
             self._fill(use, root + use.real)
-        for link, target in self._links.items():
-            if not os.path.lexists(root + link):
-                os.makedirs(os.path.dirname(root + link), exist_ok=True)
-                os.symlink(
-                    root + target if target[0] == "/" and target != link else target, root + link
-                )
+        if links.targets:
+            links.make()
         self._written = written = {root + use.real for use in uses if use.mode & WRITE}
         for use in uses:
             path = root + use.real
@@ -287,13 +285,6 @@ class Sandbox:
         for place, _ in tree.walk(path):
             when = times.get(place, new)
             os.utime(path + place, ns=(when, when), follow_symlinks=False)
-
-    @staticmethod
-    def _inside(path: str, folders: Container[str]) -> bool:
-        while path := path.rpartition("/")[0]:
-            if path in folders:
-                return True
-        return False
 
     def _fill(self, use: _Use, path: str) -> None:
         """Put at `path` what the task must find there."""
@@ -345,61 +336,12 @@ class Sandbox:
                 tree.remove(path + place)
                 if source.items:
                     os.makedirs(folder, exist_ok=True)
-            source.extract(path + place, part, time_ns=old, relink=self._relink)
+            source.extract(path + place, part, time_ns=old, relink=self._links.retarget)
             if fresh and not held and not part and not use.mode & WRITE:
                 size = sum(size for _, _, size in source.items)
                 large = size >= _CACHE_FROM_BYTES or len(source.items) >= _CACHE_FROM_ITEMS
                 if large and not any(S_ISLNK(mode) for _, mode, _ in source.items):
                     use.cached = (self._inputs.identity(version), part), size
-
-    def _relink(self, link: str, target: str) -> str:
-        """Make a link reach the private copy of a declared path, and the real one of any other."""
-        root = self._mirror.root
-        goal = os.path.normpath(os.path.join(os.path.dirname(link[len(root) :]), target))
-        if self._is_declared(goal) or self._leads_in(goal):
-            return root + target if target[0] == "/" else target
-        if target[0] != "/" and not self._inside(goal, self._links) and goal not in self._missing:
-            self._links.setdefault(goal, goal)
-        return target
-
-    def _reveal(self, private: str, is_listed: bool) -> None:
-        """Link to undeclared files that the task looks for, so that it reads them in place."""
-        root = self._mirror.root
-        if not private.startswith(root + "/") or self._is_declared(path := private[len(root) :]):
-            return
-        if is_listed and os.path.isdir(path):
-            goals = [f"{path}/{name}" for name in os.listdir(path)]
-        else:
-            goals = [path] if os.path.lexists(path) else glob.glob(path)
-        above = {str(folder) for path in self._declared for folder in PurePath(path).parents}
-        for goal in goals:
-            while not os.path.lexists(root + (folder := os.path.dirname(goal))):
-                goal = folder
-            if not (os.path.lexists(root + goal) or goal in above or self._is_declared(goal)):
-                os.symlink(self._links.setdefault(goal, goal), root + goal)
-
-    def _is_declared(self, path: str) -> bool:
-        return path in self._declared or self._inside(path, self._declared)
-
-    def _leads_in(self, path: str) -> bool:
-        """Whether a path goes through one of the links that lead to declared paths."""
-        steps = (path, *map(str, PurePath(path).parents))
-        return any(self._links.get(step, step) != step for step in steps)
-
-    def _check_link(self, link: str, target: str) -> str | None:
-        path = self._mirror.root + link
-        if self._is_declared(link):
-            return None
-        with suppress(OSError):
-            if self._mirror.restore(os.readlink(path)) == target:
-                os.unlink(path)
-                return None
-        if target == link and os.path.isdir(path):
-            return None  # A link led to one of the mirror's own folders.
-        return (
-            f"the task removed or replaced the link {link}; remove it in the script first, or "
-            "pass its folder as a ReadWriteDir"
-        )
 
     def _check(self, use: _Use) -> str | None:
         """Say what is wrong if the task changed a path that it may only read."""
@@ -426,7 +368,7 @@ class Sandbox:
         return f"the task changed {use.spelling}, a Read{kind}; declare it as ReadWrite{kind}"
 
     def _is_output(self, path: str) -> bool:
-        return path in self._written or self._inside(path, self._written)
+        return path in self._written or is_inside(path, self._written)
 
     def _store(self, use: _Use, version: int, failed: bool) -> str | None:
         path = self._mirror.root + use.real

@@ -11,6 +11,7 @@ dates      modification times in program order
 disk       every change made to the user's files
 merge      the same, for a path that cannot be swapped whole
 journal    what was moved or overwritten, so that it can be put back
+homes      where a job's journals are, and its lock
 stashes    where old files wait
 leases     a run's right to change files
 recovery   undoing what earlier runs did

@@ -14,7 +14,8 @@ from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 from typing import NamedTuple
 
-from tessel.script.files.journal import Journal, home_of, locked, remove_if_unused
+from tessel.script.files.homes import home_of, locked, remove_if_unused
+from tessel.script.files.journal import Journal
 from tessel.script.files.leases import Leases
 from tessel.script.files.merge import (
     changed_meanwhile,

@@ -30,7 +30,7 @@ import tempfile
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from functools import cached_property
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISDIR, S_ISLNK
@@ -38,6 +38,7 @@ from typing import Any
 
 import xxhash
 
+from tessel.script.files.homes import home_of, locked, open_in_home, remove_if_unused
 from tessel.script.files.stashes import (
     FIXTURES,
     LATER,
@@ -67,46 +68,6 @@ def _state(path: str) -> str:
     return xxhash.xxh3_64_hexdigest(ascii([item[:4] for item in tree.signature(path)]).encode())
 
 
-@contextmanager
-def locked(home: str) -> Iterator[None]:
-    """Exclude the job's other runs."""
-    while True:
-        descriptor = _create(f"{home}/lock", os.O_RDWR)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-            if _is_still_named(descriptor, f"{home}/lock"):
-                yield
-                return
-        finally:
-            fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
-            os.close(descriptor)
-
-
-def remove_if_unused(home: str) -> None:
-    """Call it last under `locked`. Another run may be starting, or awaiting the lock."""
-    if os.listdir(home) == ["lock"]:
-        os.unlink(f"{home}/lock")
-        with suppress(OSError):
-            os.rmdir(home)
-
-
-def _create(file: str, flags: int) -> int:
-    """Open a file in a home, which a run that is ending may remove at any moment."""
-    while True:
-        try:
-            return os.open(file, flags | os.O_CREAT | os.O_NOFOLLOW, 0o600)
-        except FileNotFoundError:
-            with suppress(FileExistsError):
-                os.makedirs(os.path.dirname(file), 0o700)
-
-
-def _is_still_named(descriptor: int, path: str) -> bool:
-    try:
-        return os.path.samestat(os.fstat(descriptor), lstat(path))
-    except OSError:
-        return False
-
-
 class Journal:
     """One run's log, and what it adds up to. Use it under `locked`."""
 
@@ -120,9 +81,8 @@ class Journal:
         self.touched: set[str] = set()  #: Originals' paths that the script itself may have changed.
         #: Those that changed while the run was alive, but not by its publishing.
         self._changed: set[str] = set()
-        self.changing: set[str] = (
-            set()
-        )  #: Folders that the run may have changed since their states.
+        #: Folders that the run may have changed since their states.
+        self.changing: set[str] = set()
         self.restoring: set[str] = set()  #: Paths of earlier runs that this one began to undo.
         self.stashes: list[str] = []
         self.leases: list[str] = []
@@ -363,7 +323,7 @@ class Journal:
             self._watcher.communicate(b"\n")
 
     def _start(self) -> None:
-        self._log = _create(self.file, os.O_WRONLY | os.O_APPEND)
+        self._log = open_in_home(self.file, os.O_WRONLY | os.O_APPEND)
         fcntl.flock(self._log, fcntl.LOCK_EX)  # Shows other jobs that this run is alive.
         self.record("format", _FORMAT)
         sync_path(os.path.dirname(self.file))
@@ -443,12 +403,6 @@ class Journal:
 def _folders_above(path: str) -> list[str]:
     parts = path.split("/")
     return ["/".join(parts[:count]) for count in range(2, len(parts))]
-
-
-def home_of(name: str) -> str:
-    """Return the folder for the journals of the job `name`, which also names its cluster."""
-    home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
-    return os.path.realpath(f"{home}/originals/{xxhash.xxh3_64_hexdigest(os.fsencode(name))}")
 
 
 def forget(name: str, job_id: str) -> None:

@@ -13,7 +13,8 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
-from tessel.script.files.journal import Journal, locked
+from tessel.script.files.homes import locked
+from tessel.script.files.journal import Journal
 from tessel.script.files.stashes import exists
 from tessel.script.link import Link
 
