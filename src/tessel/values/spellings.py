@@ -21,6 +21,7 @@ _FINDING = ("find", "rfind", "index", "rindex")
 #: Functions of `re` whose results may be opened.
 _EDITING = ("sub", "subn", "split")
 PATH_MEMBERS = frozenset({"parts", "relative_to", "is_relative_to", "match", "full_match"})
+PATH_MEMBERS |= {"expanduser"}
 _HASHES = "md5 sha1 sha256 sha512 blake2b"
 _LABELS = (
     "title suptitle xlabel ylabel set_title set_xlabel set_ylabel text figtext annotate legend"
@@ -47,7 +48,7 @@ _OF_TEXT = {
 }
 #: These open their first argument, and name it in the archive as their second says.
 _ARCHIVING = {("zipfile", "write"), ("tarfile", "add")}
-TEXT_FUNCTIONS = frozenset(" ".join([*_OF_TEXT.values(), *_EDITING, "write add"]).split())
+TEXT_FUNCTIONS = frozenset(" ".join([*_OF_TEXT.values(), *_EDITING, "write add expanduser"]).split())
 TEXT_KEYWORDS = frozenset({"attrs", "metadata", "label", "title", "arcname"})
 _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 
@@ -128,6 +129,8 @@ def taking_text(function: Any) -> Any:
     name = getattr(function, "__name__", "").removeprefix("openssl_")
     if function is len:
         return lambda sized: len(letters(sized))
+    if function is os.path.expanduser:
+        return lambda path: function(_at_home(path))
     if package not in _OF_TEXT:
         return function
 
@@ -147,6 +150,12 @@ def taking_text(function: Any) -> Any:
         )
 
     return call
+
+
+def _at_home(path: Any) -> Any:
+    """In a private path, "~" is a link to the private copy of the home directory."""
+    is_short = (spelling := scripts(path)) is not path and os.fsdecode(spelling).startswith("~")
+    return type(path)(os.path.realpath(path)) if is_short else path
 
 
 def padding(function: Callable[..., Any]) -> Callable[..., Any]:
@@ -196,6 +205,8 @@ class _Both:
     def __getattr__(self, name: str) -> Any:
         if name == "parts":
             return scripts(self._private).parts
+        if name == "expanduser":
+            return _at_home(self._private).expanduser
         is_pure = isinstance(self._private, str) or name in PATH_MEMBERS
         return functools.partial(self._call, name) if is_pure else getattr(self._private, name)
 
