@@ -110,7 +110,9 @@ class Names:
         return at
 
     def _target(self, path: str) -> str | None:
-        if not access(path, os.F_OK, follow_symlinks=False) or self._is_pending(path):
+        if not access(path, os.F_OK, follow_symlinks=False):
+            return self._home(path) if "/~" in path else None
+        if self._is_pending(path):
             return None
         try:
             target = readlink(path)
@@ -121,3 +123,9 @@ class Names:
         with unwatched:
             put_back_if_abandoned(path)
         return None
+
+    def _home(self, path: str) -> str | None:
+        """Libraries such as pandas expand a leading "~", so it counts as a link."""
+        folder, _, name = path.rpartition("/")
+        home = os.path.expanduser(name)
+        return home if home != name and folder == self.directory() else None
