@@ -43,7 +43,9 @@ parallelism. Watching `stat` in the worker was the other option, but libraries l
 and it could only give an error. `--check` still reports the declaration.
 
 **Modification times** would be part of each call's fingerprint, so `touch` or a fresh checkout would
-discard finished work. They go only to a task whose code asks for one.
+discard finished work. They go only to a task whose code asks for one. Outputs are dated in program
+order when they are published. Keeping the old time of a file that comes back equal inside a directory
+was rejected: a deterministic rerun would then leave all its outputs looking old.
 
 **Paths as text.** `path.split(".")[0]` was "" for every relative path, and `plt.title(path)` drew the
 private one. A subclass of `str` breaks "the same type", and cannot know whether its text is about to
@@ -55,3 +57,12 @@ named `md5`. That would have broken a namelist for an executable, and the user's
 **Scratch.** A path's versions are freed when its objects die. Two idioms defeat a plain finalizer:
 `Path(path)`, which copies pathlib's fields without calling any method, and a task that returns its
 output path. So the object has no fields of its own, and freeing waits for the tasks' reports.
+
+**Files beside an input.** `Path(p).with_suffix(".json").exists()` was silently false. Linking every
+neighbour into the mirror would cost a listing of the archive at each call, so a link is made only
+where the code asks for, lists or reads a name that it made from a `ReadFile`.
+
+**CDO and NCO** put their command line into each output's `history`, so every such task was refused.
+Replacing the bytes in place was rejected, since HDF5 checksums its headers. The attribute is set
+through `netCDF4`, which gives the right text and perhaps other bytes; the line has the time of day in
+it anyway. Checked with conda-forge's `cdo` and `ncks`, on netCDF-4 and 64-bit offset files.

@@ -141,6 +141,7 @@ def changing(item: Any) -> Any:
     """Pass on a function that changes a library's setting, or what may be the owner of one."""
     if type(item) is types.ModuleType or not keeps_futures[type(item)]:
         hooks.state_changed()
+        patches.watch_mock()
     return item
 
 

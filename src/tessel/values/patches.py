@@ -48,6 +48,17 @@ def note(owner: Any, name: str, *, is_done: bool = False) -> None:
         hooks.state_changed()
 
 
+def watch_mock() -> None:
+    """Have `unittest.mock.patch` note its assignments, as the user's own code does."""
+    if mock := sys.modules.get("unittest.mock"):
+        vars(mock)["setattr"] = _note_and_set
+
+
+def _note_and_set(owner: Any, name: str, value: Any) -> None:
+    note(owner, name)
+    setattr(owner, name, value)
+
+
 def note_contents(owner: Any, name: str) -> None:
     """Note a change inside an attribute, which may be a library's table."""
     if type(owner) is types.ModuleType and type(vars(owner).get(name)) in (dict, list, set):

@@ -23,7 +23,7 @@ SETTERS = frozenset(
     """setlocale traps set_int_max_str_digits register_dialect register_codec pickle colormaps
     register_adapter register_converter add_representer add_multi_representer add_constructor
     add_multi_constructor addLevelName captureWarnings setLogRecordFactory
-    handlers propagate disabled""".split()  # noqa: SIM905
+    handlers propagate disabled patch""".split()  # noqa: SIM905
 )
 ABSENT: Any = object()
 #: Each process chooses these for itself.
