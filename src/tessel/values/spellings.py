@@ -48,7 +48,9 @@ _OF_TEXT = {
 }
 #: These open their first argument, and name it in the archive as their second says.
 _ARCHIVING = {("zipfile", "write"), ("tarfile", "add")}
-TEXT_FUNCTIONS = frozenset(" ".join([*_OF_TEXT.values(), *_EDITING, "write add expanduser"]).split())
+TEXT_FUNCTIONS = frozenset(
+    " ".join([*_OF_TEXT.values(), *_EDITING, "write add expanduser"]).split()
+)
 TEXT_KEYWORDS = frozenset({"attrs", "metadata", "label", "title", "arcname"})
 _FILE_FORMATS = ("netCDF4", "h5netcdf", "scipy.io")
 
