@@ -53,5 +53,5 @@ After these, 95 whole restarts with 2 to 40 changes in a starting member's datab
 equal copies. And 252 mixed faults, over etcd 3.4.16 and 3.4.23, lost or refused none of 44,262 appends.
 On a machine with a load of 60 to 90 on 32 cores, the longest wait for all three heads to be ready was 16 s.
 
-**Still open.** The audit reads every ledger, so a restart takes longer as they grow; it has not been
-timed with gigabytes. Two bad disks at once are beyond these rules.
+**Still open.** Two bad disks at once are beyond these rules. The audit reads every ledger, so a head
+takes longer to return as they grow; [ledger-size.md](ledger-size.md) has the times.

@@ -67,7 +67,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     heads: list[HeadPlan]
     nodes: list[NodePlan] = []  #: Those that `tessel up` starts. Others may join.
     site_etcd: SiteEtcd | None = None
-    etcd_quota: int = 8 * 2**30  #: The most that etcd's makers advise.
+    etcd_quota: int = 16 * 2**30  #: Twice what etcd advises, but the keys are few and large.
     allocation: str | None = None  #: The Slurm job in which the members were last started.
     data: str | None = None  #: The folder, on each machine, that holds the data directories.
 
