@@ -20,6 +20,7 @@ from tessel.script.census import owner_of, search_heap
 from tessel.script.containers import is_users_class
 from tessel.script.memory import is_array, layout_of
 from tessel.script.sites import Site
+from tessel.values.members import has_lent_its_dict
 from tessel.values.pages import is_private_map
 from tessel.values.reducers import own_dict
 
@@ -113,9 +114,7 @@ def _is_in_texts(words: tuple[str, ...], *texts: str) -> bool:
 
 
 def _has_lent_its_dict(member: object) -> bool:
-    if type(member) in native.real_types or not type(member).__dictoffset__:
-        return False
-    return sys.getrefcount(object.__getattribute__(member, "__dict__")) > 2
+    return type(member) not in native.real_types and has_lent_its_dict(member)
 
 
 def _has_foreign_memory(member: object, blocks: Container[int]) -> bool:

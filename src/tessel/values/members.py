@@ -71,9 +71,17 @@ def _held_outside(inside: list[Any]) -> set[int]:
     *counts, own = map(sys.getrefcount, inside)
     inside.pop()
     pairs = zip(map(id, inside), counts, strict=True)
-    return {
+    held = {
         key for key, count in pairs if count - own > references[key] + hooks.kept_references(key)
     }
+    return held.union(map(id, filter(has_lent_its_dict, inside)))
+
+
+def has_lent_its_dict(value: object) -> bool:
+    if not type(value).__dictoffset__ or own_dict(value) is None:
+        return False
+    own = 2 + hooks.kept_references(id(own_dict(value)))  # With the call's, and the object's.
+    return sys.getrefcount(own_dict(value)) > own
 
 
 def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
