@@ -115,7 +115,7 @@ class Aliases:
                 tokens, lent = self._lend(ticket, site, encoder, checksums)
         has_suspects = groups and (len(groups) > 1 or not groups[0] <= lent)
         # A replay never looks at what its inputs hold.
-        if (has_suspects or (inputs and suspects.synced)) and first > ticket + 1:
+        if (has_suspects or (suspects.synced and (inputs or self._heals))) and first > ticket + 1:
             self._inspect(groups, ticket)
         if groups or lent:
             suspects.note_call(groups, lent, ticket, first, writes)

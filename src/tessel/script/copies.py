@@ -120,9 +120,9 @@ class Copies:
         for tag, place in self._places(version).items():
             for _, form in _current(place):
                 if form.view != ():
-                    yield tag, form.heir, None
+                    yield from ((tag, heir, None) for heir in form.heirs)
                 if form.view is not None:
-                    yield tag, form.original.whole.heir, form.view
+                    yield from ((tag, heir, form.view) for heir in form.original.whole.heirs)
 
     def sources(self, version: int, last: int) -> set[int]:
         """Return the versions, made up to ticket `last`, that this one's copies came from."""
@@ -145,7 +145,7 @@ class Copies:
         places = self._places(version)
         forms = [form for tag in places.keys() - healed for _, form in places[tag]]
         others = [other for form in forms for other in form.original.overlapping(form)]
-        return {token for other in others for token in (other.heir, *other.named)}
+        return {token for other in others for token in (*other.heirs, *other.named)}
 
     def twins(self, versions: list[int], tokens: Tokens) -> Fault:
         """Return the calls behind two copies of one object among these, if there are any."""
@@ -236,7 +236,8 @@ class Copies:
             self._enter(ticket, version, key, *place[0])
         else:
             self.in_script[key] = place
-            original.whole.named[key], original.whole.heir = original.home, key
+            original.whole.named[key] = original.home
+            original.whole.name_heir(key)
         return place
 
     def _enter(self, ticket: int, version: int, tag: int, copy: Copy, form: Form) -> None:
@@ -252,7 +253,7 @@ class Copies:
         if tokens := self._synced.get(version):
             for tag, place in self._places(version).items():
                 for _, form in _current(place) if tag in tokens else ():
-                    form.heir = tokens[tag]
+                    form.name_heir(tokens[tag])
 
     def _sync(self, time: float, version: int, tokens: Tokens, healed: list[int]) -> None:
         """`healed` has the tags for which the script's own objects stood in."""
@@ -268,7 +269,8 @@ class Copies:
                     form.note_end(copy, time)
                 elif form.leaver is not copy:
                     self.in_script.setdefault(tokens[tag], []).append((copy, form))
-                    form.named[tokens[tag]], form.heir = copy, tokens[tag]
+                    form.named[tokens[tag]] = copy
+                    form.name_heir(tokens[tag])
 
     def _script_changed(self, since: float, token: int) -> None:
         self._change(self.in_script.get(token, []), since)

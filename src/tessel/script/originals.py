@@ -54,6 +54,7 @@ class Copy:
         self.cause = cause
 
 
+_MAX_HEIRS = 8
 _NO_COPIES: Set[Copy] = frozenset()
 
 
@@ -96,7 +97,7 @@ class Form:
     """An original itself, or one view of it, and what has become of its copies."""
 
     __slots__ = (
-        *("changer", "heir", "holders", "last_user", "layout", "leaver", "memory", "named"),
+        *("changer", "heirs", "holders", "last_user", "layout", "leaver", "memory", "named"),
         *("original", "used", "used_by_another", "view"),
     )
 
@@ -108,11 +109,15 @@ class Form:
         self.leaver: Copy | None = None  #: It changed this very form, and is an original now.
         self.holders: dict[Copy, Holder] = {}  #: The copies in versions.
         self.named: dict[int, Copy] = {}  #: The copies in the script, by token.
-        self.heir = 0  #: The token of one that a sync can use in place of a copy.
+        #: The tokens of a few that a sync can use in place of a copy, newest first. Some are gone.
+        self.heirs: tuple[int, ...] = ()
         self.last_user: Copy | None = None
         self.used = self.used_by_another = (
             0.0  #: When it, and any other, was last used before it went.
         )
+
+    def name_heir(self, token: int) -> None:
+        self.heirs = token, *[other for other in self.heirs if other != token][: _MAX_HEIRS - 1]
 
     def may_overlap(self, other: "Form") -> bool:
         if self.memory is None or other.memory is None or self.layout != other.layout:
