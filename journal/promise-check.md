@@ -224,6 +224,7 @@ The runs on one machine had `--gap 0.3`, and all but seeds 62 and 64 had `--lane
 | a08dd6d | etcd | 62 | | the new ones and kills, with bundles | 60 | 19 | 30,278 | 0 |
 | 07d8034 | etcd | 63 | ext4 | all, with `--large` | 400 (36) | 97 | 159,314 | 1: bug 22; 1: bug 23 |
 | 59703f8 | SQLite | 64 | | full and damaged disks | 200 | 111 | 179,473 | 0 |
+| 59703f8 | etcd | 65 | XFS | all | 500 (54) | 127 | 205,493 | 0 |
 
 The mode for other machines was rehearsed at c15021e on seven loop devices with ext4: 28 cuts of the
 driver's, five of them with all the others, and one wipe. None of 29 jobs broke.
