@@ -11,6 +11,7 @@ from hypothesis import strategies as st
 
 from tessel.values import codec
 from tessel.values._guard import Guard
+from tessel.values._marshal import dumps_within
 from tessel.values.catalog import catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.places import make_guard
@@ -18,7 +19,7 @@ from tessel.values.places import make_guard
 ATOMS = st.one_of(
     *(st.none(), st.booleans(), st.floats(), st.complex_numbers(), st.binary()),
     *(st.integers(), st.sampled_from([2**31 - 1, 2**31, -(2**31), -(2**31) - 1, "\ud800"])),
-    *(st.text(), st.text("ab"), st.integers(2030, 2050).map("x".__mul__)),
+    *(st.text(), st.text("ab"), st.integers(4080, 4100).map("x".__mul__)),
 )
 TREES = st.recursive(
     ATOMS,
@@ -28,7 +29,9 @@ TREES = st.recursive(
 
 @given(TREES)
 def test_trees_have_marshals_bytes(tree):
-    assert codec.dumps(tree) == marshal.dumps(tree, 2)
+    data = marshal.dumps(tree, 2)
+    assert codec.dumps(tree) == dumps_within(tree, len(data)) == data
+    assert dumps_within(tree, len(data) - 1) is None
 
 
 def test_a_deep_value_is_refused_whatever_the_recursion_limit():

@@ -1,7 +1,7 @@
-/* A quicker way to the bytes that `marshal` gives for a small tree.
+/* A quicker way to the bytes that `marshal` gives for a tree.
  *
- * For a usual call, `marshal` spends most of its time on an audit event, on growing its buffer and
- * on copying strings. A tree of the commonest types that fits on the stack is written here instead.
+ * `marshal` spends most of its time on an audit event, on growing its buffer and on copying strings.
+ * The commonest types are written here instead, on the stack for as long as they fit.
  */
 #include <Python.h>
 #include <marshal.h>
@@ -10,13 +10,31 @@
 #define MAX_DEPTH 32
 
 typedef struct {
-    char bytes[2048];
-    size_t size;
+    char *bytes;
+    size_t size, capacity, limit;
+    int is_too_long;
+    char first[4096];
 } Buffer;
 
+static int grow(Buffer *out, size_t needed) {
+    if (needed > out->limit) {
+        out->is_too_long = 1;
+        return 0;
+    }
+    size_t capacity = Py_MIN(Py_MAX(needed, 2 * out->capacity), out->limit);
+    int is_first = out->bytes == out->first;
+    char *bytes = PyMem_Realloc(is_first ? NULL : out->bytes, capacity);
+    if (bytes == NULL) {
+        return 0;
+    }
+    out->bytes = is_first ? memcpy(bytes, out->first, out->size) : bytes;
+    out->capacity = capacity;
+    return 1;
+}
+
 /* This and the like return 0 to give up. */
-static int put(Buffer *out, const void *bytes, size_t size) {
-    if (size > sizeof out->bytes - out->size) {
+static inline int put(Buffer *out, const void *bytes, size_t size) {
+    if (size > out->capacity - out->size && !grow(out, out->size + size)) {
         return 0;
     }
     memcpy(out->bytes + out->size, bytes, size);
@@ -71,23 +89,48 @@ static int put_tree(Buffer *out, PyObject *tree, int depth) {
     return 0;
 }
 
-static PyObject *dumps(PyObject *module, PyObject *tree) {
+/* Return None if it takes more than `limit` bytes. Any error is `marshal`'s own. */
+static PyObject *write_within(PyObject *tree, size_t limit) {
     Buffer out;
-    out.size = 0;
-    return put_tree(&out, tree, 0) ? PyBytes_FromStringAndSize(out.bytes, out.size)
-                                   : PyMarshal_WriteObjectToString(tree, MARSHAL_VERSION);
+    out.bytes = out.first;
+    out.size = out.is_too_long = 0;
+    out.limit = limit;
+    out.capacity = Py_MIN(limit, sizeof out.first);
+    int is_written = put_tree(&out, tree, 0);
+    PyObject *data = is_written ? PyBytes_FromStringAndSize(out.bytes, out.size) : NULL;
+    if (out.bytes != out.first) {
+        PyMem_Free(out.bytes);
+    }
+    if (is_written || out.is_too_long) {
+        return is_written ? data : Py_NewRef(Py_None);
+    }
+    data = PyMarshal_WriteObjectToString(tree, MARSHAL_VERSION);
+    if (data != NULL && (size_t)PyBytes_GET_SIZE(data) > limit) {
+        Py_SETREF(data, Py_NewRef(Py_None));
+    }
+    return data;
 }
 
-static PyObject *dumps_if_small(PyObject *module, PyObject *tree) {
-    Buffer out;
-    out.size = 0;
-    return put_tree(&out, tree, 0) ? PyBytes_FromStringAndSize(out.bytes, out.size)
-                                   : Py_NewRef(Py_None);
+/* A huge tree is left to `marshal`, which needs no second copy of its bytes. */
+static PyObject *dumps(PyObject *module, PyObject *tree) {
+    PyObject *data = write_within(tree, 1 << 24);
+    if (data == Py_None) {
+        Py_SETREF(data, PyMarshal_WriteObjectToString(tree, MARSHAL_VERSION));
+    }
+    return data;
+}
+
+static PyObject *dumps_within(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2) {
+        return PyErr_Format(PyExc_TypeError, "expected a tree and a size");
+    }
+    size_t limit = PyLong_AsSize_t(args[1]);
+    return limit == (size_t)-1 && PyErr_Occurred() ? NULL : write_within(args[0], limit);
 }
 
 static PyMethodDef functions[] = {
     {"dumps", dumps, METH_O},
-    {"dumps_if_small", dumps_if_small, METH_O},
+    {"dumps_within", (PyCFunction)dumps_within, METH_FASTCALL},
     {NULL},
 };
 

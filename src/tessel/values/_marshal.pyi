@@ -3,5 +3,5 @@ from typing import Any
 def dumps(tree: Any, /) -> bytes:
     """Return `marshal.dumps(tree, 2)`, sooner."""
 
-def dumps_if_small(tree: Any, /) -> bytes | None:
-    """The same, or None for a tree of over 2 kB or with rarer types."""
+def dumps_within(tree: Any, limit: int, /) -> bytes | None:
+    """The same, or None if that takes more than `limit` bytes."""

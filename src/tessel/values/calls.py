@@ -17,7 +17,7 @@ from types import FunctionType
 from typing import Any, Protocol
 
 from tessel.values import builtin, codec, definitions, hooks, nodes, process, reach
-from tessel.values._marshal import dumps_if_small
+from tessel.values._marshal import dumps_within
 from tessel.values._walker import is_flat
 from tessel.values.arrays import INLINE_BYTES
 from tessel.values.catalog import catalog
@@ -31,6 +31,7 @@ from tessel.values.program import Options, Program, never
 from tessel.wire.work import Kind
 
 MAX_INLINE_BYTES = 4096
+_HEAVY_RUN = 16
 _LARGE_ARRAY_BYTES = 64 * 1024
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
 #: A call's first write, if that is a version, or else the first object in it.
@@ -142,10 +143,12 @@ class PackedTask:
         refer, enter, note = self.packer.refer, self.packer.link.submit, self.packer.note
         first = 1 + program.options.results
         may_be_bare = function is None and first == 2 and not (known or program.options.split)
+        heavy_calls = 0  # How many more are taken not to be light, without trying.
 
         def send(
             args: tuple[Any, ...], kwargs: dict[str, Any], writes: Writes, files: Files
         ) -> int:
+            nonlocal heavy_calls
             before()
             is_current = program.is_current
             if may_be_bare and not kwargs and is_flat(args):
@@ -153,16 +156,18 @@ class PackedTask:
                     program.is_static
                     and not (catalog.is_tracking and program.tracked())
                     and is_current()
-                    and (data := dumps_if_small(args) or _dumps_if_inline(args))
+                    and (data := dumps_within(args, MAX_INLINE_BYTES))
                 ):
                     return enter(program.kind, site, data, [], 1)
+            elif heavy_calls:
+                heavy_calls -= 1
             elif program.is_static and not catalog.is_tracking:
                 encoder = Encoder(refer, True)
                 if (
                     (call := encoder.light_call(writes, (), function, args, kwargs, known, files))
                     and (program.reach.epoch == catalog.epoch or not encoder.positions)
                     and is_current()
-                    and (data := dumps_if_small(call))
+                    and (data := dumps_within(call, MAX_INLINE_BYTES))
                 ):
                     inputs, end = encoder.inputs, first + len(writes) + files[2]
                     ticket = enter(program.kind, site, data, inputs, end - 1)
@@ -170,6 +175,7 @@ class PackedTask:
                     if files is not NO_FILES:
                         after(ticket, ticket + end)
                     return ticket
+                heavy_calls = 0 if call else _HEAVY_RUN
             ticket = submit(site, args, kwargs, writes, files, known)
             if files is not NO_FILES:
                 after(ticket, ticket + first + len(writes) + files[2])
@@ -219,8 +225,7 @@ class PackedTask:
         if encoder.arrays:
             call[_TABLE], call[_BLOCKS] = table, blocks = encoder.tabulate(encoder.written_objects)
             checksums = self._move_blocks(encoder, table, blocks, blobs, len(inputs))
-        data = codec.dumps(call)
-        if len(data) > MAX_INLINE_BYTES:
+        if (data := _dumps_if_inline(call)) is None:
             self._spill(call, blobs, len(inputs))
             data = codec.dumps(call)
         if blobs:
@@ -305,8 +310,11 @@ class PackedTask:
         )
 
 
-def _dumps_if_inline(tree: Any) -> bytes | None:
-    return data if len(data := codec.dumps(tree)) <= MAX_INLINE_BYTES else None
+def _dumps_if_inline(call: list[Any]) -> bytes | None:
+    try:
+        return dumps_within(call, MAX_INLINE_BYTES)
+    except ValueError:
+        return codec.dumps(call)  # It says why.
 
 
 def _is_sealed(encoder: Encoder, number: int) -> bool:
