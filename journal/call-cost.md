@@ -16,19 +16,21 @@ runs about 4,000 of those instructions in a microsecond. Its CPython is built wi
 guidance, and there one call of a built-in costs 300 to 1,000 instructions. `py-spy` gave the shares
 within a process. `cProfile` was no use: it makes small functions look dear.
 
-Thousands of instructions for a call in `call-cost`, with the workload's own wrappers:
+Thousands of instructions for a call in `call-cost`, with the workload's own wrappers: at the start,
+after the first round of changes below, and after the second.
 
-| Arguments | Before | Now | Arguments | Before | Now |
-| --- | --- | --- | --- | --- | --- |
-| None | 66 | 32 | `Write` array | 271 | 81 |
-| Small dict | 103 | 74 | `ReadWrite` object | 101 | 58 |
-| Array of 800 bytes | 127 | 94 | `ReadWrite` view | 252 | 104 |
-| Array of 8 MB | 186 | 112 | `Accumulate` | 151 | 80 |
-| Dataclass | 161 | 147 | `WriteFile` | 113 | 73 |
-| Ten futures | 220 | 149 | State object, dict and path | 158 | 110 |
+| Arguments | Before | First | Second | Arguments | Before | First | Second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | 66 | 30 | 26 | `Write` array | 271 | 70 | 67 |
+| Small dict | 103 | 74 | 62 | `ReadWrite` object | 101 | 57 | 47 |
+| Array of 800 bytes | 127 | 89 | 74 | `ReadWrite` view | 252 | 106 | 88 |
+| Array of 8 MB | 186 | 111 | 103 | `Accumulate` | 151 | 95 | 77 |
+| Dataclass | 161 | 140 | 100 | `WriteFile` | 113 | 73 | 50 |
+| Ten futures | 220 | 146 | 110 | State object, dict and path | 158 | 110 | 85 |
 
 "Before" lacks the sampling of each mutable argument that `results-that-alias-arguments.md`
-describes. That came in meanwhile, and took the last row from 126 to 176 at the time.
+describes. That came in meanwhile, and took the last row from 126 to 176 at the time. Under callgrind
+batches are small, which adds about 3 to each figure.
 
 ## What was changed
 
@@ -49,12 +51,27 @@ their Python forms.
 | A sync searches each batch of results as it arrives | 300,000 small tuples went from 15 µs each to 7, and from 168 MB to 75 |
 | An embedded node starts its workers' template before its own imports | The two used to load one after the other |
 
+The second round decides once what a calling line's calls share.
+
+| Change | Why |
+| --- | --- |
+| Each line gets a closure, with its task, site and shape looked up | Four layers of methods passed the same six values down. On 3.11, calling a function that an attribute holds also costs a full lookup |
+| A *light* call (atoms, flat containers, versions) skips the steps for arrays, definitions and blobs | The same walker makes the same bytes, and gives up at the first object that needs a handler |
+| A description of paths is used again under a `Guard` | `describe` still makes each one, so its rules are written once. A line must pass the paths twice first, since most paths never recur |
+| The gate's tests for "nothing to do" are C wrappers around its Python functions | The workload's two small functions entered the gate six times a call |
+| The stack is searched for a `try` in C | Python still says what is around each place |
+| Plain lists, dicts and tuples are not offered to `refer`, and a large argument is marshalled once | With the alias log's one pass, a list of 5,000 small dicts went from 9 ms a call to under 2 |
+| Results that are tuples or NumPy numbers are decoded in bulk | 34,000 instructions each became 16,000 |
+
 ## Options that lost
 
 | Option | Why not |
 | --- | --- |
 | Compiling the call path with mypyc or Cython | Not built. That code counts references and walks frames, and a stale build would hide edits to its source |
 | Replaying the last call of a line in C, under a guard | Not built. It would repeat the rules for renaming, files and aliases in a second language |
+| A template of a line's bytes, with holes for its arguments | Not built. It would save about 5,000 instructions, and be a second writer of the call's format |
+| Renaming once for a run of calls on the same objects | Not built. Two lines in one loop end every run, and each reader of a version would have to flush it |
+| Moving a line's Python tests into its `Guard` | Not built. A test of an attribute costs Python about 60 instructions, and a nested guard about 400 |
 | MessagePack for the alias log | It turns tuples into lists, which NumPy's array interface refuses |
 | Hearing of `chdir` from the audit hook, in place of `getcwd` | It would miss compiled code that changes directory |
 | Mapping the output spool, in place of `lseek` | A mapping cannot tell a printed zero byte from the file's end |
@@ -67,12 +84,13 @@ to `sys.addaudithook`, which still makes a string and looks up an attribute for 
 ## Not solved
 
 15 µs is about 60,000 instructions, and the call with a state object, a dict and a path takes
-110,000. No part is large. Timed alone, in thousands: describing the path 14, entering its write 11,
-the alias log and the dict's sample about 20, encoding 11, the guards 10, and the workload's two
-wrapper functions with their gates about 19. The rest is the Python between those.
+85,000. They are 1,050 bytecodes in 18 Python functions, of which the alias log and the dict's sample
+are 390. In C, in thousands: the guards 7, walking and marshalling 9, the two locks 3, frames 3 and
+compressing the alias log 3. Estimates for shaving each of these added up to 15,000, so the goal needs
+the renaming and the alias log in C. In `submit` the master is by now as busy as the script.
 
-A mutable argument is walked twice, once to encode it and once to sample it, so a dataclass gained
-little, and a list of 5,000 small dicts takes 9 ms a call.
+The first write to an array costs 3,300 bytecodes in 110 functions, and a view 4,600, for the cell,
+region and trap. Reading arrays' fields in C took a tenth off a view's, and nothing measurable off
+an array's.
 
-The first write to an array or view costs over 4,000 bytecodes in 150 functions, and 3 kB, for its
-cell, region and trap.
+In `roundtrip` the script's process has about 13% of the trip. Nothing there was changed.

@@ -6,6 +6,7 @@ items are taken from that list in the worker.
 
 import collections
 import copy
+import functools
 import operator
 from collections.abc import Callable, Iterable, KeysView, ValuesView
 from pathlib import Path
@@ -14,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script.containers import is_users_class
+from tessel.script.files.describe import is_pandas_column
 from tessel.values.marks import Apply
 
 
@@ -27,7 +29,7 @@ def take_apart(
         return list(map(twin_of, items))
 
     def twin_of(value: Any) -> object:
-        kind = type(value := resolve(value))
+        kind: Any = type(value := resolve(value))
         if isinstance(value, tuple):
             return tuple.__new__(kind, each(value))
         if isinstance(value, dict | list | collections.deque):
@@ -37,6 +39,9 @@ def take_apart(
             return twin
         if isinstance(value, np.ndarray):
             return Apply(np.array, twin_of(value.tolist()), value.dtype.kind)
+        if is_pandas_column(kind):
+            labels = {"index": value.index} if kind.__name__ == "Series" else {}
+            return Apply(functools.partial(kind, name=value.name, **labels), each(value))
         if isinstance(value, set | frozenset):
             return Apply(kind, each(sorted(value, key=str)))
         if isinstance(value, KeysView | ValuesView):

@@ -63,9 +63,14 @@ def _is_plain_key(key: Any) -> bool:
     return type(key) in ATOMS or (type(key) in (tuple, frozenset) and all(map(_is_plain_key, key)))
 
 
+def is_pandas_column(cls: type) -> bool:
+    return cls.__module__.startswith("pandas") and cls.__name__ in ("Series", "Index")
+
+
 def _is_unusual(cls: type) -> bool:
     containers = tuple, list, dict, set, frozenset, deque, sys.modules["numpy"].ndarray
-    return issubclass(cls, containers) or (issubclass(cls, Path) and is_users_class(cls))
+    is_users_path = issubclass(cls, Path) and is_users_class(cls)
+    return issubclass(cls, containers) or is_pandas_column(cls) or is_users_path
 
 
 def _is_modest_file(path: str) -> bool:
