@@ -139,6 +139,16 @@ static PyObject *shares_its_keys(PyObject *module, PyObject *table) {
     return PyBool_FromLong(PyDict_CheckExact(table) && ((PyDictObject *)table)->ma_values);
 }
 
+static PyObject *lies_in_an_object(PyObject *module, PyObject *table) {
+#if PY_VERSION_HEX >= 0x030D0000
+    /* The values begin with a byte each for their capacity, their size and this. */
+    uint8_t *values = PyDict_CheckExact(table) ? (void *)((PyDictObject *)table)->ma_values : NULL;
+    return PyBool_FromLong(values != NULL && values[2]);
+#else
+    Py_RETURN_FALSE;
+#endif
+}
+
 static PyObject *watch(PyObject *module, PyObject *args) {
     PyTypeObject *cls;
     if (!PyArg_ParseTuple(args, "O!", &PyType_Type, &cls)) {
@@ -190,6 +200,7 @@ static PyMethodDef functions[] = {
     {"watch_apart", watch_apart, METH_VARARGS},
     {"living_apart", living_apart, METH_NOARGS},
     {"shares_its_keys", shares_its_keys, METH_O},
+    {"lies_in_an_object", lies_in_an_object, METH_O},
     {NULL},
 };
 

@@ -21,3 +21,6 @@ def watch_apart(cls: type, present: list[Any], /) -> None:
 def living_apart() -> list[Any]: ...
 def shares_its_keys(table: object, /) -> bool:
     """Say whether this is a dict that is, or was copied from, an ordinary object's `__dict__`."""
+
+def lies_in_an_object(table: object, /) -> bool:
+    """Say whether this is a `__dict__` whose values its object holds, hiding it from a search."""

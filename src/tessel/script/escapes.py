@@ -98,6 +98,8 @@ def _watch_records_and_iterators() -> None:
 def _has_attributes(members: list[object], *, in_full: bool) -> bool:
     """Say whether one of these is an object's `__dict__`."""
     tables = [m for m in members if type(m) is dict and (in_full or _births.shares_its_keys(m))]
+    if any(map(_births.lies_in_an_object, tables)):
+        return True
     if not (tables and _mentions("vars(", "__dict__")):
         return False
     holders = [h for h in gc.get_referrers(*tables) if not issubclass(type(h), type)]
