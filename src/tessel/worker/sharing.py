@@ -29,6 +29,7 @@ from tessel.values.reducers import own_dict
 from tessel.values.report import Review, Run, View
 from tessel.values.windows import may_overlap, window_of
 from tessel.wire.work import Call
+from tessel.worker.appends import appended_to
 from tessel.worker.arguments import Arguments
 from tessel.worker.programs import Program
 from tessel.worker.versions import Versions
@@ -217,8 +218,12 @@ class Sharing:
         if recorder.borrowed:
             self._take_borrowed()
         if not self._is_compared:
+            target = None
+            if len(self._followed) > _SHORT_TRAIL:
+                function = program.function if arguments.function is None else arguments.function
+                target = appended_to(function, arguments)
             # A replay that failed may have done what the task behind its first log did.
-            self._compare(None, self._logs[0] if self._logs else call[1])
+            self._compare(None if target is None else [target], (self._logs or [call[1]])[0])
         replayed = [*self._borrowed.values()]
         self._borrowed.clear()
         followed, self._followed = self._followed, {}
