@@ -89,9 +89,10 @@ Two first attempts were too slow. Guarding only large arrays left the chain over
 so smaller ones are pooled. And comparing all of a growing list at each link took 44 s, or 25 s with
 dict versions, so a worker reads from the bytecode that a task only appends.
 
-Of 4,400 further programs, 3 were wrong. An object was replaced by a sync while the script held its
-`__dict__`. And a sync could use only the newest copy that the script had had, so if that was gone
-it left the script with two.
+Of the next 15,000 such programs, 4 were wrong, from three faults. A sync replaced an object while
+the script held its `__dict__`. A result that was such a dict went unreported if its source had been
+handed on without being stored. And a sync could use only the newest copy that the script had had, so
+if that was gone it left the script with two.
 
 ## Cost
 
@@ -107,6 +108,9 @@ keeps, takes time in n² while its reports are out, or for good if it keeps them
 
 The time budget still decides how soon a dropped argument is found to be gone if it is in a cycle.
 Until then a change to its copy is refused. No answer depends on it.
+
+A script that only moves a view between written arguments is refused if another view of that array is
+in use, since the pending write may have changed it. That stopped 1 of 4,000 harmless programs.
 
 A task that gets both copies cannot be given one object, since only a later report says that they are
 one, and waiting for it would make `model = build(params); step(model, params)` serial. Refusing would

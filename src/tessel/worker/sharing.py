@@ -153,7 +153,7 @@ def _meetings(
             found.add(tag)
             yield source, tag, None
         # An object's `__dict__` is a view of it, and not the object.
-        names = own_dict(source.instance) if all_overlaps else None
+        names = own_dict(source.instance)
         if names is not None and id(names) in tags:
             yield source, tags[id(names)], ()
     ours = [
