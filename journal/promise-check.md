@@ -206,6 +206,9 @@ can turn false again.
 
 ## The fourth check
 
+Virtual machines could again not be had, so **no round on real machines has been clean, and none has run
+since 1d0e70a**.
+
 **Added, from a comparison with the manual.** Faults: damage to a running node's disk, a killed etcd,
 slow links, reset connections and stray clients. Load: views of one array, and `ReadWriteDir`. `--large`
 forces bundles and folded ledgers, which only the simulator had put under faults. On other machines, a
@@ -225,17 +228,20 @@ The runs on one machine had `--gap 0.3`, and all but seeds 62 and 64 had `--lane
 | 07d8034 | etcd | 63 | ext4 | all, with `--large` | 400 (36) | 97 | 159,314 | 1: bug 22; 1: bug 23 |
 | 59703f8 | SQLite | 64 | | full and damaged disks | 200 | 111 | 179,473 | 0 |
 | 59703f8 | etcd | 65 | XFS | all | 500 (54) | 127 | 205,493 | 0 |
+| e9d6a40 | etcd | 66 | ext4 | all, with `--large` | 500 (64) | 97 | 156,720 | 0 |
 
 The mode for other machines was rehearsed at c15021e on seven loop devices with ext4: 28 cuts of the
-driver's, five of them with all the others, and one wipe. None of 29 jobs broke.
+driver's, five of them with all the others, and one wipe. None of 29 jobs broke. `laptop.py` ran
+15 new seeds on ext4 at e9d6a40, with none broken.
 
-**The simulator** ran 12,505 new seeds at 55b81ff, 7,000 of them coupled, and 6,505 at 59703f8. Each set
-had 1,500 bundled and 5 at 1,000 nodes. One failed, coupled seed 720038, and the simulator was wrong: it
-had killed one task's worker 8 times, which by the manual fails the task. It now stops at 7.
+**The simulator** ran 12,505 new seeds at 55b81ff, 7,000 of them coupled, and 6,505 at each of
+59703f8 and e9d6a40. Each set had 1,500 bundled and 5 at 1,000 nodes. One failed,
+coupled seed 720038, and the simulator was wrong: it had killed one task's worker 8 times, which by the
+manual fails the task. It now stops at 7.
 
 **Upgrades.** Twelve of this check's jobs were stopped under 1425837, by `kill -9` or Ctrl-C: four each on
-SQLite, on etcd and embedded. At 55b81ff and 59703f8 all resumed and passed the judge. At 619c9c8, which
-has bug 20, none did.
+SQLite, on etcd and embedded. At 55b81ff, 59703f8 and e9d6a40 all resumed and passed the judge. At
+619c9c8, which has bug 20, none did.
 
 **Changed tests** were checked for lost strictness. Both still fail when a bug is planted.
 
