@@ -13,8 +13,9 @@ class Node:
         self.cores, self.running = Cores(cores, memory), deque()
 
     def job(self, user, units, cores=1, memory=0, seconds=0, claim=0):
-        tenant = Tenant(user, lambda booking: self.running.append((tenant, booking)), claim)
+        tenant = Tenant(user, lambda booking: self.running.append((tenant, booking)))
         self.cores.tenants.append(tenant)
+        self.cores.set_claim(tenant, claim)
         self.add(tenant, units, cores, memory, seconds)
         return tenant
 
@@ -91,7 +92,7 @@ def test_cores_are_shared_in_proportion_to_claims():
     node = Node(12)
     jobs = [node.job(user, 100) for user in ("ada", "bo", "cy")]
     for job, claim in zip(jobs, (6, 2, 4), strict=True):
-        job.claim = claim
+        node.cores.set_claim(job, claim)
     node.finish(36)
     assert [job.running_cores for job in jobs] == [6, 2, 4]
     assert [node.cores.share(job) for job in jobs] == [6, 2, 4]

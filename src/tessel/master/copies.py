@@ -6,6 +6,7 @@ every job: it checks a returning node, catches up an old disk, and makes a new c
 is always safe, so a caretaker runs this same logic while the job has no master.
 """
 
+import math
 from array import array
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -62,6 +63,7 @@ class Copies:
         self.unseen: set[str] = set()  #: Nodes that earlier runs met, and this one has not.
         self.live_bytes = 0  #: Of one copy.
         self.room: dict[Host, int] = {}  #: Outside their reserves, less what they are to copy.
+        self._most_room = math.inf  # On one host, at the last tick.
         self.position = 0  #: The ledger's length.
         self.caretaker = origin is None  #: It erases nothing, except from a drained node.
         self._extents, self._origin = extents, origin
@@ -245,6 +247,7 @@ class Copies:
             pack = self._young.popleft()
             pack.wanted = 3
             self._to_review[pack] = None
+        self._most_room = max((self.room.get(h, math.inf) for h in self.hosts.values()), default=0)
         self._retry_waiting()
         for host in self.hosts.values():
             if host.member.draining and host not in self._drained:
@@ -295,6 +298,8 @@ class Copies:
 
     def _copy(self, pack: Pack, complete: list[Host]) -> bool:
         """Start one more copy, if a source and a target have room. Last copies have more room."""
+        if len(complete) >= 2 and pack.live_bytes > self._most_room:
+            return False  # Thousands of packs may wait for room, and each search reads every host.
         limit = _REPAIRS_A_NODE * (2 if len(complete) < 2 else 1)
         sources = sorted(pack.copies, key=lambda h: (len(pack.copies[h]), self._repairs[h]))
         target = self._target(pack, complete, limit) if self._repairs[sources[0]] < limit else None

@@ -33,6 +33,7 @@ from tessel.wire.work import Define
 STUCK_SECONDS = 60.0
 _LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
 _LAZIEST_SECONDS, _HORIZON_OVER_PAUSE = 0.25, 20
+_PLENTY_SECONDS = 5.0  # With this much work in the window, a blocked script costs nothing.
 _FEW_VALUES = 64  # With more to come, a sync gains nothing from one early append.
 _TICK_SECONDS = 0.09
 _MAX_BLOB_BACKLOG_BYTES = 2 * 2**30
@@ -203,9 +204,11 @@ class Master:
         answered = self.deliveries.answer(now)
         # Syncs and messages are shared between many tasks, unless somebody may be kept waiting.
         dispatcher, ledger = self.dispatcher, self.ledger
+        cores = dispatcher.placement.cores
+        has_plenty = self.graph.ready_count > cores and dispatcher.ready.horizon > _PLENTY_SECONDS
         urgent = (
-            sum(self.graph.unfinished) <= 2 * dispatcher.placement.cores
-            or self.window_used > 0.5
+            sum(self.graph.unfinished) <= 2 * cores
+            or (self.window_used > 0.5 and not has_plenty)
             or dispatcher.space.tight
         )
         dispatcher.dispatch(now, urgent=urgent)

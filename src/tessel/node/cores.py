@@ -67,9 +67,21 @@ class Cores:
         self.busy_cores = 0
         self._busy_memory = 0
         self._by_user: Counter[str] = Counter()
+        self._claimed: dict[str, float] = {}  # By user.
         self._holders: dict[Booking, Tenant] = {}
         self._on_probation: dict[Booking, Tenant] = {}
         self._now = 0.0
+
+    def leave(self, tenant: Tenant) -> None:
+        self.tenants.remove(tenant)
+        self.set_claim(tenant, 0)
+
+    def set_claim(self, tenant: Tenant, cores: float) -> None:
+        tenant.claim = cores
+        self._claimed.pop(tenant.user, None)
+        if claimed := sum(other.claim for other in self.tenants if other.user == tenant.user):
+            self._claimed[tenant.user] = claimed
+        self.fill()
 
     def enqueue(self, tenant: Tenant, booking: Booking) -> None:
         if not tenant.first():
@@ -86,7 +98,7 @@ class Cores:
     def fill(self) -> None:
         """Start what fits."""
         while self.busy_cores < self.cores or self._on_probation:
-            waiting = [tenant for tenant in self.tenants if tenant.first()]
+            waiting = [tenant for tenant in self.tenants if tenant.queue and tenant.first()]
             if not waiting:
                 return
             tenant = waiting[0] if len(waiting) == 1 else min(waiting, key=self._rank)
@@ -138,7 +150,9 @@ class Cores:
 
     def share(self, tenant: Tenant) -> int:
         """Return the cores that are due to a job: its fair part, or all that others leave."""
-        active = [t for t in self.tenants if t is tenant or t.running_cores or t.first()]
+        active = [
+            t for t in self.tenants if t is tenant or t.running_cores or (t.queue and t.first())
+        ]
         users = sum(map(self._user_weight, {t.user for t in active}))
         jobs = sum(t.weight for t in active if t.user == tenant.user)
         part = self._user_weight(tenant.user) / users * tenant.weight / jobs
@@ -176,7 +190,7 @@ class Cores:
         return self._by_user[user] / self._user_weight(user), tenant.running_cores / tenant.weight
 
     def _user_weight(self, user: str) -> float:
-        return max(sum([t.claim for t in self.tenants if t.user == user]), _LEAST_WEIGHT)
+        return self._claimed.get(user, _LEAST_WEIGHT)
 
     def _charge(self, tenant: Tenant, cores: int, memory: int) -> None:
         self.busy_cores += cores

@@ -88,9 +88,8 @@ class Session:
                 self._kinds[number] = kind
                 self._workers.define(message)
             case wire.Claim(cores):
-                self._tenant.claim = cores
                 self._gist = ()  # The master has put a guess in place of our last report.
-                self._cores.fill()
+                self._cores.set_claim(self._tenant, cores)
             case wire.Seal():
                 # A piece may be left, if its Split has crossed the Cancel of its bundle.
                 self._cancel(list(self._bookings))
@@ -151,8 +150,7 @@ class Session:
             self._release(unit)
         self._bundles.close()
         self._workers.close()
-        self._cores.tenants.remove(self._tenant)
-        self._cores.fill()
+        self._cores.leave(self._tenant)
 
     def _book(self, run: wire.Run) -> None:
         kind, cores = self._kinds[run.kind], self._cores
