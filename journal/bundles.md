@@ -39,4 +39,4 @@ about as many members as slots, the submission time is added to the run: 56,000 
 reached 58%, where that bound allows 69%. Tasks with more than 256 kB of input of their own are not
 bundled, so that they can go to their data; they still use long units.
 
-These are single runs on a busy machine. The figures in the manual are from a quiet one.
+These are single runs on a busy machine. The current figures are in [scale](../docs/scale.md).

@@ -34,9 +34,36 @@ most of that, and was not built. Handshakes are paced, granted nodes first.
 **What thirty busy jobs showed.** Each appended to its ledger 50 times a second, and etcd took three
 cores. A job with work in hand now appends up to four times a second, unless a sync is nearly complete.
 
-**What is left.** Running tasks are never stopped, and a newcomer waits for one to end on its own
-nodes, not anywhere in the cluster. With 20-minute tasks it reaches its share in about 7 minutes, where
-no grants would take 40 s. No core idles meanwhile.
+## Behind long tasks
+
+Running tasks are never stopped, and every test so far had used tasks of one length. The row
+`behind_long` fills the cluster with tasks of 10 to 170 s, and then starts three small jobs in turn.
+It showed two faults. A job waited on its granted nodes while cores came free on all the others. And
+at each sync it lost the cores that it had won, to tasks that kept them for minutes.
+
+| 100 stand-in nodes of 16 slots; seconds, on a busy machine | Ideal | Before | After, two runs |
+| --- | --- | --- | --- |
+| One task of 0.25 s | 0.3 | 12.0 | 0.7, 1.4 |
+| Twenty, with a sync after each | 5 | 142 | 6.6, 7.2 |
+| Twenty rounds of 100; ten cores come free a second | about 11 | Not done after 300 | 15, 22 |
+
+Three parts were needed.
+
+- Nodes report how much of a job's share is *blocked*, so its queued units move to open cores.
+- A starved job *borrows*: it lays thin claims on 16 more nodes, then 32, and so on. It gives them up
+  5 s after its grant would do. Jobs with tasks wider than an eighth of a node don't borrow, since each
+  node that they tried would drain.
+- A long unit starts on *probation* if a job ahead of it has nothing queued: for a fiftieth of its
+  length, and at most 2 s, that job can take the core back. So it costs the long task at most 2%.
+
+Having the head move a blocked job's seats was rejected on paper: when all tasks are long, the job
+would wander and never keep a place in a queue.
+
+**Wrong guesses.** *Units of unknown length are short.* The single task then hopped between nodes that
+promised a core, and took 4 to 17 s. *So call every overdue unit long.* Thirty jobs that started
+together then saw each other's loading workers as blocks, and the crowd's busy slots fell from 91% to
+77% (on a loaded machine). A node now reports blocks only while it runs a unit that is long for certain.
+With that, 30 jobs of 2 to 32 s tasks kept 98.3% of slots busy, against 98.7% before.
 
 ## The disk
 
