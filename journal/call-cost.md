@@ -63,6 +63,18 @@ The second round decides once what a calling line's calls share.
 | Plain lists, dicts and tuples are not offered to `refer`, and a large argument is marshalled once | With the alias log's one pass, a list of 5,000 small dicts went from 9 ms a call to under 2 |
 | Results that are tuples or NumPy numbers are decoded in bulk | 34,000 instructions each became 16,000 |
 
+On an idle 32-core AMD EPYC virtual machine, alternately, as worst / median / best of three:
+
+| Measure | First round | Second round | Goal |
+| --- | --- | --- | --- |
+| State object, dict and path, µs | 40.8 / 30.9 / 28.1 | 25.1 / 22.3 / 18.4 | 15 |
+| `submit`, thousand calls/s | 87 / 93 / 105 | 96 / 98 / 106 | 100 |
+| `flat`, thousand done/s | 110 / 120 / 121 | 113 / 121 / 123 | 100 |
+| `resume`, s | Not run | 31.1 / 31.1 / 30.6 | 60 |
+| `roundtrip` p50, ms | 4.3 / 3.9 / 3.1 | 3.6 / 3.5 / 3.1 | 3 |
+
+Only the first row's gain is larger than the spread.
+
 ## Options that lost
 
 | Option | Why not |
@@ -87,7 +99,7 @@ to `sys.addaudithook`, which still makes a string and looks up an attribute for 
 85,000. They are 1,050 bytecodes in 18 Python functions, of which the alias log and the dict's sample
 are 390. In C, in thousands: the guards 7, walking and marshalling 9, the two locks 3, frames 3 and
 compressing the alias log 3. Estimates for shaving each of these added up to 15,000, so the goal needs
-the renaming and the alias log in C. In `submit` the master is by now as busy as the script.
+the renaming and the alias log in C. In `submit` the master was 94% busy beside the script's 98%.
 
 The first write to an array costs 3,300 bytecodes in 110 functions, and a view 4,600, for the cell,
 region and trap. Reading arrays' fields in C took a tenth off a view's, and nothing measurable off
