@@ -239,6 +239,10 @@ driver's, five of them with all the others, and one wipe. None of 29 jobs broke.
 coupled seed 720038, and the simulator was wrong: it had killed one task's worker 8 times, which by the
 manual fails the task. It now stops at 7.
 
+It never put a unit on probation or made a job borrow nodes, since its tasks are short: 0 of 60 seeds
+with a second job and odd grants. `--crowded` scales those thresholds down, and of 60 seeds, 33 reach
+probation, 15 take cores back from it, and 20 borrow.
+
 **Upgrades.** Twelve of this check's jobs were stopped under 1425837, by `kill -9` or Ctrl-C: four each on
 SQLite, on etcd and embedded. At 55b81ff, 59703f8 and e9d6a40 all resumed and passed the judge. At
 619c9c8, which has bug 20, none did.

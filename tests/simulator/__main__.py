@@ -12,7 +12,8 @@ from tests.simulator.world import simulate
 
 def attempt(options, seed):
     try:
-        world = simulate(seed, options.nodes, options.faults, options.coupled, options.bundled)
+        modes = options.coupled, options.bundled, options.crowded
+        world = simulate(seed, options.nodes, options.faults, *modes)
     except Exception as error:
         frame = traceback.extract_tb(error.__traceback__)[-1]
         return seed, f"{frame.name}:{frame.lineno} {type(error).__name__} {str(error)[:90]}", None
@@ -29,6 +30,7 @@ def main():
     parser.add_argument("--faults", nargs="+", default=(), help="only these, such as kill_node")
     parser.add_argument("--bundled", action="store_true", help="send work as to a large cluster")
     parser.add_argument("--coupled", action="store_true", help="programs that run in crews")
+    parser.add_argument("--crowded", action="store_true", help="two jobs compete, with long tasks")
     options = parser.parse_args()
     seeds = range(options.first, options.first + options.seeds)
     total, failures = Counter(), {}

@@ -1,5 +1,7 @@
 """The real records, on a store in memory, behind a network that delays and repeats requests."""
 
+from unittest import mock
+
 from tessel.records.jobs import Jobs
 from tessel.wire.heads import Fenced, OpenJob
 
@@ -43,7 +45,8 @@ class Heads:
         seen = _finish(self.jobs.find(name, "user"))
         token = self._world.random.randbytes(8)
         request = OpenJob(name=name, user="user", fresh=False, token=token, seen=seen)
-        return _finish(self.jobs.open(request))
+        with mock.patch("os.urandom", lambda _: token * 2):  # A job's id seeds its master's draws.
+            return _finish(self.jobs.open(request))
 
     def read(self, job_id):
         entries, length = _finish(self.jobs.read(job_id, 0))

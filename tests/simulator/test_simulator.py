@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from tessel.master import commits
+from tessel.master.claims import Claims
 from tessel.master.copies import Copies, Pack
 from tessel.master.crews import Crews
 from tessel.master.dispatch import Dispatcher
@@ -13,6 +14,7 @@ from tessel.master.extents import Extents
 from tessel.master.graph import Graph
 from tessel.master.hosts import Host
 from tessel.master.resume import Resume
+from tessel.node.cores import Cores
 from tessel.node.writer import PackWriter
 from tessel.records.jobs import Jobs
 from tessel.wire.heads import Member
@@ -179,3 +181,15 @@ def test_the_promises_hold_for_bundles(first):
         outcomes = [simulate(seed, bundled=True).outcome for seed in range(first, first + 10)]
     pieces = [call.args[2].pieces for call in split.call_args_list]
     assert "finished" in outcomes and min(pieces) == 1 and max(pieces) > 1
+
+
+@pytest.mark.parametrize("first", range(0, 30, 10))
+def test_the_promises_hold_while_long_tasks_compete(first):
+    with (
+        mock.patch.object(Cores, "_vacate", autospec=True, side_effect=Cores._vacate) as vacate,
+        mock.patch.object(Claims, "_set", autospec=True, side_effect=Claims._set) as claim,
+    ):
+        outcomes = [simulate(seed, crowded=True).outcome for seed in range(first, first + 10)]
+    assert "finished" in outcomes
+    assert not all(call.args[2].started for call in vacate.call_args_list), "no probation"
+    assert any(call.kwargs == {"is_open": False} for call in claim.call_args_list), "no borrowing"

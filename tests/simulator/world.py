@@ -5,13 +5,14 @@ import itertools
 import random
 import tempfile
 from collections import Counter
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
 import msgspec
 
-from tessel.master import copies, crews, lanes, ledger, placement, ready, units, writers
-from tessel.node import bundles, job, node
+from tessel.master import claims, copies, crews, lanes, ledger, placement, ready, units, writers
+from tessel.node import bundles, cores, job, node
 from tessel.store import disk, layout, parts, shelf, transfer
 from tessel.wire.heads import Fenced
 from tessel.worker import lane
@@ -22,6 +23,7 @@ from tests.simulator.disks import Drive
 from tests.simulator.faults import Faults
 from tests.simulator.heads import Heads
 from tests.simulator.masters import CaretakerProcess, Run
+from tests.simulator.neighbour import Neighbour
 from tests.simulator.nodes import NodeProcess
 
 _FAULT_SECONDS = 30.0
@@ -86,6 +88,21 @@ class World:
         node = self.nodes[name]
         node.member = msgspec.structs.replace(node.member, draining=True)
 
+    def crowd(self):
+        """Start a second job. Each is granted some of the nodes, and now and then others."""
+        self.neighbour, grants = Neighbour(self), {}
+
+        def grant():
+            for side in self, self.neighbour:
+                if side.user not in grants or self.random.random() < 0.05:
+                    count = self.random.randint(1, len(self.nodes))
+                    names = self.random.sample(list(self.nodes), count)
+                    grants[side.user] = dict.fromkeys(names, self.random.randint(1, self.cores))
+                side.run.do(partial(side.run.take_grant, grants[side.user]))
+            self.clock.after(0.3, grant)
+
+        self.clock.after(0.05, grant)
+
     def play(self):
         """Raise AssertionError if an invariant breaks, or if the job doesn't finish."""
         self.start_run()
@@ -127,7 +144,7 @@ class World:
 
 
 @contextlib.contextmanager
-def scaled_down(eager_crews=False, bundled=False):
+def scaled_down(eager_crews=False, bundled=False, crowded=False):
     """Shrink the sizes and ages at which behaviour changes, so that short runs cross them all."""
     with contextlib.ExitStack() as stack:
         settings = [
@@ -152,16 +169,22 @@ def scaled_down(eager_crews=False, bundled=False):
         if bundled:  # As on a cluster of thousands of cores.
             settings += [(units, "MASTER_SECONDS_A_UNIT", 1.0), (units, "_PIECE_SECONDS", 0.02)]
             settings += [(placement.Placement, "widest_bundle", 5)]
+        if crowded:  # Most units count as long, so they start on probation, and starve others.
+            settings += [(cores, "_LONG_SECONDS", 0.02), (cores, "_STALL_SECONDS", 0.01)]
+            settings += [(cores, "_LENGTH_OVER_PROBATION", 1), (claims, "_NARROW", 1)]
+            settings += [(claims, "_LINGER_SECONDS", 0.5), (claims, "_FIRST_BORROWED", 1)]
         for module, name, value in settings:
             stack.enter_context(mock.patch.object(module, name, value))
         yield
 
 
-def simulate(seed, nodes=None, faults=(), coupled=False, bundled=False):
+def simulate(seed, nodes=None, faults=(), coupled=False, bundled=False, crowded=False):
     with (
-        scaled_down(coupled, bundled),
+        scaled_down(coupled, bundled, crowded),
         tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder,
     ):
         world = World(seed, folder, nodes, faults, coupled)
+        if crowded:
+            world.crowd()
         world.outcome = world.play()
         return world
