@@ -46,6 +46,7 @@ LISTING = words("listdir scandir iterdir glob iglob rglob walk")
 _READ_MODES = words("r rb rt")
 _KEEPING_MODES = _READ_MODES | words("a ab at a+ ab+ a+b r+ rb+ r+b")
 _TIMES = words("getmtime st_mtime st_mtime_ns")
+_COPYING = words("copy2 copytree copystat")
 _ARCHIVING = words("make_archive tarfile zipfile TarFile ZipFile")
 
 
@@ -203,9 +204,15 @@ def only_looks(call: ast.Call, names: Names) -> bool:
 
 
 def wants_times(code: CodeType, parameter: str) -> bool:
-    """Say whether code that is given a path asks for any file's time, or makes an archive."""
-    used = (node for node, _ in _nodes(code, parameter) if isinstance(node, ast.expr))
-    return not (_TIMES | _ARCHIVING).isdisjoint(map(verb, used))
+    """Say whether code that is given a path asks for any file's time, or makes an archive.
+
+    Copying a time counts only if some code asks for one, since inputs that the script makes anew
+    on each run would otherwise keep a job from resuming.
+    """
+    used = {verb(node) for node, _ in _nodes(code, parameter) if isinstance(node, ast.expr)}
+    texts = map(sources.text_of, {code.co_filename, *sources.texts})
+    is_copied = bool(used & _COPYING) and any(word in text for text in texts for word in _TIMES)
+    return is_copied or bool(used & (_TIMES | _ARCHIVING))
 
 
 def _nodes(code: CodeType, parameter: str) -> Iterator[tuple[ast.AST, Names]]:

@@ -3,6 +3,7 @@
 The bytes are the contents of every file and link, then an index of (relative path, mode, size) with
 parents before children, then a footer. Times and owners are left out, so equal trees give equal
 bytes on every machine. The index comes last so that a lone file's bytes start with the file itself.
+A task's output may have `Stamps` before its index.
 """
 
 import itertools
@@ -14,7 +15,7 @@ from collections.abc import Callable, Container, Iterator, Sequence
 from functools import cached_property
 from os import lstat, stat_result  # By name: the script's process wraps `os.lstat`.
 from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
-from typing import Any
+from typing import Any, NamedTuple
 
 #: How a task uses a path. A mode is a sum of these.
 READ, WRITE, DIRECTORY = 1, 2, 4
@@ -22,6 +23,8 @@ READ, WRITE, DIRECTORY = 1, 2, 4
 REPLACES, NO_FOLDER = 8, 16
 #: Added for a task that asks when its files were changed.
 DATED = 64
+#: Added for a write to a file that has other names, or to a folder that holds one.
+LINKED = 128
 #: Above this many bits, a mode has the permissions of the file that it overwrites, if unusual.
 PERMISSIONS_SHIFT = 8
 #: The type of a path argument.
@@ -37,6 +40,19 @@ _MAP_FROM_BYTES = 2**20
 Buffer = bytes | memoryview
 #: For each item: relative path, mode, size, modification time, change time, inode.
 Signature = list[tuple[str, int, int, int, int, int]]
+
+
+class Stamp(NamedTuple):
+    """What tasks have done to one file of a tree."""
+
+    rank: int  #: In the order in which they wrote its files. 0 if it is the script's.
+    time_ns: int | None = None  #: A modification time that one of them set.
+    is_fresh: bool = True  #: Whether the last of them wrote it.
+    is_replaced: bool = False  #: Whether that one put another file in its place, if `LINKED`.
+
+
+FRESH = Stamp(1)
+Stamps = dict[str, Stamp]  #: By name, for the files that are not just `FRESH`.
 
 
 def walk(path: str, skip: Container[str] = ()) -> list[tuple[str, stat_result]]:
@@ -100,6 +116,7 @@ class Packed(Sequence[Buffer]):
     """
 
     def __init__(self, path: str, skip: Container[str] = (), *, appended: bool = False) -> None:
+        self.stamps: Stamps = {}
         self.appended = appended  #: A task wrote this as if it were adding to an older file.
         self.items: list[tuple[str, int, int]] = []
         self._pieces: list[bytes | str] = []
@@ -111,6 +128,12 @@ class Packed(Sequence[Buffer]):
             self._pieces.append(piece)
         index = marshal.dumps(self.items, 2)  # Later versions depend on reference counts.
         self._pieces.append(index + _FOOTER.pack(len(index), appended, _FORMAT))
+
+    def stamp(self, stamps: Stamps) -> "Packed":
+        if stamps:
+            plain = {name: tuple(stamp) for name, stamp in stamps.items()}
+            self.stamps, self._pieces[-1] = stamps, marshal.dumps(plain, 2) + self[-1]
+        return self
 
     def complete_in_place(self) -> bool:
         """Turn a lone large file into its packed bytes, with no copy. Return whether it was one."""
@@ -212,6 +235,23 @@ class Tree:
             if len(self._index.items) > 1:
                 Tree._latest = self._index
         self.items = self._index.items
+
+    @cached_property
+    def stamps(self) -> Stamps:
+        if isinstance(self._data, Packed):
+            return self._data.stamps
+        encoded = self._data[self._index.starts[-1] : self._index_start()]
+        return (
+            {name: Stamp(*row) for name, row in marshal.loads(encoded).items()} if encoded else {}
+        )
+
+    def unstamped(self) -> list[Buffer]:
+        """Return the bytes that packing the extracted tree would give."""
+        data: Any = self._data
+        return [data[: self._index.starts[-1]], data[self._index_start() :]]
+
+    def _index_start(self) -> int:
+        return len(self._data) - _FOOTER.size - len(self._index.encoded)
 
     def extract(
         self,

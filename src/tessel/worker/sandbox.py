@@ -24,6 +24,8 @@ from tessel.values import origin, spellings, tree
 from tessel.values.tree import (
     DATED,
     DIRECTORY,
+    FRESH,
+    LINKED,
     NO_FOLDER,
     PERMISSIONS_SHIFT,
     READ,
@@ -33,6 +35,7 @@ from tessel.values.tree import (
     Tree,
 )
 from tessel.wire.work import Call
+from tessel.worker import stamps
 from tessel.worker.file_outputs import Appends, OpenFiles
 from tessel.worker.links import Links, is_inside
 from tessel.worker.mirror import Mirror
@@ -48,6 +51,7 @@ _NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM
 _FULL_BYTES, _MAX_CAUSES = 64 * 1024, 8
 # Inputs look this old, so that any write changes their time, however coarse the clock.
 _AGE_NS = 4 * 10**9
+_STEP_NS = 10**7  # Between the made-up times of inputs that tasks wrote.
 
 
 @lru_cache(maxsize=64)
@@ -69,13 +73,26 @@ class FileFault(Exception):
 class _Use:
     """One path of a call."""
 
-    __slots__ = ("blank", "cached", "mode", "real", "signature", "sources", "spelling", "times")
+    __slots__ = (
+        "before",
+        "blank",
+        "cached",
+        "mode",
+        "real",
+        "signature",
+        "sources",
+        "spelling",
+        "stamps",
+        "times",
+    )
 
     def __init__(self, mode: int, spelling: str, real: str) -> None:
         self.mode, self.spelling, self.real = mode, spelling, real
         #: Version, the part of it to take, and the place under the path to put it.
         self.sources: list[tuple[int, str, str]] = []
         self.times: tuple[tuple[str, int], ...] = ()  #: By place under the path.
+        self.stamps: tree.Stamps = {}  #: Of its sources, if it is dated or written.
+        self.before: stamps.Before | None = None  #: Only if the task may change it.
         self.signature: tree.Signature | None = None  #: Only if the task must not change it.
         self.blank: int | None = None  #: A descriptor of the empty folder that it was given.
         self.cached: tuple[object, int] | None = None  #: Key and size, if worth keeping.
@@ -92,6 +109,7 @@ class Sandbox:
         self._held = self._shelf.held
         self._open_files, self._appends = OpenFiles(), Appends()
         self._notes: list[tuple[str, Any]] = []
+        self._uses: list[_Use] = []
         self._tidy = True
         spellings.restore, spellings.reveal = self.restore, self._links.reveal
         spellings.mend_joins = self._mirror.mend_joins
@@ -109,6 +127,9 @@ class Sandbox:
         """End a unit that will run again, and give back its room."""
         self._appends.stop()
         self._notes.clear()
+        for use in self._uses:
+            if use.before:
+                use.before.unpin()
         self._mirror.clear()
         self._tidy = True
 
@@ -128,11 +149,10 @@ class Sandbox:
 
     def end(self, count: int) -> None:
         """End a unit after `count` calls. What is still held, the other calls would have read."""
-        while self._held:
-            version, path = self._held.popitem()
+        for version in reversed(list(self._held)):
             if version in self._unstored:
-                self._outputs.add(version, Packed(path))
-            tree.remove(path)
+                self._outputs.add(version, self._shelf.pack(version))
+            tree.remove(self._held.pop(version))
 
     def enter(self, description: bytes, call: Call) -> list[object]:
         """Put a call's files in place, and return the values of its path parameters."""
@@ -144,7 +164,7 @@ class Sandbox:
             os.umask(umask)  # This one is watched, and has the process's whole state set again.
         self._usual_mode = S_IFREG | 0o666 & ~umask
         self._call, self._directory = call, _absolute(origin.directory, directory)
-        self._uses: list[_Use] = []
+        self._uses, self._began_ns = [], time.time_ns()
         self._links.targets.clear()
         self._passed: set[str] = set()  # Folders that a spelling goes through.
         versions = iter(call[4])
@@ -276,14 +296,30 @@ class Sandbox:
                 self._date(use, path)
             if not use.mode & WRITE and not (self._nested and self._is_output(path)):
                 use.signature = tree.signature(path, written)
+            elif use.mode & WRITE and use.sources:
+                use.before = stamps.Before(path, use.stamps, is_scripts=use.sources[0][0] < 0)
+                if use.mode & LINKED:
+                    use.before.pin(self._shelf.places)
+
+    def _made_up_times(self) -> set[int]:
+        """Return the times on the call's inputs that are not their real ones."""
+        times: set[int | None] = set()
+        for use in self._uses:
+            found = use.before.times.values() if use.before else (s[3] for s in use.signature or ())
+            real = {*dict(use.times).values(), *(each.time_ns for each in use.stamps.values())}
+            times.update(set(found) - real)
+        return {when for when in times if when is not None}
 
     def _date(self, use: _Use, path: str) -> None:
         """Give files the script's times. Those that tasks wrote are new, and keep their order."""
         versions = sorted(each.sources[0][0] for each in self._uses if each.sources)
-        new = time.time_ns() - 10**6 * (len(versions) - versions.index(use.sources[0][0]))
+        new = time.time_ns() - _STEP_NS * (len(versions) - versions.index(use.sources[0][0]))
+        last = max((stamp.rank for stamp in use.stamps.values()), default=1)
         times, use.cached = dict(use.times), None
         for place, _ in tree.walk(path):
-            when = times.get(place, new)
+            stamp = use.stamps.get(place, FRESH)
+            ranked = new - _STEP_NS * (last - stamp.rank) // (last + 1)
+            when = times.get(place, ranked if stamp.time_ns is None else stamp.time_ns)
             os.utime(path + place, ns=(when, when), follow_symlinks=False)
 
     def _fill(self, use: _Use, path: str) -> None:
@@ -313,8 +349,12 @@ class Sandbox:
             if not found or any(S_ISLNK(status.st_mode) for _, status in found):
                 return False  # Links need `_relink`.
             tree.move(self._held.pop(version), path)
+            use.stamps = self._shelf.stamps[version]
+            old = self._began_ns - _AGE_NS
+            for name, _ in found:
+                os.utime(path + name, ns=(old, old))
             return True
-        if use.mode & WRITE:
+        if use.mode & (WRITE | DATED):
             return False
         key = self._inputs.identity(version), part
         if (size := self._shelf.uncache(key, path)) is not None:
@@ -325,7 +365,7 @@ class Sandbox:
         old = time.time_ns() - _AGE_NS
         for version, part, place in use.sources:
             held = self._held.get(version)
-            source = Tree(Packed(held) if held else self._inputs.read(version))
+            source = Tree(self._shelf.pack(version) if held else self._inputs.read(version))
             folder = os.path.dirname(path + place)
             if source.hides_behind_link(part) or (not fresh and os.path.realpath(folder) != folder):
                 raise FileFault(
@@ -337,11 +377,21 @@ class Sandbox:
                 if source.items:
                     os.makedirs(folder, exist_ok=True)
             source.extract(path + place, part, time_ns=old, relink=self._links.retarget)
+            if use.mode & (WRITE | DATED):
+                self._take_stamps(use, source, part, place)
             if fresh and not held and not part and not use.mode & WRITE:
                 size = sum(size for _, _, size in source.items)
                 large = size >= _CACHE_FROM_BYTES or len(source.items) >= _CACHE_FROM_ITEMS
                 if large and not any(S_ISLNK(mode) for _, mode, _ in source.items):
                     use.cached = (self._inputs.identity(version), part), size
+
+    def _take_stamps(self, use: _Use, source: Tree, part: str, place: str) -> None:
+        """A source that is laid on top of others is newer than they are."""
+        last = max((stamp.rank for stamp in use.stamps.values()), default=1) if place else 0
+        for name, _, _ in source.items if place or source.stamps else ():
+            if f"{name}/".startswith(part + "/"):
+                stamp = source.stamps.get(name, FRESH)
+                use.stamps[place + name[len(part) :]] = stamp._replace(rank=stamp.rank + last)
 
     def _check(self, use: _Use) -> str | None:
         """Say what is wrong if the task changed a path that it may only read."""
@@ -385,7 +435,9 @@ class Sandbox:
                     os.chmod(path, permissions)
         try:
             appended = path in self._appends.found
+            taken = stamps.take(path, use.before, self._began_ns, self._made_up_times)
             packed = pack_output(path, self.marker, self._mirror.root, self.restore_bytes, appended)
+            packed.stamp(taken)
             fault = None if failed else self._check_whole(use, packed, overlaid)
         except (ValueError, PermissionError) as error:
             packed, fault = Packed(""), self._mirror.restore(str(error))
@@ -399,7 +451,7 @@ class Sandbox:
             else:
                 self._outputs.add(version, packed)
         if needed:
-            place = self._shelf.hold(version)
+            place = self._shelf.hold(version, packed.stamps)
             if self._nested:
                 Tree(packed).extract(place)
             elif packed.items:

@@ -15,17 +15,23 @@ class Shelf:
     def __init__(self, folder: str) -> None:
         self.places = (f"{folder}/shelf-{number}" for number in itertools.count())
         self.held: dict[int, str] = {}
+        self.stamps: dict[int, tree.Stamps] = {}  #: Of those.
         self.readers: Counter[int] = Counter()  #: Reads of each version that the unit has to come.
         self._cache: dict[object, tuple[str, int]] = {}
         self._cached_bytes = 0
 
     def count_readers(self, calls: list[Call]) -> None:
         self.readers = Counter(version for call in calls for version in call[4])
+        self.stamps.clear()
 
-    def hold(self, version: int) -> str:
+    def hold(self, version: int, stamps: tree.Stamps) -> str:
         """Return the place to put an output."""
         place = self.held[version] = next(self.places)
+        self.stamps[version] = stamps
         return place
+
+    def pack(self, version: int) -> tree.Packed:
+        return tree.Packed(self.held[version]).stamp(self.stamps[version])
 
     def finish_reading(self, version: int) -> None:
         self.readers[version] -= 1

@@ -11,6 +11,7 @@ import os
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
+from glob import has_magic
 from os import lstat
 from pathlib import Path, PosixPath, PurePath
 from stat import S_ISDIR, S_ISLNK, S_ISREG
@@ -20,8 +21,9 @@ from tessel.script.containers import is_users_class
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.merge import is_folder
+from tessel.script.files.merge import has_links, is_folder
 from tessel.script.files.names import Name, Names
+from tessel.script.files.patterns import matches
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
@@ -33,6 +35,7 @@ from tessel.values.tree import (
     BYTES,
     DATED,
     DIRECTORY,
+    LINKED,
     NO_FOLDER,
     PATH,
     PERMISSIONS_SHIFT,
@@ -105,6 +108,7 @@ class Describer:
         self._inputs: list[int] = []
         self._directory = ""
         self._linked: list[str] = []
+        self._matched: list[tuple[str, int]] = []  # What the call's patterns need, with modes.
         self._writes: list[tuple[Name, int]] = []
         #: In the order to enter them: how far before the call's end its version is, name and mode.
         self.writes: list[Write] = []
@@ -114,10 +118,13 @@ class Describer:
 
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
-        arguments, self.is_repeatable = [], True
+        arguments, self._matched, self.is_repeatable = [], [], True
         for key, mode in paths:
             value = args[key] if type(key) is int else kwargs[key]
             arguments.append(self._argument(mode, value))
+        if self._matched:
+            found = dict(self._matched)
+            arguments += [self._path(mode, STR, each, None) for each, mode in found.items()]
         if self._linked:
             arguments += self._linked_files()
             self.is_repeatable = False
@@ -142,15 +149,16 @@ class Describer:
             entry.guarded = False
             self._publisher.overwriting[path] = ticket, _calling_line()
             with unwatched:
-                entry.guarded = self._disk.guard(path)
+                entry.guarded = self._disk.guard(path, is_linked=bool(mode & LINKED))
 
     def items_of(self, iterator: Iterator[object]) -> list[object]:
         """Return the same items for as long as one call is described, which may be many times."""
         if id(iterator) not in self.drawn:
             # A generator may call tasks, and those are described in the meantime.
             state = self._inputs, self._writes, self._linked, self._directory, self.drawn
-            self.drawn = {}
+            matched, self.drawn = self._matched, {}
             items = list(iterator)
+            self._matched = matched
             self._inputs, self._writes, self._linked, self._directory, self.drawn = state
             self.drawn[id(iterator)] = iterator, items
         return self.drawn[id(iterator)][1]
@@ -261,6 +269,9 @@ class Describer:
         top = path if path in entries else None
         if top is None and not entries.keys().isdisjoint(name.parents):
             top = table.above(path)[0]
+        if not mode & WRITE and top != path and has_magic(spelling) and not exists(path):
+            with unwatched:
+                self._matched += matches(spelling, self.name, table, self._disk)
         if top is None:
             if (found := self._mode_on_disk(mode, name)) is None:
                 return ["device", form, spelling]
@@ -320,6 +331,8 @@ class Describer:
                 # Line by line, the task would find the old files, and might leave some.
                 with unwatched:
                     mode |= READ | (_MERGING if os.listdir(path) else 0)
+            with unwatched:  # Only a task that finds such a file can show if it replaces it.
+                mode |= READ | LINKED if has_links(path) else 0
         return mode
 
     def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:

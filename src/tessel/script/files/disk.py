@@ -8,12 +8,13 @@ cannot overwrite its successor's files.
 import os
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cached_property, partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISREG
 from typing import NamedTuple
 
+from tessel.script.files.dates import set_times, times_in
 from tessel.script.files.homes import home_of, locked, remove_if_unused
 from tessel.script.files.journal import Journal
 from tessel.script.files.leases import Leases
@@ -46,7 +47,7 @@ _REPLACED, _READ_BY_SCRIPT, _READ_BY_TASK = range(3)
 class Layer(NamedTuple):
     place: str  #: Under the path.
     content: tree.Tree
-    time_ns: int | None = None
+    span: range | None = None  #: The times for its files.
 
 
 class Disk:
@@ -138,7 +139,7 @@ class Disk:
                 self._keep([path], leaving=leaving)
         self._first_use[hash(path)] = _REPLACED
 
-    def guard(self, path: str) -> bool:
+    def guard(self, path: str, *, is_linked: bool) -> bool:
         """See that nothing can read the old content of `path`. Return False if that cannot be."""
         status = lstat(path)
         if hash(path) in self._opened and path in open_paths(to_write=True):
@@ -146,7 +147,7 @@ class Disk:
             self.on_open_file(path)
             return False
         if S_ISDIR(status.st_mode):
-            movable = not any(
+            movable = not is_linked and not any(
                 f"{busy}/".startswith(path + "/") for busy in {self._home, *open_paths()}
             )
         else:
@@ -210,8 +211,8 @@ class Disk:
         self._make_folders(folder)
         staged = journal.temporary(folder if access(folder or "/", os.W_OK) else self._home)
         try:
-            _build(staged, layers)
-            self._replace(path, staged, old, guarded)
+            _build(staged, layers, old)
+            self._replace(path, staged, old, guarded, layers)
         finally:
             tree.remove(staged)
         self._remember_to_sync(path, layers)
@@ -287,7 +288,9 @@ class Disk:
             self.journal.sync()
             self._receipts.add(originals)
 
-    def _replace(self, path: str, staged: str, old: str, guarded: bool) -> None:
+    def _replace(
+        self, path: str, staged: str, old: str, guarded: bool, layers: list[Layer]
+    ) -> None:
         journal = self.journal
         telling = is_folder(staged) or self.unusual_permissions(staged)
         if telling and path not in journal.originals and not exists(old):
@@ -312,16 +315,32 @@ class Disk:
             if exists(staged):
                 os.rename(staged, path)
         else:
-            before = self._unguarded.get(path)
-            spared = outside_changes(staged, path, before) if before else set()
-            merge(staged, path, spared, open_paths(to_write=True))
-            self._unguarded.pop(path, None)
+            self._merge(path, staged, layers)
         if old != path:
             journal.record("settled", path)
             if journal.originals.get(path) != old:
                 tree.remove(old)
         if self._has_state(path) and not guarded:
             journal.note_state(path)
+
+    def _merge(self, path: str, staged: str, layers: list[Layer]) -> None:
+        before = self._unguarded.get(path)
+        spared = outside_changes(staged, path, before) if before else set()
+        stamps = {path + name: stamp for name, stamp in layers[0].content.stamps.items()}
+        stamps = stamps if len(layers) == 1 else {}
+        # A file that no task wrote may be another name of one that they did.
+        for file, stamp in stamps.items():
+            if not stamp.rank and exists(file) and lstat(file).st_nlink > 1:
+                os.chmod(file, S_IMODE(lstat(staged + file[len(path) :]).st_mode))
+                spared.add(file)
+        times = {name: s.st_mtime_ns for name, s in tree.walk(staged) if S_ISREG(s.st_mode)}
+        replaced = {file for file, stamp in stamps.items() if stamp.is_replaced}
+        merge(staged, path, spared, open_paths(to_write=True), replaced)
+        for name, when in times.items():
+            with suppress(PermissionError):  # Only a file's owner can set its time.
+                if path + name not in spared and lstat(path + name).st_mtime_ns != when:
+                    set_times(path, {name: when})
+        self._unguarded.pop(path, None)
 
     def _make_folders(self, folder: str) -> None:
         """Create the folders that a task made for its output."""
@@ -342,13 +361,15 @@ class Disk:
                 self._unsynced.update(path + place + name for name, _, _ in layer.items)
 
 
-def _build(path: str, layers: list[Layer]) -> None:
-    for place, layer, time_ns in layers:
+def _build(path: str, layers: list[Layer], old: str) -> None:
+    for place, layer, span in layers:
         if place:
             tree.remove(path + place)
             if layer.items:
                 os.makedirs(os.path.dirname(path + place), exist_ok=True)
-        layer.extract(path + place, time_ns=time_ns)
+        layer.extract(path + place, time_ns=span[-1] if span else None)
+        if span and layer.stamps:
+            set_times(path + place, times_in(layer, span, path + place, old + place))
 
 
 def _create(staged: str, path: str) -> None:

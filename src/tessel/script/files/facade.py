@@ -53,6 +53,7 @@ class Files:
         self._lock = threading.RLock()
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
+        self._linked: list[str] = []  # Paths of the last call that have hard links.
         self._publish_at = _MAX_PENDING
         self._stopped_at = 0
         self._fault: str | None = None
@@ -98,10 +99,14 @@ class Files:
                 if (entry := table.entries.get(path)) is None:
                     self.active = True
                     describer.enter(name, end - back, ticket, mode)
+                    if mode & tree.LINKED:
+                        self._linked.append(path)
                 else:
                     drop(entry.version)
                     self._history.add(ticket, path, entry.version)
                     entry.version, entry.ticket, entry.mode = end - back, ticket, mode
+            if self._linked:
+                self._publish_linked(ticket)
             if len(table.entries) > self._publish_at:
                 self._publish_oldest()
             while self._unneeded:
@@ -209,6 +214,14 @@ class Files:
         guard.expect_attribute(self._disk, "umask", self._disk.umask)
         guard.expect_empty(self._publisher.caught)
         guard.expect_empty(self._scratch.ended)
+
+    def _publish_linked(self, ticket: int) -> None:
+        """A file's other names may be used at any time, so the call waits for its write."""
+        paths, self._linked = self._linked, []
+        self._link.wait(ticket)
+        if self._history.safe_until() > ticket:
+            with unwatched:
+                self._publisher.publish([path for path in paths if path in self._table.entries])
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

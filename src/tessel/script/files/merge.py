@@ -16,6 +16,11 @@ def is_folder(path: str) -> bool:
     return exists(path) and S_ISDIR(lstat(path).st_mode)
 
 
+def has_links(path: str) -> bool:
+    """Whether any file at or under `path` has another name."""
+    return any(S_ISREG(status.st_mode) and status.st_nlink > 1 for _, status in tree.walk(path))
+
+
 def open_paths(*, to_write: bool = False) -> set[str]:
     """Return the paths that this process has open or is working in."""
     paths = set()
@@ -51,19 +56,22 @@ def outside_changes(source: str, target: str, before: tree.Signature) -> set[str
     return {target + name for name in changed}
 
 
-def merge(source: str, target: str, spared: set[str], written: set[str]) -> None:
+def merge(source: str, target: str, spared: set[str], written: set[str], new: set[str]) -> None:
     """Make `target` like `source`, one file at a time, but for the paths under it in `spared`.
 
-    The files in `written` are open, and must stay the same files.
+    The files in `written` are open, and must stay the same files. Those in `new` must not.
     """
     if is_folder(source) and is_folder(target):
         for name in {*os.listdir(source), *os.listdir(target)}:
             if f"{target}/{name}" not in spared:
-                merge(f"{source}/{name}", f"{target}/{name}", spared, written)
+                merge(f"{source}/{name}", f"{target}/{name}", spared, written, new)
         shutil.copymode(source, target)
     elif all(exists(path) and S_ISREG(lstat(path).st_mode) for path in (source, target)):
         filecmp.clear_cache()  # It goes by sizes and times, and `source` is a name that recurs.
-        if filecmp.cmp(source, target, shallow=False):
+        if target in new:
+            os.unlink(target)  # A move from another file system would write through it.
+            shutil.move(source, target)
+        elif filecmp.cmp(source, target, shallow=False):
             shutil.copymode(source, target)
         elif (
             target in written

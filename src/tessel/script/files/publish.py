@@ -2,13 +2,13 @@
 
 from collections.abc import Callable, Iterable
 
-from tessel.script.files.dates import Dates
+from tessel.script.files.dates import Dates, last_rank
 from tessel.script.files.disk import Disk, Layer
 from tessel.script.files.names import Names, parents
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.table import Table
 from tessel.script.link import Link, Value
-from tessel.store.parts import checksum
+from tessel.store.parts import checksum_all
 from tessel.values.tree import READ, REPLACES, Tree
 from tessel.wire.script import Report
 
@@ -77,7 +77,9 @@ class Publisher:
             self._fail(min(failures, key=lambda report: report.ticket))
         undone = [group for group in groups if values[group[0]] is None]
         if len(undone) < len(groups):
-            self._dates.reach(max(entries[path].ticket for path in paths))
+            trees = (Tree(each) for each in values.values() if isinstance(each, bytes | memoryview))
+            ranks = max(map(last_rank, trees))
+            self._dates.reach(max(entries[path].ticket for path in paths), ranks)
             with self._disk.publishing([top for top, *_ in groups if values[top] is not None]):
                 for group in groups:
                     if values[group[0]] is not None:
@@ -124,7 +126,7 @@ class Publisher:
                 and isinstance(value, bytes | memoryview)
                 and entry.ticket not in self.caught
             ):
-                self._snapshots.remember(path, version, checksum(value))
+                self._snapshots.remember(path, version, checksum_all(Tree(value).unstamped()))
             else:
                 self._snapshots.discard(version)
         self._names.forget()  # There may be new links.
