@@ -93,3 +93,17 @@ def test_modes_behind_type_statements(cluster, tmp_path):
     write_files(tmp_path, {SCRIPT: source})
     outcome = cluster.runner.run(tmp_path)
     assert (outcome.status, outcome.stdout) == (0, "[1]\n"), str(outcome)
+
+
+def test_task_sees_the_index_of_an_array_job(cluster, tmp_path):
+    source = """
+        import os, tessel
+        @tessel.task
+        def look():
+            return os.environ.get("SLURM_ARRAY_TASK_ID"), os.environ.get("SLURM_NODEID") == "script"
+        print(*tessel.sync(look()))
+    """
+    write_files(tmp_path, {SCRIPT: source})
+    env = {"SLURM_ARRAY_TASK_ID": "17", "SLURM_NODEID": "script"}
+    outcome = cluster.runner.run(tmp_path, env=env)
+    assert (outcome.status, outcome.stdout) == (0, "17 False\n"), str(outcome)

@@ -199,7 +199,7 @@ class Caller:
 
     def _find_site(self, task: Task, caller: FrameType) -> Site:
         site = self._sites.find(caller, task.name)
-        site.function = task.function
+        site.calls(task.function)
         if loader.is_ungated(caller):
             if loader.has_script:
                 site.is_direct = site.may_wait = True

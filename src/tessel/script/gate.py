@@ -177,6 +177,12 @@ def filling(owner: Any, name: str) -> Any:
     return owner
 
 
+@_unless_class(lambda cls: cls not in (dict, list, set))
+def filling_imported(table: Any) -> Any:
+    patches.note_table(table)
+    return table
+
+
 def first(result: Any, _: Any) -> Any:
     return result
 
@@ -362,6 +368,18 @@ def compiling(function: Any) -> Any:
         return text.compile_and_note(flags, *deep(args), **deep(kwargs))
 
     return compile_and_note
+
+
+def running(function: Any) -> Any:
+    """The same for `runpy`, whose code has no gate, and may import the user's modules."""
+    if package_of(function) == "runpy":
+        for module in loader.users_modules():
+            names = vars(module)
+            deep([item for name, item in names.items() if not name.startswith("__")])
+            names.update(
+                {name: known(item) for name, item in names.items() if type(item) is Future}
+            )
+    return callee(function)
 
 
 def querying(function: Any) -> Any:

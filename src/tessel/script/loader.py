@@ -19,10 +19,10 @@ from collections.abc import Sequence
 from types import CodeType, FrameType
 from typing import Any
 
-from tessel.script import path_text, sources
-from tessel.script.path_flow import verb
+from tessel.script import path_text, setters, sources
+from tessel.script.path_flow import asks_times, verb
 from tessel.script.rewrite import NAME, Rewriter, imported_names
-from tessel.values import hooks
+from tessel.values import hooks, settings, variables, workdir
 from tessel.values.modules import is_user_module
 
 Places = dict[tuple[str, int], list[CodeType]]  #: By qualified name and first line.
@@ -125,8 +125,14 @@ def _survey(module_count: int) -> tuple[list[str], list[str]]:
     names = {name for file in files for name in sources.imports_at_load(file)}
     loaded = [(name, sys.modules.get(name)) for name in sorted(names)]
     libraries = [n for n, m in loaded if type(m) is types.ModuleType and not is_user_module(m)]
-    variables = {name for file in files for name in sources.variables_set_in_functions(file)}
-    return libraries, sorted(variables)
+    watched = {name for file in files for name in sources.variables_set_in_functions(file)}
+    if any(map(sources.moves_in_functions, files)):
+        watched.add(workdir.NAME)
+    if any(map(setters.is_any_in, files)):
+        watched.add(settings.WATCHED)
+    if any(map(asks_times, files)):
+        watched.add(variables.TIMES)
+    return libraries, sorted(watched)
 
 
 def globals_of_functions() -> list[Any]:

@@ -210,15 +210,21 @@ def wants_times(code: CodeType, parameter: str) -> bool:
     on each run would otherwise keep a job from resuming.
     """
     used = {verb(node) for node, _ in _nodes(code, parameter) if isinstance(node, ast.expr)}
-    texts = map(sources.text_of, {code.co_filename, *sources.texts})
-    is_copied = bool(used & _COPYING) and any(word in text for text in texts for word in _TIMES)
+    is_copied = bool(used & _COPYING) and any(map(asks_times, {code.co_filename, *sources.texts}))
     return is_copied or bool(used & (_TIMES | _ARCHIVING))
+
+
+def asks_times(file: str) -> bool:
+    return any(word in sources.text_of(file) for word in _TIMES)
 
 
 def _nodes(code: CodeType, parameter: str) -> Iterator[tuple[ast.AST, Names]]:
     if function := sources.definition_of(code):
-        files = tuple(dict.fromkeys([code.co_filename, *sources.texts]))
-        yield from follow(function, {parameter: Holds.PATH}, _helpers_in(files), set())
+        yield from follow(function, {parameter: Holds.PATH}, helpers_of(code), set())
+
+
+def helpers_of(code: CodeType) -> Helpers:
+    return _helpers_in(tuple(dict.fromkeys([code.co_filename, *sources.texts])))
 
 
 @functools.lru_cache(maxsize=1)

@@ -51,6 +51,7 @@ _EFFECTS = ast.Call | ast.NamedExpr | ast.Await | ast.Yield | ast.YieldFrom
 #: Functions of these names get at more than their arguments.
 _CALLEES = {"compile": "compiling", "sort": "sorting"}
 _CALLEES |= dict.fromkeys(("query", "eval", "evaluate"), "querying")
+_CALLEES |= dict.fromkeys(("run_path", "run_module"), "running")
 _DISPLAYS = ast.List | ast.ListComp | ast.Tuple
 _ORDERINGS = ast.Eq | ast.NotEq | ast.Lt | ast.LtE | ast.Gt | ast.GtE
 _CHANGING_METHODS = {"update", "setdefault", "pop", "append", "extend", "insert", "add", "remove"}
@@ -179,6 +180,16 @@ def changed_table(node: ast.AST) -> ast.Attribute | None:
     return None
 
 
+def _changed_name(node: ast.AST) -> str | None:
+    """Return `a` if this is `a[c] = d`, `a.update(c)` or their like."""
+    match node:
+        case ast.Subscript(ast.Name(name), _, ast.Store() | ast.Del()):
+            return name
+        case ast.Attribute(ast.Name(name), method) if method in _CHANGING_METHODS:
+            return name
+    return None
+
+
 class Rewriter(ast.NodeTransformer):
     def __init__(self, imported: Collection[str] = ()) -> None:
         self._imported = imported
@@ -188,6 +199,7 @@ class Rewriter(ast.NodeTransformer):
             return node
         table = changed_table(node)
         is_librarys = table is not None and root_name(table) in self._imported
+        named = _changed_name(node) in self._imported
         for field, old in ast.iter_fields(node):
             if field in _UNTOUCHED:
                 continue
@@ -197,6 +209,8 @@ class Rewriter(ast.NodeTransformer):
                 setattr(node, field, self.visit(old))
         if table is not None and is_librarys:
             table.value = through("filling", table.value, _constant(table.attr, table))
+        if named:
+            node.value = through("filling_imported", node.value)  # type: ignore[attr-defined]
         if decorators := getattr(node, "decorator_list", None):
             decorators[:] = [through("decorator", decorator) for decorator in decorators]
         return node

@@ -179,13 +179,16 @@ class Session(engine.Engine):
         """
         with self._lock:
             if self._waiter is None:
+                from tessel.script.figures import Figures
                 from tessel.script.fills import Fills
+                from tessel.script.leftovers import Leftovers
                 from tessel.script.logs import Logs
                 from tessel.script.variables import Variables
                 from tessel.script.waits import Waiter
 
-                for listener in Fills, Logs, Variables:
+                for listener in Figures, Fills, Logs, Variables:
                     listener(self._output)
+                Leftovers(self._output, self._sites)
                 self._waiter = Waiter(
                     self._link,
                     self._sites,

@@ -8,10 +8,10 @@ import ast
 import enum
 import itertools
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
 
-from tessel.script import native, sources
+from tessel.script import native, setters, sources
 from tessel.script._calling import nearest, place_of
 from tessel.script.containers import is_users_class
 from tessel.script.link import Link
@@ -48,6 +48,7 @@ class Site:
         self.is_direct = not sources.is_users(self.file)
         self.may_wait = self.is_direct or around in (_TRY, _NOTHING)
         self.function: object = None  #: What it called last.
+        self.may_set = False  #: Whether that may leave a library's setting changed.
         self._waits = 0
         self.most_references = 0  #: To any written container so far; see `tessel.script.escapes`.
         self.has_escapes = False
@@ -58,6 +59,11 @@ class Site:
         return (
             f'  File "{self.file}", line {self.line}, in {self.code.co_name}\n    {text}'.rstrip()
         )
+
+    def calls(self, function: object) -> None:
+        self.function = function
+        if not self.may_set and setters.changes_in(function):
+            self.may_set = self.may_wait = True
 
     def advise(self, text: str) -> None:
         print(f"tessel: {self.file}, line {self.line}: {text}", file=sys.stderr)
@@ -89,6 +95,7 @@ class Sites:
         self.by_number: list[Site] = []
         #: By ticket, for each replay of updates from several sites: the site of each.
         self.of_replays: dict[int, Sequence[int]] = {}
+        self.after_setter: Callable[[Site], None] = lambda site: None
         self._link = link
         # Both are by `place_of`, which holds while the code is alive.
         self._sites: dict[tuple[int, str], Site] = {}
@@ -104,6 +111,8 @@ class Sites:
         return self._sites[key]
 
     def must_wait(self, site: Site, caller: FrameType) -> bool:
+        if site.may_set:
+            self.after_setter(site)
         if site.is_direct:
             return True
         while type(around := nearest(caller, self.around)) is FrameType:

@@ -114,6 +114,13 @@ def variables_set_in_functions(file: str) -> list[str]:
     return [name for name in names if type(name) is str]
 
 
+@functools.cache
+def moves_in_functions(file: str) -> bool:
+    """Say whether a file's functions may change the working directory."""
+    functions = definitions(file).values() if "chdir" in text_of(file) else ()
+    return any("chdir(" in ast.unparse(function) for function in functions)
+
+
 def definition_of(code: CodeType) -> ast.FunctionDef | None:
     return definitions(code.co_filename).get((code.co_name, code.co_firstlineno))
 

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from types import CodeType
 
 from tessel.script import sources
+from tessel.script.path_flow import helpers_of
 
 _IDENTITY_FUNCTIONS = {"id", "is_", "is_not", "shares_memory", "may_share_memory"}
 _SEARCHING_METHODS = {"index", "remove", "count", "get", "pop", "discard", "add", "setdefault"}
@@ -17,10 +18,10 @@ _SEARCHING_METHODS = {"index", "remove", "count", "get", "pop", "discard", "add"
 
 @functools.cache
 def tests_identity(code: CodeType) -> bool:
-    """Say whether a function, or one that it names in its file, asks if two objects are one."""
+    """Say whether a function, or one of the user's that it names, asks if two objects are one."""
     first = sources.definition_of(code)
     reached = [first] if first else []
-    others = [one for one in sources.definitions(code.co_filename).values() if one is not first]
+    helpers = helpers_of(code)
     for function in reached:
         nodes = list(ast.walk(function))
         own = {node.arg for node in nodes if isinstance(node, ast.arg)}
@@ -28,8 +29,7 @@ def tests_identity(code: CodeType) -> bool:
         if any(_tests_identity(node, own) for node in nodes):
             return True
         called = {_name(node.func) for node in nodes if isinstance(node, ast.Call)}
-        reached += [one for one in others if one.name in called]
-        others = [one for one in others if one.name not in called]
+        reached += [one for name in called for one in helpers(name or "") if one not in reached]
     return False
 
 

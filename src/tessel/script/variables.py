@@ -1,7 +1,13 @@
-"""Refuses a read of an environment variable that, line by line, a task would have changed."""
+"""Refuses a use of a variable or of the directory that, line by line, a task would have changed."""
 
 from tessel.script.output import Output
+from tessel.values import workdir
 from tessel.values.errors import TaskMisuse
+
+_MOVED = (
+    "a task leaves the working directory changed, and the script or a later task depends on it."
+    " Use `with contextlib.chdir(...)` in the task, or change it in the script"
+)
 
 
 class Variables:
@@ -25,4 +31,4 @@ class Variables:
                 f"a task leaves the environment variable {name} changed, and the script or a later"
                 " task reads it. Set it in the script, or pass its value as an argument"
             )
-            self._output.object_to(TaskMisuse(problem), site)
+            self._output.object_to(TaskMisuse(_MOVED if name == workdir.NAME else problem), site)

@@ -27,6 +27,7 @@ _assigned: dict[tuple[Any, str], Any] = {}
 #: The places of those originals, by id. A wrapper of the user's may still call one.
 replaced: dict[int, tuple[Any, str]] = {}
 _on_objects: dict[tuple[tuple[str, str], str], Any] = {}
+_tables: dict[int, tuple[Any, list[tuple[Any, str]]]] = {}  # By id, with their places in libraries.
 _applied: dict[tuple[Any, str], Any] = {}
 
 
@@ -65,6 +66,20 @@ def note_contents(owner: Any, name: str) -> None:
         note(owner, name, is_done=True)
     elif _is_fortran(owner):
         _note_on_object(owner, name)
+
+
+def note_table(table: Any) -> None:
+    """The same, for a table that was imported by name."""
+    if id(table) not in _tables:
+        modules = [m for m in list(sys.modules.values()) if type(m) is types.ModuleType]
+        homes = [(m, name) for m in modules for name, item in [*vars(m).items()] if item is table]
+        is_kept = any(module.__name__.partition(".")[0] in _NEVER for module, _ in homes)
+        _tables[id(table)] = (
+            table,
+            [] if is_kept else [h for h in homes if not is_user_module(h[0])],
+        )
+    for module, name in _tables[id(table)][1]:
+        note(module, name, is_done=True)
 
 
 def _note_on_object(owner: Any, name: str) -> None:

@@ -24,14 +24,17 @@ from tessel.values import (
     generators,
     hooks,
     imports,
+    leftovers,
     logs,
     origin,
     patches,
     settings,
     variables,
+    workdir,
 )
 from tessel.values._guard import Guard, directory
 from tessel.values.errors import CannotTravel
+from tessel.values.leftovers import DECIMAL_FIELDS
 from tessel.values.modules import is_user_class
 
 
@@ -42,7 +45,7 @@ class Meaning(NamedTuple):
     variables: dict[str, str | None]  #: Changes since the script started.
     float_errors: Any  #: With `call` and `bufsize`, if they matter and are unusual.
     print_options: Any
-    precision: tuple[Any, ...]  #: The `_DECIMAL_FIELDS`, or the first two if the rest are usual.
+    precision: tuple[Any, ...]  #: The `DECIMAL_FIELDS`, or the first two if the rest are usual.
     seeded: tuple[str, ...]
     fatal_warnings: bool
     library_patches: list[patches.Patch]
@@ -70,7 +73,6 @@ class State(NamedTuple):
 #: Returns an object that is replaced whenever NumPy's handling of float errors is.
 float_error_state = _extobj_contextvar.get
 _USUAL_BUFFER_SIZE = 8192
-_DECIMAL_FIELDS = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
 _USUAL_DECIMAL_REST = -999999, 999999, 1, 0
 _changes = 0
 _state = State(b"", 0, [])
@@ -87,7 +89,7 @@ def make_guard() -> Guard:
     guard.expect_equal(directory, directory())
     guard.expect_attribute(generators, "seeded", generators.seeded)
     guard.expect_attribute(warnings, "filters", list(warnings.filters))
-    for name in _DECIMAL_FIELDS:
+    for name in DECIMAL_FIELDS:
         guard.expect_attribute(context, name, getattr(context, name))
     settings.keep(guard)
     return guard
@@ -114,10 +116,12 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     variables.watch(manner.watched_variables)
     patches.apply(meaning.library_patches)
     origin.directory = manner.start
+    folder = os.path.normpath(os.path.join(manner.start, meaning.directory))
     try:
-        os.chdir(os.path.normpath(os.path.join(manner.start, meaning.directory)))
+        os.chdir(folder)
     except OSError:
         os.chdir(fallback)
+    workdir.stands_for(folder)
     wanted = (
         origin.environment | dict.fromkeys(origin.THREAD_VARIABLES, str(cores)) | meaning.variables
     )
@@ -131,7 +135,7 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     np.seterrcall(meaning.float_errors.pop("call", None))
     np.seterr(**meaning.float_errors)
     format_options.set(meaning.print_options)
-    for name, value in zip(_DECIMAL_FIELDS, meaning.precision + _USUAL_DECIMAL_REST, strict=False):
+    for name, value in zip(DECIMAL_FIELDS, meaning.precision + _USUAL_DECIMAL_REST, strict=False):
         setattr(decimal.getcontext(), name, value)
     sys.argv[:] = manner.arguments
     libraries_own = [entry for entry in warnings.filters if not _is_everywhere(entry[2])]
@@ -140,6 +144,7 @@ def apply(data: bytes, cores: int, fallback: str) -> Meaning:
     logs.restore(*manner.loggers)
     sys.setrecursionlimit(manner.recursion_limit)
     os.umask(manner.umask)
+    leftovers.begin(settings.WATCHED in manner.watched_variables)
     return meaning  # type: ignore[no-any-return]
 
 
@@ -159,7 +164,7 @@ def limit_numba_threads(cores: int) -> None:
 
 
 def _capture() -> State:
-    precision = operator.attrgetter(*_DECIMAL_FIELDS)(decimal.getcontext())
+    precision = operator.attrgetter(*DECIMAL_FIELDS)(decimal.getcontext())
     # Filters for a library's warnings come back when a worker imports that library.
     filters = [f for f in warnings.filters if _is_everywhere(f[2])]
     meaning = Meaning(

@@ -25,6 +25,8 @@ SETTERS = frozenset(
     add_multi_constructor addLevelName captureWarnings setLogRecordFactory
     handlers propagate disabled patch""".split()  # noqa: SIM905
 )
+#: Among the watched variables, if one of the user's functions changes a setting.
+WATCHED = "=settings"
 ABSENT: Any = object()
 #: Each process chooses these for itself.
 _DISPLAY_OPTIONS = ("backend", "backend_fallback", "interactive")
@@ -41,14 +43,26 @@ class Table(NamedTuple):
     live: str = ""  #: The name of the dict behind a table of options.
 
 
-def find() -> list[tuple[str, Any, Any]]:
+def find(*, options_only: bool = False) -> list[tuple[str, Any, Any]]:
     """Return the table, key and value of each setting that has been changed."""
     return [
         (name, key, value)
         for name, table, module in _loaded()
+        if table.live or not options_only
         for key, value in table.read(module).items()
         if table.is_changed(module, key, value)
     ]
+
+
+def options() -> dict[tuple[str, Any], Any]:
+    """Return every option of the loaded libraries, by table and key."""
+    return {
+        (name, key): value
+        for name, table, module in _loaded()
+        if table.live
+        for key, value in table.read(module).items()
+        if key not in _DISPLAY_OPTIONS
+    }
 
 
 def swap(name: str, key: Any, value: Any) -> Any:
@@ -113,7 +127,7 @@ def _plain(module: str, path: str, is_changed: Any, *, live: bool = False) -> Ta
     )
 
 
-def _differs(value: Any, default: Any) -> bool:
+def differs(value: Any, default: Any) -> bool:
     return value is not default and repr(value) != repr(default)
 
 
@@ -153,21 +167,21 @@ _TABLES = {
             key: functools.reduce(operator.getitem, key.split("."), config._global_config)
             for key in config._registered_options
         },
-        lambda config, key, value: _differs(value, config._registered_options[key].defval),
+        lambda config, key, value: differs(value, config._registered_options[key].defval),
         lambda config, key, value: sys.modules["pandas"].set_option(key, value),
         "_global_config",
     ),
     "xarray": _plain(
         "xarray.core.options",
         "OPTIONS",
-        lambda options, key, value: _differs(value, _fresh(options, "OPTIONS").get(key)),
+        lambda options, key, value: differs(value, _fresh(options, "OPTIONS").get(key)),
         live=True,
     ),
     "matplotlib": _plain(
         "matplotlib",
         "rcParams",
         lambda library, key, value: (
-            key not in _DISPLAY_OPTIONS and _differs(value, dict.get(library.rcParamsDefault, key))
+            key not in _DISPLAY_OPTIONS and differs(value, dict.get(library.rcParamsDefault, key))
         ),
         live=True,
     ),
@@ -179,7 +193,7 @@ _TABLES = {
     "zarr": Table(
         "zarr.core.config",
         lambda zarr: _flatten(zarr.config.config),
-        lambda zarr, key, value: _differs(value, _flatten(zarr.config.defaults[0]).get(key, value)),
+        lambda zarr, key, value: differs(value, _flatten(zarr.config.defaults[0]).get(key, value)),
         lambda zarr, key, value: zarr.config.set({key: value}),
         "config.config",
     ),

@@ -45,6 +45,7 @@ _OF_TEXT = {
     "xarray": "assign_attrs",
     "numpy": "savez savez_compressed",  # Not their first.
     "pandas": "to_datetime",
+    "tabulate": "tabulate",
 }
 #: These open their first argument, and name it in the archive as their second says.
 _ARCHIVING = {("zipfile", "write"), ("tarfile", "add")}
@@ -171,6 +172,21 @@ def padding(function: Callable[..., Any]) -> Callable[..., Any]:
         return re.sub(spellings, lambda found: private[found[0]], text) if is_padded else text
 
     return pad
+
+
+def mend_layouts(formats: Any) -> None:
+    """Have pandas lay its tables out around the script's paths."""
+    format_array = formats.format_array
+
+    @functools.wraps(format_array)
+    def mended(values: Any, *args: Any, **kwargs: Any) -> Any:
+        if type(values).__name__ == "ndarray" and values.dtype == object and values.ndim == 1:
+            values = values.copy()
+            for position, value in enumerate(values):
+                values[position] = scripts(value)
+        return format_array(values, *args, **kwargs)
+
+    formats.format_array = mended
 
 
 def field(value: Any, layout: str, conversion: int) -> Any:

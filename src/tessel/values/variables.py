@@ -10,9 +10,11 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
-from tessel.values import hooks
+from tessel.values import figures, hooks, workdir
 from tessel.values.modules import is_user_file
 
+#: Among the watched names, which no variable can have, if the user's code asks for a file's time.
+TIMES = "=times"
 _watched: set[str] = set()
 _Plain: Any = type(os.environ)
 
@@ -33,9 +35,16 @@ class _Environment(_Plain):  # type: ignore[misc]
 
 
 def watch(names: list[str]) -> None:
-    if names:
-        _watched.update(names)
+    figures.watch()
+    if workdir.NAME in names:
+        workdir.watch()
+    _watched.update(names)
+    if not all(name.startswith("=") for name in names):
         os.environ.__class__ = _Environment
+
+
+def is_watched(name: str) -> bool:
+    return name in _watched
 
 
 def _tell_change(name: str, value: str) -> None:

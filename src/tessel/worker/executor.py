@@ -19,8 +19,10 @@ from tessel.values import (
     caches,
     codec,
     errors,
+    figures,
     generators,
     hooks,
+    leftovers,
     process,
     recorder,
     setup,
@@ -115,6 +117,7 @@ class Executor:
     def _abandon(self) -> None:
         """Forget a unit that will run again, so that the next one finds no trace of it."""
         self._sandbox.abandon()
+        figures.end_task()
         self._capture.take()
         self._sharing = Sharing(self._versions)
         errors.raised.clear()
@@ -141,6 +144,8 @@ class Executor:
         if self._arguments is not None:
             self._arguments.release(reusable=not failed)
             self._arguments = None
+        if figures.managers:
+            figures.end_task()
         if self._has_files:
             printed, note = self._capture.take(self._sandbox.restore_bytes), self._sandbox.note()
         else:
@@ -218,6 +223,7 @@ class Executor:
                 self._check_generators()
             if not self._state_holds():
                 self._state = None
+                leftovers.end_task()
         if errors.raised:
             raise errors.raised[0]
         if not program.intact():

@@ -20,7 +20,7 @@ from stat import S_IFREG, S_ISDIR, S_ISLNK, S_IWUSR
 from typing import Any
 
 from tessel.store.parts import checksum, checksum_all
-from tessel.values import origin, spellings, tree
+from tessel.values import after_import, origin, spellings, tree, workdir
 from tessel.values.tree import (
     DATED,
     DIRECTORY,
@@ -113,6 +113,7 @@ class Sandbox:
         self._tidy = True
         spellings.restore, spellings.reveal = self.restore, self._links.reveal
         spellings.mend_joins = self._mirror.mend_joins
+        after_import.once("pandas.io.formats.format", spellings.mend_layouts)
 
     def begin(
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
@@ -163,6 +164,8 @@ class Sandbox:
         if posix.umask(umask) != umask:
             os.umask(umask)  # This one is watched, and has the process's whole state set again.
         self._usual_mode = S_IFREG | 0o666 & ~umask
+        if directory:
+            workdir.depend()
         self._call, self._directory = call, _absolute(origin.directory, directory)
         self._uses, self._began_ns = [], time.time_ns()
         self._links.targets.clear()
@@ -207,6 +210,7 @@ class Sandbox:
         faults = [self._check(use) for use in self._uses if use.signature is not None]
         faults += map(self._links.remove, self._links.targets)
         first = self._call[1] + self._call[2] + 1 - len(written)
+        self._times_found = self._input_times() if written else {}
         faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
         for use in self._uses:
             for version, _, _ in use.sources:
@@ -301,14 +305,17 @@ class Sandbox:
                 if use.mode & LINKED:
                     use.before.pin(self._shelf.places)
 
-    def _made_up_times(self) -> set[int]:
-        """Return the times on the call's inputs that are not their real ones."""
-        times: set[int | None] = set()
+    def _input_times(self) -> dict[int, bool]:
+        """Return the times on the call's inputs, and whether each is a real one."""
+        times: dict[int, bool] = {}
         for use in self._uses:
             found = use.before.times.values() if use.before else (s[3] for s in use.signature or ())
-            real = {*dict(use.times).values(), *(each.time_ns for each in use.stamps.values())}
-            times.update(set(found) - real)
-        return {when for when in times if when is not None}
+            times |= dict.fromkeys(found, False)
+        for use in self._uses:
+            if use.mode & DATED:
+                given = (each.time_ns for each in use.stamps.values() if each.time_ns is not None)
+                times |= dict.fromkeys([*dict(use.times).values(), *given], True)
+        return times
 
     def _date(self, use: _Use, path: str) -> None:
         """Give files the script's times. Those that tasks wrote are new, and keep their order."""
@@ -435,7 +442,7 @@ class Sandbox:
                     os.chmod(path, permissions)
         try:
             appended = path in self._appends.found
-            taken = stamps.take(path, use.before, self._began_ns, self._made_up_times)
+            taken = stamps.take(path, use.before, self._began_ns, self._times_found)
             packed = pack_output(path, self.marker, self._mirror.root, self.restore_bytes, appended)
             packed.stamp(taken)
             fault = None if failed else self._check_whole(use, packed, overlaid)

@@ -1,24 +1,22 @@
-"""What a task did to each file of an output, apart from its bytes; see `tree.Stamp`."""
+"""What a task did to each file of an output, apart from its bytes; see `tree.Stamp`.
+
+A task that runs again must give the same bytes. The order of the files that one task writes depends
+on the ticks of a clock, so it is kept only if the user's code asks for times.
+"""
 
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from stat import S_ISREG
 
-from tessel.values import tree
+from tessel.values import tree, variables
 from tessel.values.tree import FRESH, Stamp, Stamps
 
-#: How far a file system's clock may be from this one, and how far if it counts whole seconds.
-_SKEW_NS, _COARSE_SKEW_NS = 50 * 10**6, 2 * 10**9
+_SKEW_NS = 3 * 10**9  # How far a file system's clock may be from this one.
 
 
 def _times(path: str) -> dict[str, int]:
     return {name: s.st_mtime_ns for name, s in tree.walk(path) if S_ISREG(s.st_mode)}
-
-
-def _is_between(start: int, when: int, end: int) -> bool:
-    skew = _SKEW_NS if when % 10**9 else _COARSE_SKEW_NS
-    return start - skew < when < end + skew
 
 
 class Before:
@@ -46,10 +44,8 @@ class Before:
         return replaced
 
 
-def take(
-    path: str, before: Before | None, began_ns: int, made_up: Callable[[], set[int]]
-) -> Stamps:
-    """`made_up` gives the times that the worker put on the task's inputs."""
+def take(path: str, before: Before | None, began_ns: int, is_real: dict[int, bool]) -> Stamps:
+    """`is_real` has the times on the task's inputs, most of which the worker made up."""
     times, stamps = _times(path), {}
     replaced = before.unpin() if before else set()
     if before:
@@ -57,13 +53,12 @@ def take(
             if name not in replaced:
                 stamps[name] = before.stamps.get(name, before.unstamped)._replace(is_fresh=False)
                 del times[name]
-    now = time.time_ns()
-    unusual = {when for when in times.values() if not _is_between(began_ns, when, now)}
-    copied = unusual and unusual & made_up()
-    order = sorted({now if when in copied else when for when in times.values()})
+    recent = range(began_ns - _SKEW_NS, time.time_ns() + _SKEW_NS)
+    is_ordered = variables.is_watched(variables.TIMES)
+    order = sorted(set(times.values())) if is_ordered else []
     first = max((stamp.rank for stamp in stamps.values()), default=0) + 1
     ranks = {when: rank for rank, when in enumerate(order, first)}
     for name, when in times.items():
-        given = when if when in unusual and when not in copied else None
-        stamps[name] = Stamp(ranks[now if when in copied else when], given, True, name in replaced)
+        given = when if is_real.get(when, when not in recent) else None
+        stamps[name] = Stamp(ranks.get(when, first), given, True, name in replaced)
     return {name: stamps[name] for name in sorted(stamps) if stamps[name] != FRESH}

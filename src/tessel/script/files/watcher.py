@@ -20,6 +20,7 @@ from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
+from tessel.values import workdir
 
 #: How much of a folder an operation needs: that it is there, its children, or everything in it.
 ITSELF, CHILDREN, CONTENTS = range(3)
@@ -167,6 +168,8 @@ class Watcher:
             self._disk.saw_change(name.real)
 
     def _ask(self, path: object, folder: int | None) -> None:
+        if folder is None:
+            workdir.note_use(path)
         name = self._look(ITSELF, path, folder)
         if name and not name.real.startswith(self._scratch.root):
             self._disk.saw_look(name.real)
