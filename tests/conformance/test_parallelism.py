@@ -22,6 +22,15 @@ def meet(n):
 """
 
 SCRIPTS = {
+    "after-a-setting-is-taken-on": """
+        @task
+        def run(n):
+            np.set_printoptions(threshold=sys.maxsize)
+            if n >= 0:
+                meet(n)
+        for n in -1, 0, 1:
+            run(n)
+    """,
     "two-readers": """
         @task
         def read(values, path: ReadFile, n):

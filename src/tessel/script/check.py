@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.script import sources
+from tessel.script import setters, sources
 from tessel.script.check_files import FileCheck
 from tessel.script.containers import Search
 from tessel.script.modes import Mode, Parameters, Shape
@@ -135,7 +135,7 @@ class Checker(Sequential):
 
             passed[use.key] = for_each_written(given[use.key], use.mode, use.depth, stand_in)
         checks = self._watch_reads(task, shape, given, [item for item, *_ in written])
-        checks += [self._watch_generators(), _watch_process()]
+        checks += [self._watch_generators(), _watch_process(task)]
         result = None
         with self._files.watching(task.name, [(u.mode, given[u.key]) for u in shape.paths]):
             try:
@@ -238,11 +238,12 @@ class Checker(Sequential):
                 print(fault, file=sys.stderr)
 
 
-def _watch_process() -> Callable[[], None]:
-    before, modules = _process_state(), len(sys.modules)
+def _watch_process(task: Task) -> Callable[[], None]:
+    is_taken_on = bool(setters.changes_in(task.function))  # See `tessel.script.leftovers`.
+    before, modules = _process_state(is_taken_on), len(sys.modules)
 
     def check() -> None:
-        now = _process_state()
+        now = _process_state(is_taken_on)
         # What a library does as it is imported, it does in each worker too.
         watched = before | now if len(sys.modules) == modules else ["the directory"]
         if changed := sorted(key for key in watched if before.get(key) != now.get(key)):
@@ -254,10 +255,15 @@ def _watch_process() -> Callable[[], None]:
     return check
 
 
-def _process_state() -> dict[str, str]:
+def _process_state(without_options: bool) -> dict[str, str]:
     state = {f"the variable {name}": value for name, value in os.environ.items()}
-    state |= {f"the {table} setting {key}": repr(value) for table, key, value in settings.find()}
-    numpy = repr((np.geterr(), np.get_printoptions()))
+    skipped = settings.options() if without_options else {}
+    state |= {
+        f"the {table} setting {key}": repr(value)
+        for table, key, value in settings.find()
+        if (table, key) not in skipped
+    }
+    numpy = "" if without_options else repr((np.geterr(), np.get_printoptions()))
     return state | {"the directory": os.getcwd(), "NumPy's settings": numpy}
 
 

@@ -40,9 +40,11 @@ class Leftovers:
             self._output.drain()
         finally:
             self._waited = None
-        if self._left and any(map(varies, changes_in(site.function))):
+        changes = changes_in(site.function)
+        # Of several changes, the last may put back what was there.
+        if (self._left or len(changes) == 1) and any(varies(each, code) for each in changes):
             self._restless.add(id(code))
-        if self._left:
+        if self._left or id(code) in self._restless:
             site.advise_if_repeated(f"calls of {site.name} wait, as they change a setting. {_FIX}.")
         while self._left:
             leftovers.take_on(self._left.pop(0))

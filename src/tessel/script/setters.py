@@ -8,6 +8,7 @@ from typing import Any
 
 from tessel.script import sources
 from tessel.script.path_flow import helpers_of, verb, words
+from tessel.script.rewrite import imported_names
 
 _SETTERS = words("""set_printoptions set_option reset_option set_options set_theme set_style
     set_context set_palette rc rcdefaults setcontext""")
@@ -61,7 +62,12 @@ def _is_scope(manager: ast.expr) -> bool:
     return isinstance(manager, ast.Call) and verb(manager.func).endswith(_SCOPING)
 
 
-def varies(change: Any) -> bool:
+def varies(change: Any, code: Any) -> bool:
+    """Say whether a change may set another value each time."""
     given = [change.value] if isinstance(change, ast.Assign) else [*change.args, *change.keywords]
-    names = (node for part in given for node in ast.walk(part) if isinstance(node, ast.Name))
-    return not all(name.id.isupper() for name in names)
+    names = {node.id for part in given for node in ast.walk(part) if isinstance(node, ast.Name)}
+    imports = (
+        node for node in ast.walk(sources.tree_of(code.co_filename)) if type(node) is ast.Import
+    )
+    names = names.difference(*map(imported_names, imports))
+    return not all(name.isupper() for name in names)
