@@ -155,3 +155,13 @@ def test_cores_are_out_of_reach_of_a_job_that_has_waited_in_vain():
     assert node.cores.within_reach(late) == 0
     node.finish(1)
     assert node.cores.within_reach(late) == 8
+
+
+def test_a_unit_of_unknown_length_is_taken_for_as_long_as_its_jobs_others():
+    node = Node(2)
+    solver = node.job("ada", 1, claim=1)
+    node.job("bo", 100, claim=1)
+    node.cores.tick(60)
+    node.finish(1)
+    node.add(solver, 1)
+    assert node.users() == {"ada": 1, "bo": 1}

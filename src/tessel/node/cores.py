@@ -28,13 +28,14 @@ class Booking:
     run: Run
     cores: int
     memory: int
-    since: float = 0.0  #: When it got its cores.
+    since: float = 0.0  #: When it got its cores,
+    seconds: float = 0.0  #: and how long it was then expected to keep them.
     started: bool = False
     withdrawn: bool = False
 
     def ends_soon(self, now: float) -> bool:
-        expected = self.run.seconds
-        return expected <= _LONG_SECONDS and now < self.since + 2 * expected + _STALL_SECONDS
+        overdue_at = self.since + 2 * self.seconds + _STALL_SECONDS
+        return self.seconds <= _LONG_SECONDS and now < overdue_at
 
 
 @dataclass(eq=False)
@@ -114,7 +115,8 @@ class Cores:
             # Ties go to whoever has waited longest.
             self.tenants.remove(tenant)
             self.tenants.append(tenant)
-            wait = booking.run.seconds > _LONG_SECONDS and self._ahead_of(tenant, 0)
+            booking.seconds = booking.run.seconds or self._oldest_age(tenant)
+            wait = booking.seconds > _LONG_SECONDS and self._ahead_of(tenant, 0)
             tenant.served_at, tenant.stalled_until = self._now, 0.0
             booking.since, self._holders[booking] = self._now, tenant
             self._charge(tenant, booking.cores, booking.memory)
@@ -126,7 +128,7 @@ class Cores:
     def tick(self, now: float) -> None:
         self._now = now
         for booking, tenant in list(self._on_probation.items()):
-            length = min(booking.run.seconds / _LENGTH_OVER_PROBATION, _MAX_PROBATION_SECONDS)
+            length = min(booking.seconds / _LENGTH_OVER_PROBATION, _MAX_PROBATION_SECONDS)
             ahead = self._ahead_of(tenant, booking.cores)
             awaited = sum(other.awaited_cores for other in ahead)
             spare = sum(other.cores for other in self._on_probation) - awaited
@@ -142,7 +144,7 @@ class Cores:
         """Return the cores that a job has, or can expect to come free soon."""
         now = self._now
         others = [b for b, holder in self._holders.items() if holder is not tenant and b.started]
-        if not any(max(b.run.seconds, now - b.since) > _LONG_SECONDS for b in others):
+        if not any(max(b.seconds, now - b.since) > _LONG_SECONDS for b in others):
             return self.cores
         if now >= tenant.stalled_until:  # Or its own wait has shown that no unit is short.
             others = [b for b in others if not b.ends_soon(now)]
@@ -162,6 +164,11 @@ class Cores:
     def _start(self, tenant: Tenant, booking: Booking) -> None:
         booking.started = True
         tenant.start(booking)
+
+    def _oldest_age(self, tenant: Tenant) -> float:
+        """Before any of a job's tasks has ended, this is all that is known of their length."""
+        ages = (self._now - b.since for b, holder in self._holders.items() if holder is tenant)
+        return next(ages, 0.0)
 
     def _ahead_of(self, tenant: Tenant, cores: int) -> list[Tenant]:
         """Return the jobs with a claim that would come before this one, had it `cores` fewer."""
