@@ -62,8 +62,8 @@ def _join() -> None:
     from tessel.values import hooks
 
     if not hooks.in_worker and engine.current is None:
-        from tessel.script.hosted import gate_notebook
-        from tessel.script.takeover import take_over_if_script
+        from tessel.script.start.hosted import gate_notebook
+        from tessel.script.start.takeover import take_over_if_script
 
         gate_notebook()
         take_over_if_script()

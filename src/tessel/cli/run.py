@@ -46,7 +46,7 @@ def run(script: list[str], directory: Path | None, **given: Any) -> None:
     if given["trace"] and (given["sequential"] or given["check"]):
         sys.exit("tessel: --trace shows a parallel run, and cannot go with --sequential or --check")
 
-    from tessel.script import runner
-    from tessel.script.options import RunOptions
+    from tessel.script.start import runner
+    from tessel.script.start.options import RunOptions
 
     runner.run(RunOptions(Path(script[0]), script[1:], directory, **given))

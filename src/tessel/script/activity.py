@@ -9,8 +9,8 @@ import threading
 from types import FrameType
 from typing import Any
 
-from tessel.script import sources
 from tessel.script.files import hooks
+from tessel.script.gating import sources
 from tessel.script.link import Link
 from tessel.wire.insight import Cell, Doing, Snapshot
 

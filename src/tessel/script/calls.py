@@ -11,19 +11,21 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from tessel.script import loader, native, sources, twins
+from tessel.script import native
 from tessel.script._calling import place_of
 from tessel.script.containers import Search
 from tessel.script.future import Future, make_future, set_value
+from tessel.script.gating import loader, sources
 from tessel.script.labels import Labels
 from tessel.script.layout import assign
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
-from tessel.script.plan import unwrap
+from tessel.script.renaming.plan import unwrap
+from tessel.script.renaming.trap import is_plain_index
+from tessel.script.sharing import twins
 from tessel.script.sites import Site, Sites
 from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
-from tessel.script.trap import is_plain_index
 from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode

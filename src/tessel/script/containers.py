@@ -17,7 +17,7 @@ from typing import Any
 from tessel.script import native
 from tessel.script._future import is_plain_data
 from tessel.script.future import PENDING, Future, get_value, get_version
-from tessel.script.sources import is_users
+from tessel.script.gating.sources import is_users
 from tessel.values.by_class import ByClass
 from tessel.values.nodes import ATOMS
 

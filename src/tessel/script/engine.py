@@ -47,7 +47,7 @@ def get() -> Engine:
         if hooks.in_worker:
             current = Engine()
         else:
-            from tessel.script.hosted import start_hosted
+            from tessel.script.start.hosted import start_hosted
 
             current = start_hosted()
     return current

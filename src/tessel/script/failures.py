@@ -8,7 +8,7 @@ import threading
 from collections.abc import Callable
 from typing import NoReturn
 
-from tessel.script import loader
+from tessel.script.gating import loader
 from tessel.script.sites import Sites
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report

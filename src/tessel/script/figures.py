@@ -7,7 +7,7 @@ A token names a figure, and is empty for none. A cleared figure is as good as a 
 from dataclasses import dataclass
 from typing import Any
 
-from tessel.script.output import Output
+from tessel.script.printing.output import Output
 from tessel.values.errors import TaskMisuse
 
 _PROBLEM = (

@@ -21,7 +21,7 @@ class Future(Fields):
 
     version   value     the future
     its own   PENDING   waits for that version
-    0         PENDING   is part of a written object; see `tessel.script.objects`
+    0         PENDING   is part of a written object; see `script.renaming.objects`
     its own   set       is the argument that its task returns, if the task succeeds
     0         set       has been synced
     """

@@ -4,7 +4,7 @@ A call of one waits, and the script takes on what it left. Calls stop waiting on
 that they have nothing left to change, from the state that the script is in.
 """
 
-from tessel.script.output import Output
+from tessel.script.printing.output import Output
 from tessel.script.setters import changes_in, code_of, varies
 from tessel.script.sites import Site, Sites
 from tessel.values import leftovers, process

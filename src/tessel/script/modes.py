@@ -159,7 +159,7 @@ class Parameters:
 
 def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[Declaration]:
     """Give a path what the function's code shows that it needs, though its mode does not."""
-    from tessel.script import path_flow  # Not earlier: a worker needs only the modes.
+    from tessel.script.gating import path_flow  # Not earlier: a worker needs only the modes.
 
     if (code := getattr(inspect.unwrap(function), "__code__", None)) is None:
         return found

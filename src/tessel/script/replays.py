@@ -7,9 +7,9 @@ size of the logs, so that every run of a script submits the same tasks.
 
 import array
 
-from tessel.script.cell import Cell
 from tessel.script.link import Link
-from tessel.script.output import Output
+from tessel.script.printing.output import Output
+from tessel.script.renaming.cell import Cell
 from tessel.script.sites import Site, Sites
 from tessel.values.calls import PackedTask
 from tessel.values.catalog import catalog

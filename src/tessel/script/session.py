@@ -12,16 +12,17 @@ from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 from tessel.launch.embedded import Embedded
-from tessel.script import engine, gate, loader, native
+from tessel.script import engine, native
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
 from tessel.script.files import Files
 from tessel.script.future import Hooks, on_drop
+from tessel.script.gating import gate, loader
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
-from tessel.script.options import RunOptions
-from tessel.script.output import Output
-from tessel.script.progress import Progress
+from tessel.script.printing.output import Output
+from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
+from tessel.script.start.options import RunOptions
 from tessel.values.report import read_report
 from tessel.values.setup import make_setup
 from tessel.wire.script import Report, Summary
@@ -180,10 +181,10 @@ class Session(engine.Engine):
         with self._lock:
             if self._waiter is None:
                 from tessel.script.figures import Figures
-                from tessel.script.fills import Fills
                 from tessel.script.leftovers import Leftovers
-                from tessel.script.logs import Logs
-                from tessel.script.variables import Variables
+                from tessel.script.printing.fills import Fills
+                from tessel.script.printing.logs import Logs
+                from tessel.script.printing.variables import Variables
                 from tessel.script.waits import Waiter
 
                 for listener in Figures, Fills, Logs, Variables:

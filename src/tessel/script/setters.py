@@ -6,9 +6,9 @@ import inspect
 from collections.abc import Iterator
 from typing import Any
 
-from tessel.script import sources
-from tessel.script.path_flow import helpers_of, verb, words
-from tessel.script.rewrite import imported_names
+from tessel.script.gating import sources
+from tessel.script.gating.path_flow import helpers_of, verb, words
+from tessel.script.gating.rewrite import imported_names
 
 _SETTERS = words("""set_printoptions set_option reset_option set_options set_theme set_style
     set_context set_palette rc rcdefaults setcontext""")

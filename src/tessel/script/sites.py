@@ -11,9 +11,10 @@ import sys
 from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
 
-from tessel.script import native, setters, sources
+from tessel.script import native, setters
 from tessel.script._calling import nearest, place_of
 from tessel.script.containers import is_users_class
+from tessel.script.gating import sources
 from tessel.script.link import Link
 from tessel.values.by_class import ByClass
 
@@ -50,7 +51,7 @@ class Site:
         self.function: object = None  #: What it called last.
         self.may_set = False  #: Whether that may leave a library's setting changed.
         self._waits = 0
-        self.most_references = 0  #: To any written container so far; see `tessel.script.escapes`.
+        self.most_references = 0  #: To any written container so far; see `script.renaming.escapes`.
         self.has_escapes = False
 
     def __str__(self) -> str:

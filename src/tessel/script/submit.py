@@ -2,7 +2,7 @@
 
 Nearly every call only reads, or writes one thing that an earlier task made or wrote. Those take a
 short way, which is laid out once for each site. All others, and any of those that meets an alias,
-are planned by `tessel.script.plan`.
+are planned by `script.renaming.plan`.
 """
 
 import functools
@@ -10,16 +10,16 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from tessel.script._calling import address
-from tessel.script.cell import Cell
-from tessel.script.escapes import has_escapes
 from tessel.script.files import Files
 from tessel.script.files.describe import UnusualPaths
 from tessel.script.future import Future, pending_version, set_version
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
-from tessel.script.output import Output
 from tessel.script.path_containers import take_apart
-from tessel.script.plan import (
+from tessel.script.printing.output import Output
+from tessel.script.renaming.cell import Cell
+from tessel.script.renaming.escapes import has_escapes
+from tessel.script.renaming.plan import (
     Aliased,
     NeedsCell,
     NeedsRelease,

@@ -6,9 +6,7 @@ from collections import deque
 from itertools import repeat
 from typing import Any
 
-from tessel.script.aliases import Aliases
 from tessel.script.calls import Caller
-from tessel.script.cell import Cell
 from tessel.script.containers import Search
 from tessel.script.draws import Draws
 from tessel.script.failures import Failures
@@ -24,8 +22,10 @@ from tessel.script.future import (
     value_of,
 )
 from tessel.script.link import Link, Value
-from tessel.script.objects import Objects
-from tessel.script.output import Output
+from tessel.script.printing.output import Output
+from tessel.script.renaming.cell import Cell
+from tessel.script.renaming.objects import Objects
+from tessel.script.sharing.aliases import Aliases
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
 from tessel.values.codec import decode_constants

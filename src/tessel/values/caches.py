@@ -3,7 +3,7 @@
 What the script has put into a cache is a place of its own (see `definitions`), so it travels with
 each call. What tasks put in stays in their worker, and each worker fills its own. Line by line only
 the first would have, so each process tells of its fills, and the script hides what the later ones
-print and checks that they agree (see `tessel.script.fills`).
+print and checks that they agree (see `script.printing.fills`).
 """
 
 import contextlib

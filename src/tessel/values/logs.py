@@ -1,7 +1,7 @@
 """The script's logging, as a task finds it.
 
 A plain handler for a standard stream is built again in the worker. Any other stays in the script,
-and a stand-in sends it the task's records among what the task prints (see `tessel.script.logs`).
+and a stand-in sends it the task's records among what the task prints (see `script.printing.logs`).
 """
 
 import collections

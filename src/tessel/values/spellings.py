@@ -1,6 +1,6 @@
 """What a task's code calls where it takes a private path for its text.
 
-`tessel.script.path_text` puts the calls there, and finds this module among the built-ins.
+`script.gating.path_text` puts the calls there, and finds this module among the built-ins.
 """
 
 import builtins

@@ -60,7 +60,7 @@ class Capture:
         hooks.tell = self._tell
 
     def take(self, restore: Callable[[bytes], bytes] | None = None) -> bytes:
-        """Return what was printed since the last time, for `tessel.script.output`."""
+        """Return what was printed since the last time, for `script.printing.output`."""
         if sys.stdout is not self._stream or self._stream.closed:
             self._mend()
         self._flush_c(None)

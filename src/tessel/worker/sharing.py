@@ -1,6 +1,6 @@
 """Following objects through calls: which ones a task changed, and which its outputs took over.
 
-The script needs this to tell when two copies of one object part ways; see `tessel.script.copies`.
+The script needs this to tell when two copies of one object part ways; see `script.sharing.copies`.
 An object is named by its version and its *tag*, which is its number in that version's stored form.
 No version knows whether it has been copied from, so every written object is followed until it first
 changes. A *review* compares the followed objects with their outlines, and looks for them, and for

@@ -1,0 +1,1 @@
+"""Running line by line in one process: `--sequential` and `--check`."""

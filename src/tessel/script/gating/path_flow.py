@@ -1,0 +1,239 @@
+"""Where a task's path goes in its code, and what the code wants of it, told from the text.
+
+A path is followed through assignments, loops, conversions and the user's own helpers. A wrong guess
+that code wants something costs only parallelism or a rerun, so the guesses lean that way.
+"""
+
+import ast
+import enum
+import functools
+from collections.abc import Callable, Iterator
+from types import CodeType
+
+from tessel.script.gating import sources
+
+
+class Holds(enum.IntEnum):
+    NOTHING = 0
+    TEXT = 1  #: Something made from the path.
+    PATH = 2  #: The path, one inside it, or a container of those.
+
+
+Names = dict[str, Holds]
+Helpers = Callable[[str], list[ast.FunctionDef]]
+
+
+def words(text: str) -> frozenset[str]:
+    return frozenset(text.split())
+
+
+_CONVERTING = words("""str Path PurePath PosixPath fspath fsdecode abspath realpath normpath resolve
+    absolute expanduser as_posix joinpath sorted list tuple reversed enumerate zip values items""")
+_DERIVING = words("""dirname splitext with_name with_stem with_suffix glob rglob iterdir walk
+    format join repr dict encode split rsplit partition rpartition replace removesuffix strip lower
+    scandir find rfind index rindex""")
+_ASKING = words("exists lexists isfile is_file isdir is_dir")
+#: What these do after such a question, they may as well do to nothing.
+_PREPARING = words("remove unlink rmtree mkdir makedirs")
+_HARMLESS = (
+    _CONVERTING | _DERIVING - {"replace"} | _ASKING | words("mkdir makedirs basename len relpath")
+)
+_HARMLESS |= words("print debug info warning error isinstance endswith startswith")
+_READING = words("read_text read_bytes load loadtxt genfromtxt fromfile getsize read_csv")
+_READING |= words("open_dataset open_dataarray load_dataset")
+_OPENING = words("open File Dataset ZipFile netcdf_file")  # They read, unless given a mode.
+LISTING = words("listdir scandir iterdir glob iglob rglob walk")
+_READ_MODES = words("r rb rt")
+_KEEPING_MODES = _READ_MODES | words("a ab at a+ ab+ a+b r+ rb+ r+b")
+_TIMES = words("getmtime st_mtime st_mtime_ns")
+_COPYING = words("copy2 copytree copystat")
+_ARCHIVING = words("make_archive tarfile zipfile TarFile ZipFile")
+
+
+def verb(function: ast.expr) -> str:
+    return getattr(function, "attr", "") or getattr(function, "id", "")
+
+
+def operands(call: ast.Call) -> list[ast.expr]:
+    owner = [call.func.value] if isinstance(call.func, ast.Attribute) else []
+    return [*call.args, *(keyword.value for keyword in call.keywords), *owner]
+
+
+def holds(node: ast.AST | None, names: Names) -> Holds:
+    def most(*parts: ast.AST | None) -> Holds:
+        return max((holds(part, names) for part in parts), default=Holds.NOTHING)
+
+    match node:
+        case ast.Name(name):
+            return names.get(name, Holds.NOTHING)
+        case ast.Attribute(ast.Name("self"), name):
+            return names.get(f"self.{name}", Holds.NOTHING)
+        case ast.Call(ast.Attribute(ast.Attribute(attr="path"), "join"), [first, *_]) if most(
+            first
+        ):
+            return most(first)
+        case ast.Call(function) if verb(function) in _CONVERTING:
+            return most(*operands(node))
+        case ast.BinOp(left, ast.Div()):
+            return most(left)
+        case ast.Call(function) if verb(function) in _DERIVING:
+            return min(most(*operands(node)), Holds.TEXT)
+        case ast.Attribute(part, "parent" | "parents" | "path") | ast.Subscript(part, ast.Slice()):
+            return min(most(part), Holds.TEXT)
+        case ast.BinOp() | ast.JoinedStr() | ast.FormattedValue():
+            return min(most(*ast.iter_child_nodes(node)), Holds.TEXT)
+        case ast.Subscript(part) | ast.Starred(part) | ast.NamedExpr(_, part):
+            return most(part)
+        case ast.ListComp(part) | ast.SetComp(part) | ast.GeneratorExp(part):
+            return most(part)
+        case ast.List(parts) | ast.Tuple(parts) | ast.Set(parts) | ast.BoolOp(_, parts):
+            return most(*parts)
+        case ast.Dict(keys, values):
+            return most(*keys, *values)
+        case ast.IfExp(_, first, second):
+            return most(first, second)
+    return Holds.NOTHING
+
+
+def spread(function: ast.FunctionDef, given: Names) -> Names:
+    """Return the function's variables that may hold something of these parameters."""
+    names, bindings = dict(given), list(_bindings(function))
+    while True:
+        before = dict(names)
+        for name, value in bindings:
+            if (found := holds(value, names)) > names.get(name, Holds.NOTHING):
+                names[name] = found
+        if names == before:
+            return names
+
+
+def _bindings(function: ast.FunctionDef) -> Iterator[tuple[str, ast.expr | None]]:
+    for node in ast.walk(function):
+        if isinstance(node, ast.Assign):
+            yield from (pair for target in node.targets for pair in _unpack(target, node.value))
+        elif isinstance(node, ast.AnnAssign | ast.AugAssign | ast.NamedExpr):
+            yield from _unpack(node.target, node.value)
+        elif isinstance(node, ast.For | ast.comprehension):
+            yield from _unpack(node.target, node.iter)
+
+
+def _unpack(target: ast.expr, value: ast.expr | None) -> Iterator[tuple[str, ast.expr | None]]:
+    if isinstance(target, ast.Name):
+        yield target.id, value
+    elif isinstance(target, ast.Tuple | ast.List):
+        values = value.elts if isinstance(value, ast.Tuple) else [value] * len(target.elts)
+        for pair in zip(target.elts, values, strict=False):
+            yield from _unpack(*pair)
+
+
+def follow(
+    function: ast.FunctionDef, given: Names, helpers: Helpers, seen: set[object]
+) -> Iterator[tuple[ast.AST, Names]]:
+    """Yield the nodes of a function in the order that they run, a helper's in place of its call."""
+    key = function, frozenset(given.items())
+    if key in seen:
+        return
+    seen.add(key)
+    names = spread(function, given)
+    for node in _in_order(function):
+        callees = list(_callees(node, names, helpers)) if isinstance(node, ast.Call) else []
+        for helper, passed in callees:
+            yield from follow(helper, passed, helpers, seen)
+        if not callees:
+            yield node, names
+
+
+def _in_order(node: ast.AST) -> Iterator[ast.AST]:
+    for child in ast.iter_child_nodes(node):
+        match node, child:
+            case _, ast.Assert():
+                continue
+            case ast.If(test, [ast.Expr(ast.Call(action))], []), _ if verb(action) in _PREPARING:
+                if child is test:
+                    continue
+        yield from _in_order(child)
+    yield node
+
+
+def _callees(
+    call: ast.Call, names: Names, helpers: Helpers
+) -> Iterator[tuple[ast.FunctionDef, Names]]:
+    for helper in helpers(verb(call.func)):
+        parameters = [item.arg for item in (*helper.args.posonlyargs, *helper.args.args)]
+        parameters = parameters[parameters[:1] in (["self"], ["cls"]) :]
+        pairs = [*zip(parameters, call.args, strict=False)]
+        pairs += [(keyword.arg, keyword.value) for keyword in call.keywords if keyword.arg]
+        if passed := {name: found for name, value in pairs if (found := holds(value, names))}:
+            yield helper, passed
+
+
+def wants_old_content(code: CodeType, parameter: str) -> bool:
+    """Say whether a function asks if its path exists, or begins by reading it or adding to it."""
+    is_untouched = True
+    for node, names in _nodes(code, parameter):
+        if not isinstance(node, ast.Call):
+            continue
+        found = max((holds(part, names) for part in operands(node)), default=Holds.NOTHING)
+        if found is Holds.PATH and (
+            verb(node.func) in _ASKING or (is_untouched and _reads(node, names))
+        ):
+            return True
+        is_untouched &= not found or verb(node.func) in _HARMLESS
+    return False
+
+
+def _modes(call: ast.Call, names: Names) -> list[ast.expr]:
+    modes = [keyword.value for keyword in call.keywords if keyword.arg == "mode"]
+    if verb(call.func) in _OPENING:
+        modes += [argument for argument in call.args if not holds(argument, names)][:1]
+    return modes
+
+
+def _reads(call: ast.Call, names: Names) -> bool:
+    if modes := _modes(call, names):
+        return getattr(modes[0], "value", None) in _KEEPING_MODES
+    return verb(call.func) in _READING | _OPENING
+
+
+def only_looks(call: ast.Call, names: Names) -> bool:
+    """Say whether a call asks for, lists or reads its path, and changes nothing there."""
+    name = verb(call.func)
+    if name in _OPENING:
+        return all(getattr(mode, "value", None) in _READ_MODES for mode in _modes(call, names))
+    return name in _ASKING | _READING | LISTING or name.startswith(("read", "load", "open_"))
+
+
+def wants_times(code: CodeType, parameter: str) -> bool:
+    """Say whether code that is given a path asks for any file's time, or makes an archive.
+
+    Copying a time counts only if some code asks for one, since inputs that the script makes anew
+    on each run would otherwise keep a job from resuming.
+    """
+    used = {verb(node) for node, _ in _nodes(code, parameter) if isinstance(node, ast.expr)}
+    is_copied = bool(used & _COPYING) and any(map(asks_times, {code.co_filename, *sources.texts}))
+    return is_copied or bool(used & (_TIMES | _ARCHIVING))
+
+
+def asks_times(file: str) -> bool:
+    return any(word in sources.text_of(file) for word in _TIMES)
+
+
+def _nodes(code: CodeType, parameter: str) -> Iterator[tuple[ast.AST, Names]]:
+    if function := sources.definition_of(code):
+        yield from follow(function, {parameter: Holds.PATH}, helpers_of(code), set())
+
+
+def helpers_of(code: CodeType) -> Helpers:
+    return _helpers_in(tuple(dict.fromkeys([code.co_filename, *sources.texts])))
+
+
+@functools.lru_cache(maxsize=1)
+def _helpers_in(files: tuple[str, ...]) -> Helpers:
+    return by_name([node for file in files for node in sources.definitions(file).values()])
+
+
+def by_name(functions: list[ast.FunctionDef]) -> Helpers:
+    found: dict[str, list[ast.FunctionDef]] = {}
+    for function in functions:
+        found.setdefault(function.name, []).append(function)
+    return lambda name: found.get(name, [])

@@ -1,0 +1,57 @@
+"""Code that the script has as text, for `exec`, `eval` or a library's own evaluator."""
+
+import collections
+import functools
+import re
+import weakref
+from types import CodeType, FrameType
+from typing import Any
+
+from tessel.script.gating import loader
+from tessel.script.gating.rewrite import NAME
+
+#: The text and mode of each code object that the user's code has made with `compile`.
+_compiled: weakref.WeakKeyDictionary[CodeType, tuple[str | bytes, str]]
+_compiled = weakref.WeakKeyDictionary()
+
+
+def compile_and_note(
+    inherited: int, /, source: Any, filename: Any, mode: str, *args: Any, **kwargs: Any
+) -> Any:
+    """Do what `compile` does in code that has the flags `inherited`."""
+    options = dict(zip(("flags", "dont_inherit", "optimize"), args, strict=False)) | kwargs
+    if not options.get("dont_inherit"):
+        options["flags"] = options.get("flags", 0) | inherited & loader.FUTURE_FLAGS
+    result = compile(source, filename, mode, **options | {"dont_inherit": True})
+    if type(result) is CodeType and type(source) in (str, bytes) and "optimize" not in options:
+        _compiled[result] = source, mode
+    return result
+
+
+def with_gate(function: Any, args: tuple[Any, ...], caller: FrameType) -> CodeType | None:
+    """Return gated code for the first argument of `exec` or `eval`, or None if it can have none."""
+    source, (names, variables, *_) = args[0], (*args[1:], None, None)
+    has_gate = names is None or (type(names) is dict and NAME in names)
+    # A mapping of the user's might make up a value for the gate's name.
+    if not has_gate or type(variables).__name__ not in ("NoneType", "dict", "FrameLocalsProxy"):
+        return None
+    if type(source) is CodeType and source in _compiled:
+        return _compile(*_compiled[source], source.co_filename, source.co_flags)
+    if type(source) in (str, bytes):
+        source = source.lstrip() if function is eval else source
+        return _compile(source, function.__name__, "<string>", caller.f_code.co_flags)
+    return None
+
+
+@functools.lru_cache(maxsize=256)
+def _compile(source: str | bytes, mode: str, file: str, flags: int) -> CodeType | None:
+    try:
+        return loader.compile_text(source, file, mode, flags)
+    except (SyntaxError, ValueError):
+        return None  # The script's own call will say what is wrong.
+
+
+def variables_in(expression: str, caller: FrameType) -> dict[str, Any]:
+    """Return the caller's variables that an expression for pandas or NumExpr may name."""
+    names = collections.ChainMap(caller.f_locals, caller.f_globals)
+    return {name: names[name] for name in re.findall(r"\w+", expression) if name in names}

@@ -1,0 +1,1 @@
+"""What the script and its tasks print, in program order, and the progress line."""

@@ -1,0 +1,408 @@
+"""Standard output in program order: the script's own, with each task's where it was called.
+
+While tasks are unfinished, descriptor 1 points at a spool file, so whatever the script or its
+compiled libraries write waits there. Each call *marks* the spool's length if that has grown. As
+tasks settle, their output and the stretches of the spool between them go to the real descriptor.
+When no task is unfinished, descriptor 1 is given back, and printing costs nothing extra.
+
+If `sys.stdout` is some other object at a call (`redirect_stdout`, a notebook), what the task prints
+through `sys.stdout` goes to that object, which a `Redirect` wraps to keep the script's writes in
+turn. Each change of stream waits for the tasks that print to the old one.
+
+Other effects take their turn in the same queue: a task's *events*, such as its log records, and the
+script's *actions*. They are *replayed* on whichever thread finds them due.
+"""
+
+import marshal
+import os
+import select
+import sys
+import tempfile
+import threading
+import time
+from collections import deque
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+from tessel.script.files import hooks
+from tessel.script.link import Link
+from tessel.script.printing import redirect
+from tessel.script.printing.redirect import Redirect
+from tessel.values._guard import file_length
+from tessel.values.origin import FORTRAN_UNBUFFERED
+
+#: A length of the spool, text for the redirected stream, or an action.
+Item = int | str | Callable[[], object]
+
+_POLL_SECONDS = 0.05
+_CHUNK_BYTES = 2**20
+_MAX_QUEUED = 200_000
+
+
+def _encode_into(due: bytearray, text: str, stream: Any) -> None:
+    due.extend(text.encode(stream.encoding, stream.errors))
+
+
+def _raise_mark() -> None:
+    """Stands in the queue where a failure was raised."""
+
+
+class Output:
+    """One run's standard output."""
+
+    def __init__(self, link: Link) -> None:
+        #: By the name of an event. Listeners are part of the output, and notices only hear of it.
+        self.listeners: dict[str, Callable[..., None]] = {}
+        self.notices: dict[str, Callable[..., None]] = {}
+        self.on_close: Callable[[], None] = lambda: None
+        self.is_muted = False  #: While it is, output is dropped.
+        self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
+        self.site = 0  #: Of the task whose output is being shown.
+        self._replayer: int | None = None  # The id of a thread.
+        self._link = link
+        self.lock = threading.RLock()
+        self._base = sys.__stdout__
+        self._spool = self._real = -1
+        self._diverted = False
+        self._marked = self._copied = 0
+        # With the ticket that each item precedes.
+        self._queue: deque[tuple[int, Item]] = deque()
+        self._printed: deque[tuple[int, int, bytes]] = deque()
+        self._settled = 1
+        self._failed: deque[int] = deque()
+        self._released: set[int] = set()
+        self._raised = 0, 0  # The last failure that the script met, and the spool's length then.
+        self._stream: Any = None  # Where tasks' `sys.stdout` leads, if not to descriptor 1.
+        self._error: OSError | None = None
+        self._closed = False
+        self._abandoned = 0  # Tasks below this ticket were left running by an interrupt.
+        self._process = os.getpid()
+        self._handlers: dict[str, hooks.Handler] = {
+            **dict.fromkeys(hooks.SPAWNS, self._before_child),
+            **dict.fromkeys(("builtins.input", "builtins.breakpoint"), lambda _: self.drain()),
+        }
+        hooks.listen(self._handlers)
+
+    def before_call(self) -> None:
+        """Note where in the output the task that is about to be submitted belongs."""
+        if (not self._diverted or sys.stdout is not self._base) and not self._prepare():
+            return
+        try:
+            self._base.flush()  # type: ignore[union-attr]
+        except (AttributeError, ValueError):  # Asking first if it is open would take as long again.
+            self._flush()
+        if (length := file_length(self._spool)) != self._marked:
+            self._marked = length
+            self._enqueue(length)
+
+    def in_turn(self, action: Callable[[], object]) -> None:
+        """Do something once all that comes before it has been shown."""
+        if not self.is_replaying() and self._spool >= 0 and os.getpid() == self._process:
+            if self._diverted and sys.stdout is self._base:
+                self.before_call()
+            with self.lock:
+                self._advance()
+                if not self._is_due():
+                    self._queue.append((self._link.next_ticket, action))
+                    return
+        action()
+
+    def tell(self, name: str, *arguments: Any) -> None:
+        """Give notice of an event of the script's own, in its turn."""
+        if not (self._closed or self.is_replaying()) and os.getpid() == self._process:
+            self.before_call()  # Only what goes through the spool can be muted.
+            self.in_turn(partial(self.notices[name], *arguments))
+
+    def is_replaying(self) -> bool:
+        return self._replayer == threading.get_ident()
+
+    def object_to(self, error: BaseException, site: int) -> None:
+        """Have the next barrier, or the script's end, raise an error that blames a task."""
+        self.objection = self.objection or (error, site)
+
+    def progress(
+        self, settled: int, printed: list[tuple[int, int, bytes]], failed: list[int]
+    ) -> None:
+        """Take the ticket, site and output of newly settled tasks.
+
+        What follows a failure waits for `release`.
+        """
+        with self.lock:
+            self._printed += printed
+            self._failed += failed
+            self._settled = settled
+            self._advance()
+
+    def release(self, ticket: int) -> None:
+        """The script has survived this task's failure."""
+        with self.lock:
+            self._released.add(ticket)
+            self._advance()
+
+    def note_raise(self, ticket: int) -> None:
+        """A task's failure is being raised. What handlers print is shown even if it is fatal."""
+        self._flush()
+        with self.lock:
+            if ticket == self._held():
+                self._raised = ticket, os.lseek(self._spool, 0, 2)
+                self._queue.append((self._link.next_ticket, _raise_mark))
+
+    def release_all(self) -> None:
+        """The script goes on after every failure so far."""
+        with self.lock:
+            self._released.update(self._failed)
+            self._advance()
+
+    def abandon(self) -> None:
+        """An interrupt has left tasks running. Until they settle, nothing waits for its turn."""
+        self._abandoned = self._link.next_ticket
+
+    def catch_up(self) -> None:
+        """Show all that can be shown, and give descriptor 1 back if no task is unfinished."""
+        if self._diverted and self._idle() and not self.is_replaying():
+            self._flush()
+            with self.lock:
+                self._give_back()
+                self._advance()
+                if self._copied > _CHUNK_BYTES:
+                    os.ftruncate(self._spool, 0)
+                    self._marked = self._copied = 0
+
+    def drain(self) -> None:
+        """Wait for every task, and show everything."""
+        if self._settled < self._abandoned or self.is_replaying():
+            return
+        if not self._closed and self._spool >= 0 and os.getpid() == self._process:
+            self._link.wait()
+            self.catch_up()
+
+    def drain_past_failure(self) -> None:
+        """The same, for a script that has met a failure and is about to look at what it logged."""
+        if self._raised[0] == self._held():
+            self.release(self._raised[0])
+        self.drain()
+
+    def write_in_turn(self, stream: Any, text: str) -> None:
+        with self.lock:
+            if self._is_due() or self.is_replaying() or stream is not self._stream:
+                stream.write("" if self.is_muted and stream is self._stream else text)
+                return
+        self._enqueue(text)
+
+    def close(self, ending: int | None) -> None:
+        """Show what is due, discard what follows a failure or an unfinished task, and stop.
+
+        `ending` is the ticket of the failure that came out of the script, if one did.
+        """
+        hooks.stop_listening(self._handlers)
+        if self._spool >= 0:
+            self._flush()
+        with self.lock:
+            self._advance()
+            items, due = [item for _, item in self._queue], bytearray()
+            if self._held() is None:  # A log should not lose the script's lines to an interrupt.
+                items = list(filter(callable, items))
+            elif ending == self._raised[0] == self._held():
+                self._copied = self._raised[1]
+                items = [*items[items.index(_raise_mark) :], os.lseek(self._spool, 0, 2)]
+            else:
+                items = []
+            for item in items:
+                self._take_turn(item, due)
+            self._write(due)
+            self._give_back()
+            self._closed = True
+        self.on_close()
+        redirect.unguard(self._stream)
+        if type(sys.stdout) is Redirect:
+            sys.stdout = sys.stdout._stream
+
+    def _idle(self) -> bool:
+        return self._settled >= self._link.next_ticket and not self._held()
+
+    def _is_due(self) -> bool:
+        """Say whether nothing has to come before what the script does now."""
+        is_idle = self._idle() and not self._queue
+        return is_idle or self._closed or self._settled < self._abandoned
+
+    def _flush(self) -> None:
+        if (base := self._base) and not base.closed:
+            base.flush()
+
+    def _prepare(self) -> bool:
+        """Follow `sys.stdout`. Return whether output goes through the spool."""
+        if self._error:
+            raise self._error
+        if self._spool < 0:
+            self._start()
+        current: Any = sys.stdout
+        stream = current._stream if type(current) is Redirect else current
+        if stream is self._base:
+            stream = None
+        if stream is not self._stream:
+            self.drain()
+            self._flush()
+            with self.lock:
+                self._advance()
+                redirect.unguard(self._stream)
+                self._stream = stream
+                redirect.guard(stream, self.drain)
+        if stream is None:
+            self._divert()
+        elif stream is current:
+            sys.stdout = Redirect(self, stream)
+        return stream is None
+
+    def _divert(self) -> None:
+        self._flush()
+        with self.lock:
+            if not self._is_spool(1):
+                os.dup2(1, self._real, inheritable=False)
+                os.dup2(self._spool, 1)
+            self._diverted = True
+
+    def _start(self) -> None:
+        with hooks.unwatched, tempfile.TemporaryFile("ab+", buffering=0) as file:
+            self._spool = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDWR | os.O_APPEND)
+        self._real = os.dup(1)
+        os.putenv(FORTRAN_UNBUFFERED, "1")
+        if self._base and self._base.isatty():
+            self._base.isatty = lambda: True  # type: ignore[method-assign]
+        threading.Thread(target=self._poll, name="tessel-output", daemon=True).start()
+
+    def _is_spool(self, descriptor: int) -> bool:
+        return os.path.sameopenfile(descriptor, self._spool)
+
+    def _give_back(self) -> None:
+        if self._diverted and self._is_spool(1):
+            os.dup2(self._real, 1)
+        self._diverted = False
+
+    def _enqueue(self, item: Item) -> None:
+        self._queue.append((self._link.next_ticket, item))
+        if len(self._queue) > _MAX_QUEUED and not self._held():
+            self._link.wait(self._queue[_MAX_QUEUED // 2][0] - 1)
+
+    def _before_child(self, _: tuple[Any, ...]) -> None:
+        """A child that shares standard output gets the real one, when its turn has come."""
+        if sys._getframe(2).f_locals.get("c2pwrite", -1) == -1:
+            self.drain()
+
+    def _poll(self) -> None:
+        """Show what the script prints after its last task has settled."""
+        while not self._closed:
+            time.sleep(_POLL_SECONDS)
+            with self.lock:
+                self._advance()
+
+    def _held(self) -> int | None:
+        """Return the first failure that the script has not survived."""
+        with self.lock:
+            while self._failed and self._failed[0] in self._released:
+                self._released.remove(self._failed.popleft())
+            return self._failed[0] if self._failed else None
+
+    def _advance(self) -> None:
+        if self._closed or self._spool < 0 or self.is_replaying():
+            return
+        held = self._held()
+        turn = held or self._settled  # Everything that precedes this task is due, and its own.
+        # The length is read first: a call that is made meanwhile then has its mark in the queue.
+        length = file_length(self._spool)
+        idle = not held and turn >= self._link.next_ticket
+        queue, printed, due = self._queue, self._printed, bytearray()
+        while True:
+            ticket = printed[0][0] if printed and printed[0][0] <= turn else turn
+            while queue and queue[0][0] <= ticket:
+                self._take_turn(queue.popleft()[1], due)
+            if not printed or printed[0][0] > turn:
+                break
+            _, self.site, pieces = printed.popleft()
+            self._show(marshal.loads(pieces), due)
+        if idle:
+            self._copy(length, due)
+        self._write(due)
+
+    def _take_turn(self, item: Item, due: bytearray) -> None:
+        if isinstance(item, int):
+            self._copy(item, due)
+        elif isinstance(item, str):
+            self._write_text("" if self.is_muted else item, due)
+        else:
+            self._replay(item, due)
+
+    def _show(self, pieces: list[Any], due: bytearray) -> None:
+        """Pieces come from the task's descriptor 1 and from its `sys.stdout` by turns."""
+        for position, piece in enumerate(pieces):
+            if type(piece) is tuple and piece[0] in self.notices:
+                self.notices[piece[0]](*piece[1:])
+            elif self.is_muted:
+                continue
+            elif type(piece) is tuple:
+                self._replay(partial(self.listeners[piece[0]], *piece[1:]), due)
+            elif position % 2 and self._stream is not None:
+                self._write_text(piece.decode(errors="surrogateescape"), due)
+            elif position % 2 and (base := self._base) and base.encoding != "utf-8":
+                text = piece.decode(errors="surrogateescape")
+                self._replay(partial(_encode_into, due, text, base), due)
+            else:
+                due += piece
+
+    def _replay(self, action: Callable[[], object], due: bytearray) -> None:
+        """Run an action. What it prints is due now, and must not join the end of the spool."""
+        base: Any = self._base
+
+        def write(text: str) -> Any:
+            if not self.is_replaying():
+                return type(base).write(base, text)
+            _encode_into(due, text, base)
+            return len(text)
+
+        self._replayer = threading.get_ident()
+        if catches := base is not None and self._diverted:
+            base.write = write
+        try:
+            with hooks.unwatched:
+                action()
+        except Exception as error:
+            self.object_to(error, self.site)
+        finally:
+            self._replayer = None
+            if catches:
+                del base.write
+
+    def _write_text(self, text: str, due: bytearray) -> None:
+        self._write(due)
+        try:
+            self._stream.write(text)
+            self._stream.flush()
+        except AttributeError:
+            pass  # `print` asks no more of a stream than `write`.
+        except (OSError, ValueError) as error:
+            self._fail(OSError(f"a task's output could not be written to sys.stdout: {error}"))
+
+    def _copy(self, end: int, due: bytearray) -> None:
+        while self._copied < end:
+            data = os.pread(self._spool, min(end - self._copied, _CHUNK_BYTES), self._copied)
+            self._copied = self._copied + len(data) if data else end
+            due += b"" if self.is_muted else data
+            if len(due) >= _CHUNK_BYTES:
+                self._write(due)
+
+    def _write(self, due: bytearray) -> None:
+        while due and not self._error:
+            try:
+                del due[: os.write(self._real, due)]
+            except BlockingIOError:
+                writable = select.poll()
+                writable.register(self._real, select.POLLOUT)
+                writable.poll()
+            except OSError as error:
+                self._fail(error)
+        due.clear()
+
+    def _fail(self, error: OSError) -> None:
+        """Let the script meet a closed pipe or a full disk, at its next print or call."""
+        self._error = error
+        self._give_back()

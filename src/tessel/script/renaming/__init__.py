@@ -1,0 +1,1 @@
+"""Which version each written object stands for, and noticing when it is used."""

@@ -1,0 +1,138 @@
+"""Ways into a written object that a trap cannot guard. A call that has one waits for its task.
+
+An iterator, a dict view, a bound method, a record or a memory view points straight into its
+container, and an object into its `__dict__`. Most can be looked for at each call; see
+`script.renaming.pointers`. The rest take a search of the heap, so each site searches once, and
+again whenever it is given an object with more references than it has seen before.
+"""
+
+import contextlib
+import functools
+import gc
+import sys
+from collections.abc import Container
+from typing import Any
+
+import numpy as np
+
+from tessel.script import _births, native
+from tessel.script.containers import is_users_class
+from tessel.script.gating import sources
+from tessel.script.renaming import pointers
+from tessel.script.renaming.census import owner_of, search_heap
+from tessel.script.renaming.memory import is_array, layout_of
+from tessel.script.sites import Site
+from tessel.values.members import has_lent_its_dict
+from tessel.values.pages import is_private_map
+from tessel.values.reducers import own_dict
+
+_BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
+_RECORDS_AND_ITERATORS = np.void, np.record, np.nditer
+
+
+def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bool:
+    """`blocks` has the ids of the owners of memory that is being written already."""
+    if any(_has_lent_its_dict(item) or _has_foreign_memory(item, blocks) for item in members):
+        return True
+    arrays = list(filter(is_array, members))
+    references = max(map(sys.getrefcount, members), default=0)
+    # Doubling bounds the searches when one shared object gains a reference at each call.
+    if in_full := references > site.most_references + site.most_references // 32 * 16:
+        site.most_references = references
+    site.has_escapes = (
+        site.has_escapes
+        or ((in_full or len(arrays) < len(members)) and pointers.point_into(members))
+        or (bool(arrays) and _has_array_pointers(arrays, in_full=in_full))
+        or _has_attributes(members, in_full=in_full)
+    )
+    return site.has_escapes
+
+
+def can_guard(arrays: list[object], owner: object) -> bool:
+    """Say whether traps on these arrays would see every write, and upset no library.
+
+    Compiled code may check the type of an array that it finds inside one of its own objects.
+    """
+    if not is_array(owner) and type(owner) is not bytes and not is_private_map(owner):
+        return False
+    holders = gc.get_referrers(*arrays)
+    plain = [
+        h for h in holders if type(h) in (dict, list, tuple) and "__builtins__" not in _keys(h)
+    ]
+    outer = gc.get_referrers(*plain)
+    return not any(pointers.is_pointer[type(h)] for h in holders) and not any(
+        _is_librarys(type(h)) for h in holders + outer
+    )
+
+
+def _keys(holder: object) -> Any:
+    return holder if type(holder) is dict else ()
+
+
+def _is_librarys(cls: type) -> bool:
+    package = cls.__module__.partition(".")[0]
+    return not (package == "tessel" or package in sys.stdlib_module_names or is_users_class(cls))
+
+
+def _has_array_pointers(arrays: list[Any], *, in_full: bool) -> bool:
+    """Look for NumPy's own iterators and records, which the collector does not know."""
+    found = search_heap({np.flatiter}) if in_full and _mentions(".flat", "ndenumerate") else []
+    owners = {id(owner): owner for owner in map(owner_of, arrays)}
+    whole = filter(is_array, [*arrays, *owners.values()])
+    if _mentions("nditer") or any(layout_of(array).dtype.names for array in whole):
+        _watch_records_and_iterators()
+        found += _births.living_apart()
+    for pointer in found:
+        with contextlib.suppress(ValueError):  # It is closed.
+            bases = pointer.operands if type(pointer) is np.nditer else [pointer.base]
+            if any(id(owner_of(base)) in owners for base in bases):
+                return True
+    return False
+
+
+@functools.cache
+def _watch_records_and_iterators() -> None:
+    present = search_heap({*_RECORDS_AND_ITERATORS})
+    for cls in _RECORDS_AND_ITERATORS:
+        _births.watch_apart(cls, present)
+
+
+def _has_attributes(members: list[object], *, in_full: bool) -> bool:
+    """Say whether one of these is an object's `__dict__`."""
+    tables = [m for m in members if type(m) is dict and (in_full or _births.shares_its_keys(m))]
+    if any(map(_births.lies_in_an_object, tables)):
+        return True
+    if not (tables and _mentions("vars(", "__dict__")):
+        return False
+    holders = [h for h in gc.get_referrers(*tables) if not issubclass(type(h), type)]
+    return not {*map(id, tables)}.isdisjoint(map(id, map(own_dict, holders)))
+
+
+def _mentions(*words: str) -> bool:
+    return _is_in_texts(words, *sources.texts.values())
+
+
+@functools.lru_cache(maxsize=8)
+def _is_in_texts(words: tuple[str, ...], *texts: str) -> bool:
+    return any(word in text for text in texts for word in words)
+
+
+def _has_lent_its_dict(member: object) -> bool:
+    return type(member) not in native.real_types and has_lent_its_dict(member)
+
+
+def _has_foreign_memory(member: object, blocks: Container[int]) -> bool:
+    """Say whether an array's memory is a file, or a buffer that the script also has by itself."""
+    if not is_array(member):
+        return False
+    owner = [owner_of(member)]
+    if (
+        not (is_array(owner[0]) or id(owner[0]) in blocks)
+        and sys.getrefcount(owner[0]) > _BUFFER_REFERENCES
+    ):
+        return True
+    while is_array(member):
+        if issubclass(native.real_type(member), np.memmap):
+            return True
+        member = native.array_base(member)
+    return False

@@ -1,0 +1,1 @@
+"""Objects that are one line by line, and copies here."""

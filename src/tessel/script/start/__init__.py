@@ -1,0 +1,1 @@
+"""How a run begins and ends: under `tessel run`, plain `python` or a notebook."""

@@ -1,0 +1,52 @@
+"""What the user's code did to libraries before Tessel was there to see it, read from its text."""
+
+import ast
+import inspect
+import sys
+from collections.abc import Iterator
+from typing import Any
+
+from tessel.script.gating import loader, sources
+from tessel.script.gating.rewrite import changed_table
+from tessel.values import patches
+from tessel.values.generators import GENERATORS
+
+
+def catch_up(script: ast.Module, next_line: int) -> None:
+    for module in loader.users_modules():
+        if loader.is_gated(module):
+            continue
+        if module is sys.modules["__main__"]:
+            nodes = [node for node in _run_at_import(script) if node.lineno < next_line]
+        else:
+            nodes = list(_run_at_import(sources.tree_of(str(module.__file__))))
+        for node in nodes:
+            if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
+                patches.note(_find(node.value, vars(module)), node.attr, is_done=True)
+            elif table := changed_table(node):
+                patches.note_contents(_find(table.value, vars(module)), table.attr)
+            elif isinstance(node, ast.Call) and (node.args or node.keywords):
+                _note_if_seeding(_find(node.func, vars(module)))
+
+
+def _note_if_seeding(function: Any) -> None:
+    if inspect.isroutine(function) and getattr(function, "__name__", "") == "seed":
+        function = inspect.unwrap(function)
+        for generator in GENERATORS:
+            if function == generator.original_seed:
+                generator.set_seeded(True)
+
+
+def _run_at_import(parent: ast.AST) -> Iterator[Any]:
+    for node in ast.iter_child_nodes(parent):
+        if isinstance(node, ast.Attribute | ast.Call | ast.Subscript):
+            yield node
+        if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
+            yield from _run_at_import(node)
+
+
+def _find(node: ast.expr, names: dict[str, Any]) -> Any:
+    """Look up a dotted name without running any code."""
+    if isinstance(node, ast.Attribute):
+        return inspect.getattr_static(_find(node.value, names), node.attr, None)
+    return names.get(node.id) if isinstance(node, ast.Name) else None

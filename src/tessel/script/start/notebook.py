@@ -1,0 +1,103 @@
+"""Cells and interrupts, in IPython and Jupyter.
+
+A cell ends when its tasks have, and shows a failure that no sync saw as its own. An interrupt stops
+the cell and leaves its tasks running. The job goes on afterwards, so an interrupt must not land in
+the middle of Tessel's bookkeeping. There it is put off: until the next call of a task begins, or
+until a repeat of the signal finds the cell somewhere safe.
+"""
+
+import signal
+import threading
+import time
+from collections.abc import Callable
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+from tessel.script.files import hooks
+from tessel.script.gating import sources
+from tessel.script.link import JobStopped, Link
+from tessel.values.modules import is_tessel_file
+
+if TYPE_CHECKING:
+    from tessel.script.session import Session
+
+_REPEAT_SECONDS = 0.005
+# Bookkeeping takes microseconds. What takes this long is encoding or a library, and can be stopped.
+_PATIENCE_SECONDS = 2.0
+
+
+class Cells:
+    def __init__(self, shell: Any, session: "Session") -> None:
+        self._shell, self._session = shell, session
+        self._put_off: tuple[float, Callable[..., Any]] | None = None  # When, and `Session.call`.
+        self._expects_repeat = self._has_stopped = False
+        shell.events.register("pre_execute", self._begin)
+        shell.events.register("post_run_cell", self._end)
+        self._begin()
+
+    def _begin(self) -> None:
+        """A kernel puts Python's own handler back before each cell."""
+        self._forget_interrupt()
+        self._expects_repeat = False
+        if _is_main_thread() and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+            signal.signal(signal.SIGINT, self._on_interrupt)
+
+    def _end(self, result: Any) -> None:
+        if self._has_stopped or result is None:
+            return
+        try:
+            if isinstance(result.error_in_exec, KeyboardInterrupt):
+                self._session.abandon_cell()
+            self._session.end_cell()
+        except BaseException as error:
+            self._has_stopped = isinstance(error, JobStopped)
+            if isinstance(error, KeyboardInterrupt):
+                self._session.abandon_cell()
+            result.error_in_exec = result.error_in_exec or error  # So that "Run All" stops here.
+            self._shell.showtraceback((type(error), error.with_traceback(None), None))
+
+    def _on_interrupt(self, number: int, frame: FrameType | None) -> None:
+        is_repeat, self._expects_repeat = self._expects_repeat, False
+        if is_repeat and self._put_off is None:
+            return  # A call has raised it meanwhile.
+        waited = time.monotonic() - self._put_off[0] if self._put_off else 0.0
+        with hooks.unwatched:
+            is_safe = _may_interrupt(frame, is_overdue=waited > _PATIENCE_SECONDS)
+        if is_safe:
+            self._forget_interrupt()
+            raise KeyboardInterrupt
+        if self._put_off is None:
+            self._put_off = time.monotonic(), self._session.call
+            self._session.call = self._call_when_interrupted  # type: ignore[method-assign]
+        self._expects_repeat = True
+        repeat = threading.get_ident(), number
+        threading.Timer(_REPEAT_SECONDS, signal.pthread_kill, repeat).start()
+
+    def _call_when_interrupted(self, *arguments: Any, **keywords: Any) -> Any:
+        if not _is_main_thread():
+            return type(self._session).call(self._session, *arguments, **keywords)
+        self._forget_interrupt()
+        raise KeyboardInterrupt
+
+    def _forget_interrupt(self) -> None:
+        put_off, self._put_off = self._put_off, None
+        if put_off is not None:
+            self._session.call = put_off[1]  # type: ignore[method-assign]
+
+
+def _is_main_thread() -> bool:
+    return threading.current_thread() is threading.main_thread()
+
+
+def _may_interrupt(frame: FrameType | None, *, is_overdue: bool) -> bool:
+    """Say whether the user's code is nearer than Tessel's, or Tessel's is simply waiting."""
+    # Python 3.11 gives some loops' jumps no line, and IPython cannot show such a traceback.
+    is_unsafe = frame is not None and frame.f_lineno is None
+    while frame is not None and not sources.is_users(frame.f_code.co_filename):
+        if frame.f_code is Link._wait.__code__:
+            return True
+        if frame.f_code in (Link._send.__code__, Link.flush.__code__):
+            return False  # Calls, or half a message, would be lost.
+        is_unsafe = is_unsafe or is_tessel_file(frame.f_code.co_filename)
+        frame = frame.f_back
+    return is_overdue or not is_unsafe
