@@ -63,7 +63,10 @@ would wander and never keep a place in a queue.
 promised a core, and took 4 to 17 s. *So call every overdue unit long.* Thirty jobs that started
 together then saw each other's loading workers as blocks, and the crowd's busy slots fell from 91% to
 77% (on a loaded machine). A node now reports blocks only while it runs a unit that is long for certain.
-With that, 30 jobs of 2 to 32 s tasks kept 98.3% of slots busy, against 98.7% before.
+With that, 30 jobs of 2 to 32 s tasks kept 98.3% of slots busy, against 98.7% before. *Only the first
+wave has no estimate.* On 800 nodes of 64 slots, bundles queue 40% more before any task has ended. Those
+skipped probation, and the twenty syncs took 67 s. Taking the age of the job's oldest unit on the node
+as their length made that 9.2 s.
 
 ## The disk
 

@@ -93,3 +93,29 @@ def test_file_that_the_user_edits_after_the_stop_is_not_lost(cluster, tmp_path):
     job.stop_part_way()
     job.write({"state.txt": "corrected by hand"})
     job.finish()
+
+
+THROUGH_LINKS = {
+    "file": 'append("state.txt", "a"); barrier()',
+    "both-names": 'append("state.txt", "a"); append("twin.txt", "b"); barrier()',
+    "directory": 'append("run/inner.txt", "a"); advance("run"); barrier()',
+    "directory-first": 'advance("run"); append("run/inner.txt", "a"); barrier()',
+}
+
+
+@pytest.mark.parametrize("lines", THROUGH_LINKS)
+def test_a_resumed_run_keeps_hard_links(lines, cluster, tmp_path):
+    show = 'print(open("twin.txt").read(), open("outer.txt").read())'
+    script = FILE_OPERATIONS.format(f"{show}; {THROUGH_LINKS[lines]}; {show}")
+    files = {SCRIPT: script, "state.txt": "start", "run/inner.txt": "start"}
+    job = Job(tmp_path, cluster.runner, files)
+    pairs = {job.folder / "twin.txt": "state.txt", job.folder / "outer.txt": "run/inner.txt"}
+    for link, name in pairs.items():
+        link.hardlink_to(job.folder / name)
+    job.stop_part_way()
+    outcome = job.run()[0]
+    twin = {"file": "starta", "both-names": "startab"}.get(lines, "start")
+    outer = "starta" if "directory" in lines else "start"
+    assert (outcome.status, outcome.stdout) == (0, f"start start\n{twin} {outer}\n")
+    assert (job.folder / "twin.txt").read_text() == twin + "end"
+    assert all(link.samefile(job.folder / name) for link, name in pairs.items())

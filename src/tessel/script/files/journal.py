@@ -39,6 +39,7 @@ from typing import Any
 import xxhash
 
 from tessel.script.files.homes import home_of, locked, open_in_home, remove_if_unused
+from tessel.script.files.merge import has_links, merge
 from tessel.script.files.stashes import (
     FIXTURES,
     LATER,
@@ -84,6 +85,7 @@ class Journal:
         #: Folders that the run may have changed since their states.
         self.changing: set[str] = set()
         self.restoring: set[str] = set()  #: Paths of earlier runs that this one began to undo.
+        self._linked: set[str] = set()  # Originals' paths that had other names too.
         self.stashes: list[str] = []
         self.leases: list[str] = []
         self._unsynced: deque[bytes] = deque()
@@ -190,12 +192,9 @@ class Journal:
         item = self.aside.get(path, "")
         if not item and exists(path):
             item = next(self._places(path))
-            tree.remove(item)
-            copy: Any = link_or_copy if leaving else shutil.copy2
-            if os.path.isdir(path):
-                shutil.copytree(path, item, symlinks=True, copy_function=copy)
-            else:
-                copy(path, item, follow_symlinks=False)
+            if not leaving and has_links(path):
+                self.record("linked", path)
+            _copy(path, item, link_or_copy if leaving else shutil.copy2)
             sync_tree(item)
         self.record("original", path, item)
 
@@ -279,26 +278,30 @@ class Journal:
         same = self.unchanged
         for path, item in reversed(self.originals.items()):
             if (path in same or not exists(path)) and (not item or exists(item)):
+                in_place = path in self._linked and exists(path)
                 if path in self._changed and exists(path):
-                    self._save(path)
+                    self._save(path, _copy if in_place else shutil.move)
+                if in_place:
+                    _restore_in_place(item, path)
+                    continue
                 tree.remove(path)
                 if item:
                     os.makedirs(os.path.dirname(path), exist_ok=True)
                     shutil.move(item, path)
         for path in sorted(self.made & same & self._changed - self.originals.keys()):
             if exists(path):
-                self._save(path)
+                self._save(path, shutil.move)
 
     def unverified(self) -> set[str]:
         """Return the folders that it made, if it died before their states could be noted."""
         return set() if self._sealed else set(filter(exists, self.made - self.states.keys()))
 
-    def _save(self, path: str) -> None:
-        """Move away what the script may have changed, and the user too."""
+    def _save(self, path: str, transfer: Callable[[str, str], object]) -> None:
+        """Put away what the script may have changed, and the user too."""
         folder = os.path.normpath(f"{self.file}/../../../rolled-back")
         os.makedirs(folder, 0o700, exist_ok=True)
         saved = f"{tempfile.mkdtemp(dir=folder)}/{os.path.basename(path)}"
-        shutil.move(path, saved)
+        transfer(path, saved)
         sync_tree(saved)
         print(f"tessel: what the last run left in {path} is now in {saved}", file=sys.stderr)
 
@@ -372,6 +375,8 @@ class Journal:
                 self.aside.pop(path, None)
             case "original":
                 self.originals[path] = detail
+            case "linked":
+                self._linked.add(path)
             case "returned":
                 self.originals.pop(path, None)
             case "made":
@@ -398,6 +403,25 @@ class Journal:
                 self._died = True
             case "sealed":
                 self._sealed = True
+
+
+def _copy(source: str, target: str, copy: Any = shutil.copy2) -> None:
+    tree.remove(target)
+    if os.path.isdir(source):
+        shutil.copytree(source, target, symlinks=True, copy_function=copy)
+    else:
+        copy(source, target, follow_symlinks=False)
+
+
+def _restore_in_place(item: str, path: str) -> None:
+    """Reach the files' other names too. The original stays whole until that is done."""
+    _copy(item, spare := item + ".spare")
+    merge(spare, path, set(), set(), set())
+    sync_tree(path)
+    tree.remove(spare)
+    os.rename(item, spare)
+    sync_path(os.path.dirname(item))
+    tree.remove(spare)
 
 
 def _folders_above(path: str) -> list[str]:
