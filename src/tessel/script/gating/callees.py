@@ -78,4 +78,6 @@ def package_of(function: Any) -> str:
 def may_open_files(function: Any) -> bool:
     """Say whether a function might open a path in a way that `tessel.script.files` cannot see."""
     package = package_of(function)
+    if package == "tessel" and type(function) is _FUNCTION:
+        return False  # Tessel's own functions know which paths are pending.
     return package in _UNAUDITED or package not in sys.stdlib_module_names
