@@ -100,7 +100,7 @@ slow disk; it left out moves to another folder, because bug 5 was open.
 | 4 | 1d0e70a | 11 | 77 | 65 | 97,918 | 3: bug 12 |
 
 In round 4 the logs were gathered while one job was still running, so 322 of its attempts could not be
-traced. No round has yet been clean. Every violation traced in them came from the script's side.
+traced. None of these rounds was clean. Every violation traced in them came from the script's side.
 
 ## The second check
 
@@ -206,8 +206,23 @@ can turn false again.
 
 ## The fourth check
 
-Virtual machines could again not be had, so **no round on real machines has been clean, and none has run
-since 1d0e70a**.
+**On 14 virtual machines, two rounds at 9d9c2b9 broke no promise.** There were three heads with etcd and
+TLS, ten nodes of three slots, and one machine for four jobs at a time. Each round took about six minutes.
+
+| Round | Machines' faults | Faults of scripts | Jobs | Attempts | Extents audited | Folders read again |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 17 losses of power: 9 of the scripts' machine, 3 of everything, 2 of a node, and one each of a head, all heads and all nodes. 6 partitions, half of them one-way. 3 pauses. | 50 | 70 | 187,111 | 3,644 | 65 |
+| 6, with `--large` | 3 nodes and a head destroyed, and all but one replaced under load. 10 losses of power: 6 of the scripts' machine, once with its disk wiped, 2 of everything, and a head and a node while cut off. 2 partitions. Throughout, a lossy link, two slow disks, and three clocks an hour out. | 67 | 76 | 173,056 | 2,189 | 38 |
+
+The judge found nothing in round 5. One job there was cut off as it ended, and the driver does not resume
+those, so its files were not judged.
+
+In round 6 it flagged the first of two audits: 154 of 778 extents had one copy. That was a mistake in
+the plan, which destroyed one of the nine audited machines, and its reading with it, 25 s later. The pairs
+of holders form a ring with a gap for that machine, and every single copy was on one of the two nodes
+beside the gap. So that audit proves nothing about those extents. The second had all its readings, came
+after the last destruction, and was clean. The logs of 10,746 visible attempts were also destroyed, so
+their inputs could not be traced.
 
 **Added, from a comparison with the manual.** Faults: damage to a running node's disk, a killed etcd,
 slow links, reset connections and stray clients. Load: views of one array, and `ReadWriteDir`. `--large`
