@@ -244,23 +244,26 @@ The runs on one machine had `--gap 0.3`, and all but seeds 62 and 64 had `--lane
 | 59703f8 | SQLite | 64 | | full and damaged disks | 200 | 111 | 179,473 | 0 |
 | 59703f8 | etcd | 65 | XFS | all | 500 (54) | 127 | 205,493 | 0 |
 | e9d6a40 | etcd | 66 | ext4 | all, with `--large` | 500 (64) | 97 | 156,720 | 0 |
+| ed36be8 | etcd | 68 | ext4 | all | 500 (60) | 125 | 203,755 | 0 |
+
+A run of seed 67 was stopped after a minute, unjudged, to free the machine.
 
 The mode for other machines was rehearsed at c15021e on seven loop devices with ext4: 28 cuts of the
 driver's, five of them with all the others, and one wipe. None of 29 jobs broke. `laptop.py` ran
 15 new seeds on ext4 at e9d6a40, with none broken.
 
 **The simulator** ran 12,505 new seeds at 55b81ff, 7,000 of them coupled, and 6,505 at each of
-59703f8 and e9d6a40. Each set had 1,500 bundled and 5 at 1,000 nodes. One failed,
+59703f8, e9d6a40 and ed36be8. Each set had 1,500 bundled and 5 at 1,000 nodes. One failed,
 coupled seed 720038, and the simulator was wrong: it had killed one task's worker 8 times, which by the
 manual fails the task. It now stops at 7.
 
 It never put a unit on probation or made a job borrow nodes, since its tasks are short: 0 of 60 seeds
 with a second job and odd grants. `--crowded` scales those thresholds down, and of 60 seeds, 33 reach
-probation, 15 take cores back from it, and 20 borrow.
+probation, 15 take cores back from it, and 20 borrow. 2,000 new seeds of it passed at ed36be8.
 
 **Upgrades.** Twelve of this check's jobs were stopped under 1425837, by `kill -9` or Ctrl-C: four each on
-SQLite, on etcd and embedded. At 55b81ff, 59703f8 and e9d6a40 all resumed and passed the judge. At
-619c9c8, which has bug 20, none did.
+SQLite, on etcd and embedded. At five commits from 55b81ff to ed36be8, all resumed and passed the
+judge. At 619c9c8, which has bug 20, none did.
 
 **Changed tests** were checked for lost strictness. Both still fail when a bug is planted.
 
