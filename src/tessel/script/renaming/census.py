@@ -6,14 +6,13 @@ Views are filed by the object that owns their memory. Scripts that write no arra
 """
 
 import gc
-import inspect
-import sys
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from tessel.script import _births, native
+from tessel.script.renaming import _heap
 
 _SLACK = 1000
 
@@ -94,12 +93,9 @@ def search_heap(classes: set[type]) -> list[Any]:
     """Return the instances of these classes that anything in the process refers to."""
     classes = classes | {trap for trap, real in native.real_types.items() if real in classes}
     found: dict[int, Any] = {}
-    # Not a display: a list being built is among the objects, and would hold them all in a cycle.
-    holders = gc.get_objects()
-    holders.append(_running_locals())
+    inside = _heap.referents()
     seen: set[int] = set()
-    while holders:
-        inside = gc.get_referents(*holders)
+    while inside:
         holders = []
         for item in inside:
             cls = type(item)
@@ -112,21 +108,5 @@ def search_heap(classes: set[type]) -> list[Any]:
             elif (cls is dict or cls is tuple) and not gc.is_tracked(item) and id(item) not in seen:
                 seen.add(id(item))
                 holders.append(item)
+        inside = gc.get_referents(*holders)
     return list(found.values())
-
-
-def _running_locals() -> list[object]:
-    """Return the variables of running functions, which the collector does not report."""
-    values: list[object] = []
-    frame: Any
-    # A second name would leave this frame in a cycle, and so keep the variables of its callers.
-    for frame in sys._current_frames().values():
-        while frame is not None:
-            if frame.f_code.co_flags & inspect.CO_OPTIMIZED and frame.f_globals is not globals():
-                variables = frame.f_locals
-                values += variables.values()
-                # Before 3.13 this is a copy that the frame keeps, and it would keep them alive.
-                if type(variables) is dict and sys.getrefcount(variables) == 3:
-                    variables.clear()
-            frame = frame.f_back
-    return values

@@ -12,6 +12,7 @@ import types
 from collections.abc import Sequence
 from typing import Any
 
+from tessel.script.renaming._heap import all_but_tuples
 from tessel.values.by_class import ByClass
 
 _NAMES = ("iterator", "_keys", "_values", "_items", "mappingproxy", "managedbuffer")
@@ -40,12 +41,12 @@ class _Watch:
         if gc.get_count()[0] > _MAX_YOUNG and self._targets is not None:  # It is turned off.
             gc.collect(0)
         if self._targets is None:
-            self._targets = _targets_of(_pointers_among(gc.get_objects()))
+            self._targets = _targets_of(_pointers_among(all_but_tuples()))
             self._limit = _SLACK + 2 * len(self._targets)
             if self._before_collection not in gc.callbacks:
                 gc.callbacks.append(self._before_collection)
         keys = set(map(id, containers))
-        if not keys.isdisjoint(_targets_of(_pointers_among(gc.get_objects(0)))):
+        if not keys.isdisjoint(_targets_of(_pointers_among(all_but_tuples(0)))):
             return True
         self.let_go()
         if self._targets is not None and keys.isdisjoint(self._targets):
@@ -69,7 +70,7 @@ class _Watch:
             if len(self._targets) > self._limit:
                 self._targets = None
             else:
-                self._recent = _pointers_among(gc.get_objects(0))
+                self._recent = _pointers_among(all_but_tuples(0))
 
 
 def _pointers_among(objects: list[Any]) -> list[object]:

@@ -1,0 +1,104 @@
+/* Looks at the heap that no other thread can interrupt. `_heap.pyi` has the interface.
+ *
+ * In Python 3.11 any allocation may start the collector, whose callbacks and finalizers let other
+ * threads run. One of those may then leave a frame that is being read. So the collector is paused.
+ * A tuple that another thread is filling must not gain a reference either, or it cannot be resized.
+ */
+#include <Python.h>
+
+static PyObject *get_objects, *get_referents, *current_frames;
+
+static int add_variables(PyObject *found, PyFrameObject *frame) {
+    PyCodeObject *code = PyFrame_GetCode(frame);
+    int is_function = code->co_flags & CO_OPTIMIZED;
+    Py_DECREF(code);
+    if (!is_function) {
+        return 0;
+    }
+    PyObject *variables = PyFrame_GetLocals(frame);
+    PyObject *values = variables ? PyMapping_Values(variables) : NULL;
+    int status = values ? PyList_SetSlice(found, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, values) : -1;
+    /* Before 3.13 this is a copy that the frame keeps, and it would keep them alive. */
+    if (status == 0 && PyDict_CheckExact(variables) && Py_REFCNT(variables) == 2) {
+        PyDict_Clear(variables);
+    }
+    Py_XDECREF(values);
+    Py_XDECREF(variables);
+    return status;
+}
+
+static int add_running(PyObject *found) {
+    PyObject *innermost, *frames = PyObject_CallNoArgs(current_frames);
+    int status = frames ? 0 : -1;
+    for (Py_ssize_t at = 0; status == 0 && PyDict_Next(frames, &at, NULL, &innermost);) {
+        PyFrameObject *frame = (PyFrameObject *)Py_NewRef(innermost);
+        while (frame != NULL) {
+            status = add_variables(found, frame);
+            Py_SETREF(frame, status == 0 ? PyFrame_GetBack(frame) : NULL);
+        }
+        status = PyErr_Occurred() ? -1 : 0;
+    }
+    Py_XDECREF(frames);
+    return status;
+}
+
+static PyObject *referents(PyObject *module, PyObject *unused) {
+    int was_enabled = PyGC_Disable();
+    PyObject *holders = PyObject_CallNoArgs(get_objects);
+    PyObject *found = holders ? PyObject_Vectorcall(get_referents, PySequence_Fast_ITEMS(holders),
+                                                    PyList_GET_SIZE(holders), NULL)
+                              : NULL;
+    Py_XDECREF(holders);
+    /* This comes second, so that `found` keeps alive what reading a frame's variables replaces. */
+    if (found != NULL && add_running(found) < 0) {
+        Py_CLEAR(found);
+    }
+    if (was_enabled) {
+        PyGC_Enable();
+    }
+    return found;
+}
+
+static PyObject *all_but_tuples(PyObject *module, PyObject *args) {
+    PyObject *found = PyObject_Call(get_objects, args, NULL);
+    if (found == NULL) {
+        return NULL;
+    }
+    Py_ssize_t kept = 0;
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(found); at++) {
+        PyObject *item = PyList_GET_ITEM(found, at);
+        if (PyTuple_CheckExact(item)) {
+            Py_DECREF(item); /* Whatever had it before still does. */
+        } else {
+            PyList_SET_ITEM(found, kept++, item);
+        }
+    }
+    Py_SET_SIZE(found, kept);
+    return found;
+}
+
+static PyMethodDef functions[] = {
+    {"referents", referents, METH_NOARGS},
+    {"all_but_tuples", all_but_tuples, METH_VARARGS},
+    {NULL},
+};
+
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, "tessel.script.renaming._heap", NULL, -1, functions,
+};
+
+static PyObject *import_from(const char *module_name, const char *name) {
+    PyObject *module = PyImport_ImportModule(module_name);
+    PyObject *value = module ? PyObject_GetAttrString(module, name) : NULL;
+    Py_XDECREF(module);
+    return value;
+}
+
+PyMODINIT_FUNC PyInit__heap(void) {
+    if (!(get_objects = import_from("gc", "get_objects")) ||
+        !(get_referents = import_from("gc", "get_referents")) ||
+        !(current_frames = import_from("sys", "_current_frames"))) {
+        return NULL;
+    }
+    return PyModule_Create(&definition);
+}

@@ -1,0 +1,94 @@
+"""Searches of the heap, while other threads run.
+
+In Python 3.11 any allocation may start the collector, whose callbacks let another thread in.
+"""
+
+import pytest
+
+from tests.support.scripts import PYTHON, SCRIPT, write_files
+
+THREAD_ENDS_IN_A_COLLECTION = """
+    import gc, threading
+    from tessel.script.renaming.census import search_heap
+
+    class Wanted:
+        pass
+
+    def descend(depth, ready, leave):
+        if depth:
+            return descend(depth - 1, ready, leave)
+        ready.set()
+        leave.acquire()
+
+    def search(allocations):
+        ready, leave = threading.Event(), threading.Lock()
+        leave.acquire()
+        thread = threading.Thread(target=descend, args=(20, ready, leave))
+        thread.start()
+        ready.wait()
+
+        def end_thread(*_):
+            if thread.is_alive():
+                leave.release()
+                thread.join()
+
+        wanted = Wanted()
+        gc.collect()
+        gc.callbacks.append(end_thread)
+        gc.set_threshold(allocations)
+        found = search_heap({Wanted})
+        gc.set_threshold(700)
+        gc.callbacks.remove(end_thread)
+        end_thread()
+        return wanted in found
+
+    gc.freeze()  # Keeps the searches short.
+    print(all(map(search, range(60, 0, -1))))
+"""
+
+THREAD_FILLS_A_TUPLE = """
+    import gc, sys, threading
+    from tessel.script.renaming import pointers
+    from tessel.script.renaming.census import search_heap
+
+    def fill():
+        def items():
+            ready.set()
+            leave.acquire()
+            yield 1
+
+        made.append(tuple(items()))
+
+    def run(look, ending_at):
+        def end_thread(frame, event, argument):
+            if next(steps, None) == ending_at:
+                leave.release()
+                thread.join()
+
+        steps, thread = iter(range(ending_at + 1)), threading.Thread(target=fill)
+        ready.clear()
+        thread.start()
+        ready.wait()
+        sys.setprofile(end_thread)
+        look()
+        sys.setprofile(None)
+        while thread.is_alive():
+            end_thread(None, None, None)
+
+    ready, leave, made = threading.Event(), threading.Lock(), []
+    leave.acquire()
+    gc.freeze()
+    for look in lambda: search_heap({set}), lambda: pointers.point_into([made]), gc.collect:
+        for step in range(20):
+            run(look, step)
+    print(made == [(1,)] * 60)
+"""
+
+
+@pytest.mark.parametrize(
+    "source", [THREAD_ENDS_IN_A_COLLECTION, THREAD_FILLS_A_TUPLE], ids=["ends", "fills-a-tuple"]
+)
+def test_search_is_safe_whenever_another_thread_runs(source, tmp_path):
+    write_files(tmp_path, {SCRIPT: source})
+    outcome = PYTHON.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, "True\n"), str(outcome)
