@@ -7,43 +7,49 @@ import pytest
 
 from tests.support.scripts import PYTHON, SCRIPT, write_files
 
-THREAD_ENDS_IN_A_COLLECTION = """
+THREAD_RETURNS_IN_A_COLLECTION = """
     import gc, threading
     from tessel.script.renaming.census import search_heap
 
     class Wanted:
         pass
 
-    def descend(depth, ready, leave):
-        if depth:
-            return descend(depth - 1, ready, leave)
-        ready.set()
+    def pause(here, leave):
+        first, second = Wanted(), bytes(1000)
+        here.release()
+        leave.acquire()
+
+    def work(here, leave):
+        pause(here, leave)
+        here.release()
         leave.acquire()
 
     def search(allocations):
-        ready, leave = threading.Event(), threading.Lock()
-        leave.acquire()
-        thread = threading.Thread(target=descend, args=(20, ready, leave))
+        here, leave, moves = threading.Lock(), threading.Lock(), [1]
+        here.acquire(), leave.acquire()
+        thread = threading.Thread(target=work, args=(here, leave))
         thread.start()
-        ready.wait()
+        here.acquire()
 
-        def end_thread(*_):
-            if thread.is_alive():
+        def move_thread(*_):
+            if moves and moves.pop():
                 leave.release()
-                thread.join()
+                here.acquire()
 
         wanted = Wanted()
         gc.collect()
-        gc.callbacks.append(end_thread)
+        gc.callbacks.append(move_thread)
         gc.set_threshold(allocations)
         found = search_heap({Wanted})
         gc.set_threshold(700)
-        gc.callbacks.remove(end_thread)
-        end_thread()
+        gc.callbacks.remove(move_thread)
+        move_thread()
+        leave.release()
+        thread.join()
         return wanted in found
 
     gc.freeze()  # Keeps the searches short.
-    print(all(map(search, range(60, 0, -1))))
+    print(all(map(search, range(1, 40))))
 """
 
 THREAD_FILLS_A_TUPLE = """
@@ -86,9 +92,9 @@ THREAD_FILLS_A_TUPLE = """
 
 
 @pytest.mark.parametrize(
-    "source", [THREAD_ENDS_IN_A_COLLECTION, THREAD_FILLS_A_TUPLE], ids=["ends", "fills-a-tuple"]
+    "source", [THREAD_RETURNS_IN_A_COLLECTION, THREAD_FILLS_A_TUPLE], ids=["returns", "fills"]
 )
 def test_search_is_safe_whenever_another_thread_runs(source, tmp_path):
     write_files(tmp_path, {SCRIPT: source})
-    outcome = PYTHON.run(tmp_path)
+    outcome = PYTHON.run(tmp_path, env={"PYTHONMALLOC": "debug"})
     assert (outcome.status, outcome.stdout) == (0, "True\n"), str(outcome)
