@@ -160,6 +160,9 @@ static int mix_array(Array *array, uint64_t *hash, int is_guarded) {
     return 1;
 }
 
+/* Mixing may run Python code, and so let another thread drop the field. */
+static int mix_field(PyObject *item, void *hash) { return mix_and_drop(Py_NewRef(item), hash); }
+
 static int mix_fields(PyObject *value, uint64_t *hash) {
     if (Py_TYPE(value)->tp_dictoffset != 0) {
         PyObject *names = PyObject_GenericGetDict(value, NULL);
@@ -173,7 +176,7 @@ static int mix_fields(PyObject *value, uint64_t *hash) {
     if (PyDict_Check(value) && mix_entries(value, hash) < 0) {
         return -1;
     }
-    return PyObject_IS_GC(value) ? Py_TYPE(value)->tp_traverse(value, mix_item, hash) : 0;
+    return PyObject_IS_GC(value) ? Py_TYPE(value)->tp_traverse(value, mix_field, hash) : 0;
 }
 
 static int mix_object(PyObject *value, uint64_t *hash, int is_guarded) {
