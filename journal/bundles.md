@@ -39,4 +39,11 @@ about as many members as slots, the submission time is added to the run: 56,000 
 reached 58%, where that bound allows 69%. Tasks with more than 256 kB of input of their own are not
 bundled, so that they can go to their data; they still use long units.
 
-These are single runs on a busy machine. The current figures are in [scale](../docs/scale.md).
+On 800 separate machines, with 51,200 real worker processes, the same 3 million tasks reached 94.7%,
+so the timers had been a fair model. Stand-ins that run each task's code were not: they ran out of
+CPU first, at about 1.3 ms a task, and with chains they spent 65% of it on TLS handshakes.
+
+Real arithmetic was also run on 50 of those machines, and gave 262% of ideal. That row counts CPU time
+against the cores that the machines were said to have, so one of the two was wrong. It is not reported.
+
+The other figures here are single runs on a busy machine. The current figures are in [scale](../docs/scale.md).
