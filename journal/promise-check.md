@@ -271,3 +271,10 @@ judge. At 619c9c8, which has bug 20, none did.
 | --- | --- |
 | `test_an_input_that_is_made_again_is_named` waits until the value's files are gone, not for three syncs. | As strict: the assertion and the time limit are the same, and its premise is now certain. |
 | `test_sharing.py` names a running task's mark by its worker, not its number. | As strict: two jobs of one user no longer share marks, so the counts are exact. Shares by job in place of user pass its second stage on the way, and fail the third. |
+
+## The fifth check
+
+At b76e17a, seed 8317 (etcd, ext4, `--gap 0.3 --lanes 4`) stopped after 174 of 500 faults and 36 jobs with **one
+violation**: a script ignored Ctrl-C, and ran on to the right answer. The interrupt was raised in the collector's
+callback in `pointers.py`, where Python discards exceptions. A script that only makes lists lost 10 interrupts of 100,
+and none at 1425837. The twelve upgrades passed. Nothing asserts third copies: with them off, `tests/simulator` passes.
