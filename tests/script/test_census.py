@@ -98,3 +98,36 @@ def test_search_is_safe_whenever_another_thread_runs(source, tmp_path):
     write_files(tmp_path, {SCRIPT: source})
     outcome = PYTHON.run(tmp_path, env={"PYTHONMALLOC": "debug"})
     assert (outcome.status, outcome.stdout) == (0, "True\n"), str(outcome)
+
+
+INTERRUPTED_COLLECTION = """
+    import gc, signal, sys
+    import tessel
+
+    @tessel.task
+    def grow(items: tessel.ReadWrite[list]):
+        items.append(1)
+
+    def interrupt(frame, event, _):
+        if frame.f_code.co_name == "_before_collection":
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGINT)
+
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    items = [0]
+    grow(items)
+    tessel.sync(items)
+    try:
+        sys.setprofile(interrupt)
+        gc.collect()
+        for _ in range(1000):
+            pass
+    except KeyboardInterrupt:
+        print("interrupted")
+"""
+
+
+def test_ctrl_c_is_not_lost_in_a_collection(tmp_path):
+    write_files(tmp_path, {"script.py": INTERRUPTED_COLLECTION})
+    outcome = PYTHON.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, "interrupted\n"), str(outcome)

@@ -77,7 +77,35 @@ static PyObject *all_but_tuples(PyObject *module, PyObject *args) {
     return found;
 }
 
+static int raise_kept(void *error) {
+    PyErr_SetObject((PyObject *)Py_TYPE((PyObject *)error), error);
+    Py_DECREF((PyObject *)error);
+    return -1;
+}
+
+static PyObject *uninterrupted(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count < 1) {
+        return PyErr_Format(PyExc_TypeError, "a function is needed");
+    }
+    PyObject *result = PyObject_Vectorcall(args[0], args + 1, count - 1, NULL);
+    if (result != NULL) {
+        return result;
+    }
+    PyObject *type, *error, *traceback;
+    PyErr_Fetch(&type, &error, &traceback);
+    PyErr_NormalizeException(&type, &error, &traceback);
+    Py_XDECREF(type);
+    Py_XDECREF(traceback);
+    /* If this fails too, the error was the function's own, and not a signal handler's. */
+    result = PyObject_Vectorcall(args[0], args + 1, count - 1, NULL);
+    if (result == NULL || Py_AddPendingCall(raise_kept, error) < 0) {
+        Py_DECREF(error);
+    }
+    return result;
+}
+
 static PyMethodDef functions[] = {
+    {"uninterrupted", (PyCFunction)(void (*)(void))uninterrupted, METH_FASTCALL},
     {"referents", referents, METH_NOARGS},
     {"all_but_tuples", all_but_tuples, METH_VARARGS},
     {NULL},

@@ -5,6 +5,7 @@ the collector's youngest generation, which is small, and is seen on its way out 
 is searched only for a container that an older pointer was seen to point into.
 """
 
+import functools
 import gc
 import itertools
 import sys
@@ -12,7 +13,7 @@ import types
 from collections.abc import Sequence
 from typing import Any
 
-from tessel.script.renaming._heap import all_but_tuples
+from tessel.script.renaming._heap import all_but_tuples, uninterrupted
 from tessel.values.by_class import ByClass
 
 _NAMES = ("iterator", "_keys", "_values", "_items", "mappingproxy", "managedbuffer")
@@ -36,6 +37,7 @@ class _Watch:
         self._limit = 0
         #: Those from the last collection. Most go at once, and their targets' ids are reused.
         self._recent: list[object] = []
+        self._callback = functools.partial(uninterrupted, self._before_collection)
 
     def point_into(self, containers: Sequence[object]) -> bool:
         if gc.get_count()[0] > _MAX_YOUNG and self._targets is not None:  # It is turned off.
@@ -43,8 +45,8 @@ class _Watch:
         if self._targets is None:
             self._targets = _targets_of(_pointers_among(all_but_tuples()))
             self._limit = _SLACK + 2 * len(self._targets)
-            if self._before_collection not in gc.callbacks:
-                gc.callbacks.append(self._before_collection)
+            if self._callback not in gc.callbacks:
+                gc.callbacks.append(self._callback)
         keys = set(map(id, containers))
         if not keys.isdisjoint(_targets_of(_pointers_among(all_but_tuples(0)))):
             return True
@@ -59,10 +61,12 @@ class _Watch:
 
     def let_go(self) -> None:
         """Stop holding any pointer."""
-        recent, self._recent = self._recent, []
+        recent = self._recent
         alive = list(itertools.compress(recent, map(_OWN.__lt__, map(sys.getrefcount, recent))))
         if alive and self._targets is not None:
             self._targets |= _targets_of(alive)
+        if self._recent is recent:  # Last, in case of an interrupt. A collection may have come.
+            self._recent = []
 
     def _before_collection(self, phase: str, details: dict[str, Any]) -> None:
         if phase == "start" and self._targets is not None:
