@@ -16,7 +16,7 @@ PRIME = 2**61 - 1
 @tessel.task
 def open_gate(seed, seconds):
     pause(seconds)
-    return seed
+    return int(seed)  # With a bare `seed`, Tessel would know the result without waiting.
 
 
 @tessel.task
