@@ -277,4 +277,5 @@ judge. At 619c9c8, which has bug 20, none did.
 At b76e17a, seed 8317 (etcd, ext4, `--gap 0.3 --lanes 4`) stopped after 174 of 500 faults and 36 jobs with **one
 violation**: a script ignored Ctrl-C, and ran on to the right answer. The interrupt was raised in the collector's
 callback in `pointers.py`, where Python discards exceptions. A script that only makes lists lost 10 interrupts of 100,
-and none at 1425837. The twelve upgrades passed. Nothing asserts third copies: with them off, `tests/simulator` passes.
+and none at 1425837. The twelve upgrades passed. Nothing asserted third copies, so
+`tests/simulator/test_third_copies.py` was added. It fails with them off.
