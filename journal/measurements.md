@@ -66,3 +66,11 @@ Against `1425837`, alternately, in the order run:
   So the p50 round trips are level here, and `chain-100mb` is 4.5 times faster than the actor here
   but only 3.0 times faster than the first figure.
 - **`roundtrip` drifts.** On 0.1.0 alone its p50 has been anywhere from 3.1 to 4.8 ms.
+
+## A gate that held nothing back
+
+`backlog` makes 3 million calls wait behind one task that sleeps for 50 s. One run's wall time was
+19 s. The task returned its own parameter, and Tessel reads that from the source, so no call waited
+for it. The figures of 551 and 304 MB on `ed36be8` were of that run. Whether 0.1.0's 299 and 245 MB
+were too was not checked. With a gate that holds, the default window gives 866 to 995 MB, and
+`--window 32MB` gives 247 to 262. Where the first of those goes has not been profiled.
