@@ -279,3 +279,7 @@ violation**: a script ignored Ctrl-C, and ran on to the right answer. The interr
 callback in `pointers.py`, where Python discards exceptions. A script that only makes lists lost 10 interrupts of 100,
 and none at 1425837. The twelve upgrades passed. Nothing asserted third copies, so
 `tests/simulator/test_third_copies.py` was added. It fails with them off.
+
+The lost Ctrl-C was fixed by calling the collector's callback through a C wrapper that raises the error afterwards.
+At e4ac309 the same seed was interrupted for lack of time after 480 of 500 faults (11 of them Ctrl-C) and 132 jobs.
+The judge flagged only the three jobs begun in the last 5 s, as unfinished. The closing checks of clean-up did not run.
