@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -33,7 +34,8 @@ class JobData:
     def borrow_blobs(self, epoch: int, folder: Path) -> None:
         """Use the master's own files, unless they are another user's or in another container."""
         if os.access(folder, os.R_OK | os.X_OK):
-            self.transfers.borrow(pack_number(epoch, 0), Disk(folder))
+            with suppress(OSError):  # The master may have ended, and be removing the folder.
+                self.transfers.borrow(pack_number(epoch, 0), Disk(folder))
 
     def free(self, order: Free) -> None:
         self.obey(self.epoch, order.position)
