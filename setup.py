@@ -6,7 +6,11 @@ from setuptools import Extension, setup
 
 setup(
     ext_modules=[
-        Extension(".".join(source.with_suffix("").parts[1:]), [str(source)])
+        Extension(
+            ".".join(source.with_suffix("").parts[1:]),
+            [str(source)],
+            depends=["src/tessel/_common.h"],
+        )
         for source in sorted(Path("src").rglob("*.c"))
     ]
 )

@@ -6,6 +6,8 @@
 #include <stddef.h>
 #include <structmember.h>
 
+#include "../_common.h"
+
 enum { OPAQUE, FIELDS, ARRAY }; /* Kinds of object. */
 #define MAX_ARRAY_BYTES 16384
 
@@ -199,16 +201,6 @@ static int mix_object(PyObject *value, uint64_t *hash, int is_guarded) {
     default:
         return -1;
     }
-}
-
-/* Return a number that any change to a dict changes, or 0. An instance's may change without. */
-static uint64_t dict_version(PyObject *table) {
-#if PY_VERSION_HEX < 0x030E0000
-#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
-    return ((PyDictObject *)table)->ma_values ? 0 : ((PyDictObject *)table)->ma_version_tag;
-#else
-    return 0;
-#endif
 }
 
 typedef struct {

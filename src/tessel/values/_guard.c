@@ -8,6 +8,8 @@
 #include <stddef.h>
 #include <unistd.h>
 
+#include "../_common.h"
+
 typedef enum { ENTRY, SIZE, EMPTY, FIELD, MEMORY, SAME, EQUAL } Kind;
 
 typedef struct {
@@ -41,17 +43,6 @@ static const struct {
 
 static PyObject *field_at(PyObject *owner, Py_ssize_t offset) {
     return *(PyObject **)((char *)owner + offset);
-}
-
-/* Return a number that any change to the dict changes, or 0 if it has none. */
-static uint64_t version_of(PyObject *table) {
-#if PY_VERSION_HEX < 0x030E0000
-#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
-    /* An instance's attributes may be stored without going through its dict. */
-    return ((PyDictObject *)table)->ma_values ? 0 : ((PyDictObject *)table)->ma_version_tag;
-#else
-    return 0;
-#endif
 }
 
 static PyObject *read_now(Check check) {
@@ -94,7 +85,7 @@ static inline int holds(Check check) {
 static int all_hold(Guard *guard) {
     for (Py_ssize_t at = 0; at < guard->count; at++) {
         Py_ssize_t first = at, last = at + guard->checks[at].followers;
-        uint64_t version = guard->checks[at].version ? version_of(guard->checks[at].subject) : 0;
+        uint64_t version = guard->checks[at].version ? dict_version(guard->checks[at].subject) : 0;
         for (; at <= last && !(version && version == guard->checks[first].version); at++) {
             int answer = holds(guard->checks[at]);
             if (answer <= 0) {
@@ -128,7 +119,7 @@ static PyObject *add(Guard *self, Check check) {
         self->checks[self->leader].followers++;
     } else {
         self->leader = self->count;
-        check.version = version_of(check.subject);
+        check.version = dict_version(check.subject);
     }
     Py_INCREF(check.subject);
     Py_XINCREF(check.name);

@@ -7,6 +7,8 @@
 #include <Python.h>
 #include <structmember.h>
 
+#include "../_common.h"
+
 /* Marshal refuses any tree that is deeper, and the C stack must hold whatever the recursion limit.
  */
 #define MAX_DEPTH 2000
@@ -381,13 +383,6 @@ static PyMethodDef functions[] = {{"is_flat", module_is_flat, METH_O}, {NULL}};
 
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.values._walker", NULL, -1,
                                  functions};
-
-static PyObject *import_from(const char *module_name, const char *name) {
-    PyObject *module = PyImport_ImportModule(module_name);
-    PyObject *value = module ? PyObject_GetAttrString(module, name) : NULL;
-    Py_XDECREF(module);
-    return value;
-}
 
 PyMODINIT_FUNC PyInit__walker(void) {
     PyObject *atoms;

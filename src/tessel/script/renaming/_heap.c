@@ -6,6 +6,8 @@
  */
 #include <Python.h>
 
+#include "../../_common.h"
+
 static PyObject *get_objects, *get_referents, *current_frames;
 
 static int add_variables(PyObject *found, PyFrameObject *frame) {
@@ -114,13 +116,6 @@ static PyMethodDef functions[] = {
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "tessel.script.renaming._heap", NULL, -1, functions,
 };
-
-static PyObject *import_from(const char *module_name, const char *name) {
-    PyObject *module = PyImport_ImportModule(module_name);
-    PyObject *value = module ? PyObject_GetAttrString(module, name) : NULL;
-    Py_XDECREF(module);
-    return value;
-}
 
 PyMODINIT_FUNC PyInit__heap(void) {
     if (!(get_objects = import_from("gc", "get_objects")) ||
