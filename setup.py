@@ -4,13 +4,24 @@ from pathlib import Path
 
 from setuptools import Extension, setup
 
+HEADERS = [str(header) for header in Path("src").rglob("*.h")]
+PRELOAD = sorted(Path("src/tessel/preload").glob("*.c"))
+
 setup(
     ext_modules=[
+        *(
+            Extension(".".join(source.with_suffix("").parts[1:]), [str(source)], depends=HEADERS)
+            for source in sorted(Path("src").rglob("*.c"))
+            if source not in PRELOAD
+        ),
+        # Not a module: workers preload it. Its hooks get nulls that libc's headers rule out.
         Extension(
-            ".".join(source.with_suffix("").parts[1:]),
-            [str(source)],
-            depends=["src/tessel/_common.h"],
-        )
-        for source in sorted(Path("src").rglob("*.c"))
+            "tessel._view",
+            list(map(str, PRELOAD)),
+            depends=HEADERS,
+            libraries=["dl", "pthread"],
+            extra_compile_args=["-O2", "-fno-delete-null-pointer-checks"],
+            extra_link_args=["-Wl,-Bsymbolic", "-Wl,-z,now"],
+        ),
     ]
 )

@@ -7,6 +7,7 @@ import tempfile
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import psutil
@@ -16,7 +17,9 @@ from bench.trial import Figures, Script, Trial
 from tessel.cli.survey import NodeState
 
 _SAMPLE_SECONDS = 0.25
+_STATUS_SECONDS = 2.0  # For the nodes' latest figures to reach the heads.
 _FAULT_AFTER_SECONDS = 2.0
+_RUNNING_SECONDS = 0.01  # At a time, for a slow node.
 _DISK_WRITERS = 16
 _COPIES = 2
 
@@ -67,6 +70,13 @@ def resumed(trial: Trial) -> Figures:
     }
 
 
+def run_again(trial: Trial) -> Figures:
+    """Run with every task's time changed by a hair, and then as usual, so that all run again."""
+    settings = trial.settings | {"seconds": 1.001 * trial.settings["seconds"]}
+    first = plain(replace(trial, settings=settings))
+    return plain(trial) | {"first_run_s": first["wall_s"]}
+
+
 def beside_disk(trial: Trial) -> Figures:
     """Compare the rate of outputs with what this disk can take, as two synced copies."""
     writes = _COPIES * trial.settings["size"]
@@ -86,6 +96,21 @@ def counting_copies(trial: Trial) -> Figures:
     }
     figures |= {f"copies_sent_by_{name}": sent for name, sent in copies.items()}
     return figures | {"most_copies_sent": max(copies.values()), "copies_sent": sum(copies.values())}
+
+
+def counting_bytes(trial: Trial) -> Figures:
+    """Compare the bytes that nodes send with those that the workload says that it makes."""
+    before = sum(node.sent_bytes for node in _nodes(trial))
+    figures = plain(trial)
+    time.sleep(_STATUS_SECONDS)
+    sent = sum(node.sent_bytes for node in _nodes(trial)) - before
+    return figures | {"sent_over_made": sent / 1e6 / figures["made_mb"]}
+
+
+def through_script(trial: Trial) -> Figures:
+    """Add the bytes of files that passed through the script's machine, if the release says."""
+    figures, carried = plain(trial), trial.report().get("script_file_bytes")
+    return figures if carried is None else figures | {"through_script_mb": carried / 1e6}
 
 
 def killing_a_relay(trial: Trial) -> Figures:
@@ -110,6 +135,33 @@ def killing_a_node(trial: Trial) -> Figures:
 def silencing_a_node(trial: Trial) -> Figures:
     """Freeze a node and its workers, which leaves their connections open."""
     return _with_fault(trial, signal.SIGSTOP)
+
+
+def slowing_a_node(trial: Trial) -> Figures:
+    """Stop a node and its workers for nine tenths of the time."""
+    return _with_drag(trial, first=0)
+
+
+def slowing_its_workers(trial: Trial) -> Figures:
+    """The same for the workers alone, so that tasks just take ten times longer there."""
+    return _with_drag(trial, first=1)
+
+
+def _with_drag(trial: Trial, first: int) -> Figures:
+    with trial.start() as script:
+        script.wait_for("started")
+        nodes = _nodes(trial)
+        node = nodes[trial.settings["seed"] % len(nodes)]
+        assert node.pid is not None
+        while script.running() and script.announced("finished") is None:
+            victims = list(_family(node.pid))[first:]
+            try:
+                _signal(victims, signal.SIGSTOP)
+                time.sleep(9 * _RUNNING_SECONDS)
+            finally:
+                _signal(victims, signal.SIGCONT)
+            time.sleep(_RUNNING_SECONDS)
+        return trial.finish(script)
 
 
 def _with_fault(trial: Trial, fault: signal.Signals) -> Figures:
@@ -143,6 +195,14 @@ def _processes(node: NodeState) -> list[psutil.Process]:
     assert node.pid is not None
     process = psutil.Process(node.pid)
     return [process, *process.children(recursive=True)]
+
+
+def _family(pid: int) -> Iterator[psutil.Process]:
+    """Quicker than `_processes`, which looks at every process on the machine."""
+    with contextlib.suppress(psutil.NoSuchProcess, OSError):
+        yield psutil.Process(pid)
+        for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+            yield from _family(int(child))
 
 
 def _signal(processes: list[psutil.Process], number: signal.Signals) -> None:

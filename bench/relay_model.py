@@ -9,11 +9,13 @@ import itertools
 import sys
 from collections.abc import Callable
 from functools import partial
+from types import SimpleNamespace
 from typing import Any, cast
 
-from tessel.master.copies import Copies, Pack
-from tessel.master.extents import Extents
-from tessel.master.hosts import Host
+from tessel.core.copies import Copies, Pack
+from tessel.core.extents import Extents
+from tessel.core.hosts import Host
+from tessel.core.step import Outbox
 from tessel.store import transfer
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
@@ -36,11 +38,18 @@ class _NoDisk:
     def usage(self, packs: set[int]) -> dict[int, int]:
         return {}
 
-    def read(self, *_: object) -> bytes:
-        return _CHUNK
+    def locate(self, extent: Extent) -> tuple[str, int]:
+        return "", 0
 
-    def write_behind(self, *arguments: Any) -> None:
-        arguments[-1](None)
+    def stretch(self, extent: Extent, position: int, size: int) -> None:
+        pass
+
+    def write_behind(self, extent: Extent, growth: range, fill: Any, done: Any) -> None:
+        fill(0, done)
+
+    def hash_on(self, extent: Extent, span: range, digest: Any, done: Any) -> None:
+        digest.update(bytes(len(span)))
+        done(digest)
 
     def spare(self, extent: Extent) -> None:
         pass
@@ -59,8 +68,8 @@ class Model:
         self._busy_until: dict[tuple[int, bool], float] = {}
         self._unfinished = set(range(2, nodes)) - {victim}
         self.stores = [self._start_node(node) for node in range(nodes)]
-        hosts = [Host(Member("", "", ("", node), 1, 1), lambda _: None) for node in range(nodes)]
-        copies = Copies(Extents(), ("master", 0))
+        hosts = [Host(Member("", "", ("", node), 1, 1)) for node in range(nodes)]
+        copies = Copies(Extents(), Outbox(), ("master", 0))
         copies.add_pack(Pack(_EXTENT.pack, 0.0, copies={host: set() for host in hosts[:2]}))
         number = copies.add_extent(_EXTENT)
         for node in range(2, nodes):
@@ -78,32 +87,48 @@ class Model:
         shelf = Shelf(cast(Any, _NoDisk()))
         if node < 2:
             shelf.enter(_EXTENT)
-        network = type("Network", (), {"ask": staticmethod(partial(self._ask, node))})
-        return transfer.Transfers("job", shelf, network())
+        ask, take = partial(self._ask, node), partial(self._take, node)
+        network = SimpleNamespace(ask=ask, take=take, offer=lambda _: b"")
+        return transfer.Transfers("job", shelf, cast(Any, network))
 
     def _ask(self, asker: int, address: Address, read: Any, answer: transfer.Answer) -> None:
-        source, answered = address[1], False
+        source, finish = address[1], self._once(asker, address[1], answer)
 
-        def finish(data: bytes | None) -> None:
+        def reply(offer: bytes | None) -> None:
+            if not self._is_dead(source):
+                self._at(self._now + _DELAY_SECONDS, partial(finish, offer))
+
+        self._at(self._now + _DELAY_SECONDS, partial(self.stores[source].serve, read, reply))
+
+    def _take(self, taker: int, address: Address, _: bytes, span: range, *rest: Any) -> None:
+        source, finish = address[1], self._once(taker, address[1], rest[-1])
+
+        def send(left: int) -> None:
+            if left and not self._is_dead(source):
+                sent = self._occupy(source, sending=True)
+                self._at(sent, partial(send, left - 1))
+                self._at(sent + _DELAY_SECONDS, partial(arrive, is_last=left == 1))
+
+        def arrive(*, is_last: bool) -> None:
+            received = self._occupy(taker, sending=False)
+            if is_last:
+                self._at(received, partial(finish, 0))
+
+        self._at(self._now + _DELAY_SECONDS, partial(send, len(span) // len(_CHUNK)))
+
+    def _once(self, asker: int, source: int, answer: Any) -> Callable[[object], None]:
+        """Return a way to answer. If the source goes silent, the answer is None in the end."""
+        answered = False
+
+        def finish(outcome: object) -> None:
             nonlocal answered
             if not answered and not self._is_dead(asker):
                 answered = True
-                answer(data)
+                answer(outcome)
 
-        def arrive(data: bytes) -> None:
-            self._at(self._occupy(asker, sending=False), partial(finish, data))
-
-        def reply(data: bytes | None) -> None:
-            if self._is_dead(source):
-                return
-            if data is None:
-                self._at(self._now + _DELAY_SECONDS, partial(finish, None))
-            else:
-                self._at(self._occupy(source, sending=True) + _DELAY_SECONDS, partial(arrive, data))
-
-        self._at(self._now + _DELAY_SECONDS, partial(self.stores[source].serve, read, reply))
         if source == self._victim:
             self._at(_DEATH_SECONDS + SILENCE_LIMIT_BEATS + 1, partial(finish, None))
+        return finish
 
     def _occupy(self, node: int, *, sending: bool) -> float:
         """Return when the node will have dealt with one more chunk."""

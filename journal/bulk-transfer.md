@@ -1,5 +1,7 @@
 # Moving large values
 
+Chunks no longer travel through the event loop: see [carriers](carriers.md). The routes below still hold.
+
 ## TLS
 
 **The problem.** With TLS, 13 MB outputs reached 38% of the disk's rate. Each node's event loop was

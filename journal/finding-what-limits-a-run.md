@@ -54,6 +54,15 @@ the oldest unsettled task, are each priced in constant time: links left, times t
 next few. If the slowest outlasts the rest of the work by a quarter, it is reported as a forecast,
 and the time left is the chain's. That script then read 21 s left at 5.5 s, and 16 s at 11 s.
 
+**That price was wrong for member-major runs.** One with 3 minutes to go said 7 hours. A chain that
+sums up the whole run hangs on the first member's strand, so while that member ran, every quick
+addition was priced as a model step: the error is the number of slots. With 60 members of 40 steps on 8
+slots it read 128 s when 14.8 s remained. The constant-time price is now only a filter. A chain that it
+would put past the rest of the work is walked, for at most 20,000 links in all, and what lies beyond is
+priced as the cheaper of the last links walked and the strand's newest task. It then read 18.3 s.
+A second error had the same look: after one long set-up task, the slots were assumed to stay as empty
+as lately (77 s for 14.9). They now count as at least as full as they are.
+
 **The window.** The same accumulator ends up filling any window, and the advice was to raise it. A
 chain whose every link reads a task called since the link before sums up the whole run, so it is now
 blamed at once. A member's chain reads only its own state, and leaves the blame with the window.
@@ -61,3 +70,18 @@ blamed at once. A member's chain reads only its own state, and leaves the blame 
 **Other wrong figures.** A kind of task that had never run counted at the scheduler's 100 s
 placeholder. Counting it at the mean of the others gave 1 min 54 s where 10 s remained, so it now
 counts for nothing, and the time is marked as a lower bound.
+
+## Why a line waits
+
+**Problem.** Every wait had one remedy, which blamed printing, and printing no longer waits. The
+closing summary gave no remedy at all. The advice for a `try` around a call was to put it around the
+sync, and line by line that script dies at the call.
+
+**Options.** Each of some twenty places that wait could report its reason, and a new one would be
+forgotten. Instead the thread that waits reads its own stack, at a line's 1st, 2nd, 4th... repeat, and
+the master says which lines cost a quarter of the slots' time. So a line that does not wait, or whose
+waits cost nothing, cannot be blamed. A function outside the lifting table and an exhausted allowance
+look alike on the stack. They have the same remedy, so they are not told apart.
+
+**Checked** by ten loops that wait, each named once at its line, and by each advised change, run with
+tasks that cannot finish until the loop has ended (`tests/failing/test_advice.py`).

@@ -5,7 +5,8 @@ stand for. Recording each input's attempt would cost ledger space for every edge
 fingerprint doesn't do it: a random producer that runs again has the same one. But within one epoch a
 task is done once, so it is enough to know the epoch that recorded the task and the epoch that decided
 each input. No input may be the later. That costs nothing in the ledger, which is 42 bytes for an
-independent task and 23 for a link of a chain.
+independent task and 23 for a link of a chain. [Calls by content](calls-by-content.md) keeps this test,
+with ledger batches for epochs.
 
 **Re-running.** A done task that runs again must give the recorded checksum. An output that stayed
 inside its unit has none. The options:

@@ -74,3 +74,87 @@ Against `1425837`, alternately, in the order run:
 for it. The figures of 551 and 304 MB on `ed36be8` were of that run. Whether 0.1.0's 299 and 245 MB
 were too was not checked. With a gate that holds, the default window gives 866 to 995 MB, and
 `--window 32MB` gives 247 to 262. Where the first of those goes has not been profiled.
+
+## Release 0.3.0 against 0.2.0
+
+`664a643` and `97f382e` in turn, three runs each, on an idle 32-core machine, with bytecode cached. Lowest /
+median / highest.
+
+| Case | 0.2.0 | `664a643` | |
+| --- | --- | --- | --- |
+| 32 members of 0.5 s with a print, a CSV row, a rename, a running total; s (ideal 1) | 16.2, 16.2, 16.3, 16.2 | 1.08, 1.07, 1.14, 1.18 | Medians |
+| The script's arithmetic, times plain | 7.9 / 9.4 / 9.7 | 1.7 / 1.8 / 2.3 | |
+| Its small objects | 7.4 / 7.5 / 7.6 | 1.6 / 1.8 / 2.0 | |
+| `flat`, thousands a second | 103 / 105 / 117 | 125 / 136 / 144 | |
+| `chain`, µs | 33.0 / 33.2 / 38.6 | 37.3 / 40.7 / 51.8 | Worse |
+| `ensemble-50ms`, % | 97.2 / 97.5 / 97.6 | 96.4 / 96.5 / 97.2 | Worse |
+| `ensemble-1ms`, % | 77.7 / 77.8 / 78.8 | 73.9 / 75.3 / 76.9 | Worse |
+| `roundtrip` p50, ms | 3.20 / 3.33 / 3.39 | 3.23 / 3.27 / 4.46 | |
+| `roundtrip` p99, ms | 4.84 / 5.14 / 5.42 | 5.48 / 5.61 / 7.54 | Worse |
+| `startup`, s | 0.53 / 0.54 / 0.57 | 0.65 / 0.74 / 0.80 | Worse: half as many modules again |
+| `input-files`, µs | 320 / 326 / 346 | 450 / 505 / 526 | Worse; not profiled |
+| `output-files`, µs | 326 / 330 / 345 | 368 / 399 / 457 | Worse; not profiled |
+| `used-futures`, µs | 33 / 36 / 37 | 56 / 63 / 68 | Worse: the first 4,096 uses are now tasks |
+
+The gate had measured 1.4 and 1.1 before lifting. Lifting needs `abs`, `float` and `math`'s functions to be
+checked too, which they were not. A mixed loop of dicts, strings and methods gave 1.0 and 1.45 in two runs on
+a busy machine, against 3.3 to 4.5 on 0.2.0.
+
+An earlier sitting, at `66196de`, timed 64 chains of 26 file tasks of 50 ms, with the last barrier, on 16
+slots: 93.4 to 94.0% on 0.2.0, and 93.4 to 93.6% with the preload. So the view costs nothing that shows, and neither
+reaches 95% there. On 8 machines of 8 slots, 256 chains of 100 such tasks gave 91.6 and 92.2% at `97a270b`; 0.2.0 was not run.
+
+On those machines the example ensemble, with 96 members of 100 years, was killed with `kill -9` after 3 s. The same
+command skipped 7,019 of 19,488 tasks, and printed what `--sequential` does.
+
+A profile of the Fortran ensemble's script, on 256 slots, is flat. Of its main thread, a third is in lifting renames,
+copies and removals, a fifth in entering outputs (half of that in asking whether the script has them open), and no
+other part passes an eighth. It submits 200 model years a second, and 256 slots need 400.
+
+## After the work on bytes
+
+`50457a8` and `97f382e` in turn, three runs each, with seed 12, in the order run. During the third run of `50457a8`, the
+machine's cores waited 268 s for their host, against at most 3 s in the others. The realistic ensembles, or their peers, ran on
+16 cores while the file and summing rows ran on the other 16.
+
+| Case | 0.2.0 | `50457a8` | |
+| --- | --- | --- | --- |
+| `summing`, % | 32.3, 44.8, 34.8 | 82.7, 84.2, 71.0 | Dask: 56.9, 58.4, 55.0 |
+| Its bytes sent over made; peak GB | 3.6 to 3.8; 24 to 26 | 1.05 to 1.06; 3.2 | |
+| `kept-files`, % | 74.7, 73.7, 72.1 | 97.5, 97.6, 96.2 | |
+| `file-chains`, % | 75.5, 84.2, 83.4 | 91.3, 92.5, 87.7 | |
+| `own-files`, % | 95.8, 96.0, 95.9 | 95.2, 95.5, 92.3 | Worse: those files are now stored twice and ordered |
+| `chain`, µs | 37.5, 31.6, 32.4 | 42.2, 35.9, 37.3 | Worse |
+| `ensemble-50ms`, % | 97.2, 97.4, 97.0 | 97.0, 96.9, 96.8 | Worse |
+| `ensemble-1ms`, % | 78.1, 78.0, 78.8 | 75.8, 77.0, 71.8 | Worse |
+| `roundtrip` p50, ms | 3.52, 3.64, 3.47 | 4.08, 4.32, 6.97 | Worse; see `costs-that-crept-in.md` |
+| `roundtrip` p99, ms | 6.44, 4.87, 5.69 | 7.58, 6.28, 10.6 | Worse |
+| `startup`, s | 0.65, 0.59, 0.55 | 0.62, 0.62, 0.96 | |
+| `input-files`, µs | 382, 295, 337 | 435, 435, 671 | Worse |
+| `output-files`, µs | 353, 333, 419 | 515, 456, 662 | Worse |
+| `used-futures`, µs | 47, 35, 35 | 41, 35, 73 | |
+| `waves-narrow`, calm; with a slow node; s | | 5.19, 5.19, 5.25; 6.20, 6.19, 6.26 | |
+
+`file-chains` misses 95%. It has 10 s of sleep, so 95% leaves 0.53 s. A worker's median gap of 1.08 ms between tasks takes 0.22 s
+of that. The rest must cover the sleeps' overrun, the ramp, and syncing 256 MB of kept files into the user's folder, the last of which cannot begin
+before the last task is on two disks. `own-files`, with tiny files, reaches 95. How the remaining 0.6 s divides was not measured.
+
+A second sitting had `f222b9a`, with the four rows of faults side by side on 8 cores each.
+
+| Case | 0.2.0 | `f222b9a` |
+| --- | --- | --- |
+| `flat`, thousands a second | 117, 132, 141 | 127, 114, 124 |
+| Slowest 1% of syncs, ms: calm | 32, 37, 41 | 24, 35, 28 |
+| A node killed | 35, 36, 48 | 35, 43, 40 |
+| A node silent | 197, 199, 198 | 191, 191, 204 |
+| A node slow | 248, 357, 374 | 62, 60, 75 |
+| That whole run, s | 51.6, 51.8, 51.0 | 17.1, 17.2, 17.4 |
+
+**On 8 machines of 32 slots,** `members` took 102 s at `a86b443`, where it had taken 56 before files appeared during the run. Each of its
+20,000 files of 73 kB was streamed by itself, at 4 ms, and a profiled run took 130 s. Batches for files under 1 MiB, with the thread that
+shows files resting while the script is busy, gave 59.5 s; the two were not timed apart. Writing them ahead came later, and has not run there.
+
+**A model year of `fortran`** costs the script 15 calls, 4,500 Python calls and about 250 system calls. Of its 5.5 ms on a busy machine, 1.35 are
+the `mkdir` and the namelist's creation, 1.9 are other system calls, and the rest is flat. Using the cache of resolved names, and not looking at open
+files for lifted operations, took out 36 of 117 look-ups, and gained less than the noise. No tuning of that kind gives the fourfold
+that 256 slots need. Fewer tasks might: 13 of the 15 are lifted, and neighbours that read one result could be a single task. That is not built.

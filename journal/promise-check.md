@@ -283,3 +283,174 @@ and none at 1425837. The twelve upgrades passed. Nothing asserted third copies, 
 The lost Ctrl-C was fixed by calling the collector's callback through a C wrapper that raises the error afterwards.
 At e4ac309 the same seed was interrupted for lack of time after 480 of 500 faults (11 of them Ctrl-C) and 132 jobs.
 The judge flagged only the three jobs begun in the last 5 s, as unfinished. The closing checks of clean-up did not run.
+
+## The checks of 0.3.0
+
+Two checks of 500 faults ran as root on one loaded machine, each as four parts of 125 at once. Each had 65 kinds
+of fault. The checker had written none of the code. **Neither was clean.**
+
+| Commit | Seed | Options | Faults | Jobs | Stories | Attempts | Broken jobs |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| ecbf145 | 11 | | 125 | 42 | 34 | 68,392 | 1: A |
+| ecbf145 | 12 | `--power ext4` | 125 | 57 | 40 | 89,519 | 0 |
+| ecbf145 | 13 | `--heads 1` | 125 | 49 | 34 | 73,359 | 1: A |
+| ecbf145 | 14 | `--heads 1 --large --slots 4` | 125 | 44 | 32 | 67,268 | 0 |
+| 953e3d9 | 21 | | 125 | 40 | 39 | 65,749 | 0 |
+| 953e3d9 | 22 | `--power ext4` | 125 | 43 | 30 | 68,675 | 0 |
+| 953e3d9 | 23 | `--heads 1` | 125 | 36 | 35 | 54,723 | 2: F |
+| 953e3d9 | 24 | `--heads 1 --large --slots 4` | 125 | 35 | 33 | 58,017 | 2: F |
+| 953e3d9 | 25 | `--heads 1 --undeclared` | 60 | 21 | 23 | 26,625 | 11: G |
+
+The first 500 had 35 faults at ends of jobs, 18 of lone heads, 25 edits and 21 losses of power. The second had 32, 16, 24 and 16.
+
+**The load had fallen behind the product.** It used nothing that 0.3.0 lifts. Between the checks it gained prints and
+`+=` of pending values, appended rows, renames, copies and removals of pending paths, and a run directory that the
+script rewrites. In one job these made 833 helper tasks for 602 calls. They found B to F within 20 minutes.
+Those trial runs had jobs of 500 calls and one head, and mostly struck scripts:
+
+| Seed | State of the code | Faults | Jobs | Broken jobs |
+| --- | --- | --- | --- | --- |
+| 31 | ecbf145 | 24 | 4 | 0. Named scenarios with the same load met A and B. |
+| 32 | A and B fixed | 60 | 43 | 2: C; 4: F |
+| 33 | C fixed | 70 | 29 | 0 |
+| 34 | The same, with `--undeclared --power ext4` | 40 | 13 | 4: D |
+| 34 | The fix of D, which lacked an import | 40 | 19 | Those that reached the faulty line; 1: E |
+
+| | What happened | Cause | Outcome |
+| --- | --- | --- | --- |
+| A | An unchanged script resumed, printed a file as the last run had left it, and was then refused. | `tessel.sync(path)` counted as a use only once a path was pending or had a leftover. So only the resumed run made it, and it looked new. | Fixed: an explicit sync is no use. |
+| B | A resume was refused, and the next doubled a file's rows. | The script kept its own progress, so the file was not cut, and the task that appended had another input. | Gone since tasks no longer append for `open(path, "a")`. |
+| C | Done tasks ran again in a moved folder, and the job stopped. | A lifted write named its file by an absolute path. | Fixed. |
+| D | A loss of power just after the end left a file of rows empty, or full of zeros. | Only what tasks wrote was synced. | Fixed for appends. The script's other writes are as durable as Python leaves them. |
+| E | After its machine was lost, a resume refused a run directory, and said that the original "was kept as ". | The manual allows the refusal. The path had no original. | Traced later: the script itself had remade the folder since it was published. Such a path now goes away, and what it held is never deleted. See `test_other_homes.py`. |
+| F | A lone head lost the job. The next run exited with 0, and the lost job's rows stood before its own. | The script looks for a file and then writes it, so it seems to keep its own progress. Only additions that repeat the last run's are dropped, and unrepeatable tasks give others. | **Open.** The result is wrong, with no error. |
+| G | Done tasks ran again. Nine jobs with unrepeatable tasks stopped by themselves, and eight of them stopped again. | A task read, undeclared, a declared output that a later call had replaced and freed. Lineage makes it again, from far back. In one job the first to run again was an `Accumulate` update, which was not traced. | Fixed, within limits: see [what is kept](keeping-for-undeclared-files.md). No run printed or left a wrong value, but following the error's advice changed values that had been printed. |
+
+F is beyond the failure model, but the manual promises that such a job starts again from the files that it began with.
+The short check's case for lone heads keeps the older load, by `--plain`, and so does not see F.
+
+G needs no fault. Four of the broken jobs' scripts were run embedded, with 900 calls and no lifted moves. Three stopped at ecbf145,
+and all four at 0f9df9b and 953e3d9, so the last changes did not bring it. A likely fix is to keep a replaced version,
+within the reserve of inputs, until the tasks that could have read it have retired.
+
+**A weaker rule.** `resume_skips` and `bounded_window` count helper tasks in the job's favour, and there are now many.
+One job in four has no lifted moves, and `no_rerun` traces each call in all of them.
+
+### After a fix for F
+
+A run now stops before it appends to a file that a lost job appended to, if the script keeps its own progress. The
+same four parts then ran again, started by the author of that fix, beside the test suite.
+
+| Seed | Options | Faults | Jobs | Outcome |
+| --- | --- | --- | --- | --- |
+| 21 | | 125 | 54 | Clean |
+| 22 | `--power ext4` | 125 | 45 | Clean |
+| 24 | `--heads 1 --large --slots 4` | 125 | 38 | Clean |
+| 23 | `--heads 1` | 75 | 100 | **Not clean.** Stopped after 800 s, and judged from its history |
+
+No rows were doubled. But in seed 23 one job **never ended (H)**. The head lost its records, the job was killed
+three times and had moved to another folder, and its fourth run never ended. Two faults each waited 180 s in vain for two
+copies of what it had done, and the judge saw two attempts each of three of its calls. The cause is not known. The run had reached
+the script's gate, and the driver's last reading of a ledger for it is from before the loss. So the check may have been waiting on the
+lost job's id, but that is not confirmed.
+
+**H was the check's own fault.** `lose_records_under_load` took every job that had a run, and gave each one last run
+with its records marked as lost. A job that had just been killed has no run for the 50 ms before the driver starts
+the next, so it was left out. It began again under a new id, as the manual says, while the driver waited on the old
+one. Holding one job in that gap gave the same report on the first try: a job that never ends, and two attempts of
+three calls. The same forced run is clean once such a job is started and struck with the others. Widening the gap to
+8 s without forcing the order had shown nothing in eight faults.
+
+A second reader traced each symptom of H to that gap in the old code: the driver keeps a job's first id, so it
+could neither audit the job nor let it past its gate, and no `records lost` event excused the second attempts. The fix
+adds jobs to a fault and excuses nothing new. The forced run was not repeated.
+
+## The last check of 0.3.0
+
+### The load had fallen behind again
+
+| Gap | How it was closed |
+| --- | --- |
+| No task was ever raced. The script passed its log through `tessel.untracked`, which turns races off. | Three jobs in five name the log's folder as a library's cache. `XDG_DATA_HOME` was tried first, but workers take that from their node, so the log itself was rolled back on a resume. |
+| No task took over 0.3 s, and nodes hold a finished one for adoption only from 0.5 s. | Tasks of 1 to 3 s, and a fault that waits for one. |
+| Only the folder at the end was judged. | The driver reads it each second and after each kill, and the oracle logs each file's every content. What the driver sees counts as visible. |
+| No sum was large enough to split, and no folder to share blocks. | A sum by slabs and one by rows, which the script adds up again from the attempts' marks. A folder and a file that change by one piece. |
+| Nothing used `--reuse` or `--local`. | A story, and an option. |
+
+With files shown out of turn on purpose, `files_in_order` broke within one run of three faults.
+
+### What it found
+
+| Seed | Options, with one head unless said | Faults | Jobs | Broken jobs |
+| --- | --- | --- | --- | --- |
+| 101 | Scripts' and nodes' faults | 16 | 5 | 0. The judge took Tessel's temporary names for results, in 2. |
+| 102 | `--power ext4` | 90 | 12 | 2: I. 1: an empty file after a cut, see below. 1: the oracle's log missed a version. |
+| 103 | `--undeclared`. Its source was updated as it ended. | 100 | 6 | 1: J, K |
+| 104 | `--large --slots 4` | 70 | 13 | 3: I |
+| 105 | `--undeclared` | 60 | 8 | 1: J, K |
+| 106 | `--local`, three heads, at 479a08c | 70 | 16 | 4: the rest of I |
+| 107 | Scripts' faults, with a trial fix of that | 45 | 12 | 0 |
+| 108 | Repeatable tasks, and the stores keep no shown file | 45 | 3 | 0 |
+
+Seeds 102 and 103 were each stopped once before that, unjudged, for the mistake with `XDG_DATA_HOME`.
+
+| | What happened | Cause | Fixed in |
+| --- | --- | --- | --- |
+| I | A file that a task had removed from a folder was back after a resume. The status was 0. | What the last run left goes back unless this run has written it. A resumed run learns that from the version that was last shown. It missed folders that the script made, and remembered only one run's version. | 479a08c, 36d8f85 |
+| J | Every shown file of 1 MiB or more left the stores during a partition or a pause, though the disks were nearly empty. | They may take a tenth of the nodes' room, and silent nodes counted as having none. | 479a08c |
+| K | A resume ran a chain of done tasks again, though its file was in place. | A freed file was matched only with the first call that writes its path. | 967e862: such a file stays stored. |
+| L | In the simulator, resumes stopped with no edit and no loss of data. | Synced values were freed at half of the stores, in 196 of 800 seeds. Five that then stopped all finished with that turned off, and freed nothing. | 479a08c: only once a write has failed. |
+
+A shown file is not synced at once. After a loss of power it can be empty until the resumed run shows it again. The manual
+promises it only after Ctrl-C or a kill, so the judge allows that.
+
+### Changed tests
+
+| Change | Finding |
+| --- | --- |
+| The judge trusted any revocation under `--undeclared`. | Looser. Now a job may revoke only if one of its attempts read a stale file. Which tasks it revokes is still unchecked, unless they were visible. |
+| `resume_skips` and `bounded_window` counted helper tasks in the job's favour. | Looser. Each now has a second bound, from the attempts' marks, that no helper task moves. |
+| The simulator allows 9 stops that revoke tasks. | Looser than needed: 800 seeds had 3 at most. Other stops are still held to 2. |
+| It treats a run that freed synced values as an edited one. | Looser, and it hid L. Freeing them is an exception to two promises: done outputs are lost, and a resume may stop and give other values. |
+| A job that is edited across an upgrade may stop once. | Looser than its first form, by what the changelog states. It still counts the tasks that run. |
+| No process is left behind. | Differs by design, since a task now outlives a kill. Three endings must leave none, and the fourth none once the nodes end. |
+| The planted lack of fencing meets a job with no owner. | As strict: it must still draw the same complaint. |
+| Extents arrive shortest first. | As strict for those that queue, and fails if ranks are ignored. The first six no longer queue. |
+| A marker does not outlive pending rows. | Fails if markers stay, and now crosses a real kill. It covers a file opened with `"a"`, where the old one had `"w"`. With `"w"` outside the marker's lines, a resume leaves the file empty, as a second run does line by line. |
+| A lost job's rows are not followed by others. | As strict: it fails without the refusal. The old script now starts again from its first files, so it needed no refusal. |
+| `test_carried.py` | Stricter: the same assertions, on more models. |
+| Under `--reuse`, tasks in a temporary folder may run again after members are reordered. | New, and as the manual says. But one edit of three kinds excuses all later rounds of that seed, so late rounds check results and few skips. |
+
+### The full runs
+
+Each was four parts of 125 faults at once, as root on one loaded machine, with 67 kinds of fault.
+
+| Commit | Seed | Options | Jobs | Stories | Attempts | Raced | Adopted | Broken jobs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| aacdc6c | 201 | | 36 | 38 | 57,954 | 167 | 2 | 0 |
+| aacdc6c | 202 | `--power ext4` | 23 | 39 | 37,405 | 82 | 4 | 0 |
+| aacdc6c | 203 | `--heads 1 --undeclared` | 27 | 39 | 42,769 | 203 | 5 | 0 |
+| aacdc6c | 204 | `--heads 1 --large --slots 4` | 32 | 36 | 49,589 | 278 | 3 | 0 |
+| d1cb4bf | 211 | | 25 | 43 | 39,721 | 65 | 6 | 0 |
+| d1cb4bf | 212 | `--power ext4` | 27 | 42 | 41,601 | 45 | 0 | **4**. 2: M, one of them with O; 2: N |
+| d1cb4bf | 213 | `--heads 1 --undeclared` | 32 | 44 | 53,194 | 116 | 4 | 0 |
+| d1cb4bf | 214 | `--heads 1 --large --slots 4` | 32 | 53 | 53,309 | 204 | 4 | 0 |
+| f222b9a | 221 | | 30 | 44 | 46,345 | 202 | 12 | 0 |
+| f222b9a | 222 | `--power ext4` | 36 | 44 | 60,559 | 233 | 8 | 0 |
+| f222b9a | 223 | `--heads 1 --undeclared` | 31 | 42 | 51,520 | 130 | 1 | 0 |
+| f222b9a | 224 | `--heads 1 --large --slots 4` | 35 | 40 | 57,228 | 103 | 3 | 0 |
+
+"Adopted" counts only attempts that were still running when their script ended. No job here is large enough to have inputs
+read in place, or shown files or synced values freed, and every node shares the script's file system.
+
+All three faults of the second run were in the code of the first, which was clean. So again, one clean run says little
+about a narrow window.
+
+| | What happened | Cause | Fixed in |
+| --- | --- | --- | --- |
+| M | A task failed with status 70, and stopped its run. | A new worker made a folder on a full disk, where nothing expected that error. | 5a904d2 |
+| N | After a loss of power, every resume refused a file that the script itself had just written anew. | A resumed run did not journal the script's write to a path with an original. | f222b9a |
+| O | After a task had failed, a resume ran done tasks again, and printed other values with status 0. It needs no fault. | A failed run tries to remake the files from before the failure. If one came out differently, its tasks were revoked. | cd3bbee |
+
+0.2.0 had neither N nor O. The load found O only through M, since its own failures are all caught: **no job here ends with a
+task's failure**. The checker drafted these three fixes, so they had no independent check but the runs after them.

@@ -120,3 +120,10 @@ Nothing sees a change that is undone inside one task, or between two calls if th
 The same question arises for two written objects that share an inner one. Merging them into one
 version would carry every member of an ensemble through each task, and assuming that the shared
 object never changes would refuse a shared log. So the second call waits, and the script is told once.
+
+## A stale value before the error
+
+`twins/synced-attributes-outlive-their-object` is always refused. But on an overloaded machine, in 2 of 13
+runs, its second task's stale line was shown first. A pause at each of six places in the script did not
+make that certain. My guess, not confirmed, is that a sweep can clear the synced dict as a suspect, so that
+its change is seen only by a later look. It is not fixed, and the case is marked `too late`.

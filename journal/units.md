@@ -15,6 +15,8 @@ Units are sized from each function's mean time: 10 ms for a batch; for a chain 2
 the cost of loading and storing, and at most a twentieth of the time left. When a guess is wrong, a
 watchdog thread in the worker hands over the finished calls and gives back the unstarted ones.
 
+`fusing.md` says which readers join a unit now, and `order.md` how a chain's length is found.
+
 ## Order
 
 Measured in the simulator, with 0.3 ms messages, on 16 slots. Share of ideal for three seeds:

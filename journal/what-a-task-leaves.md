@@ -11,3 +11,4 @@ leave such things and never depend on them, so the change alone cannot be the er
 | Modification times | An output carries each file's rank among the tasks that wrote the tree, and any time that a task set. | Real times, or always ranking one task's files: both depend on the clock, and a task that runs again must give the same bytes. |
 
 Only scripts whose functions name `chdir` or a setter pay for watching those.
+`state-inside-libraries.md` extends this to any library.

@@ -13,7 +13,7 @@ from tests.support.scripts import ORACLE, PYTHON
 ROOT = Path(__file__).parents[1]
 
 
-@pytest.mark.parametrize("page", ["README.md", "docs/api.md"])
+@pytest.mark.parametrize("page", ["README.md", "docs/api.md", "docs/reuse.md"])
 def test_the_first_script_on_a_page_prints_what_plain_python_does(page, tmp_path):
     script = re.search(r"```python\n(.*?)```", (ROOT / page).read_text(), re.DOTALL)[1]
     outcomes = []
@@ -39,6 +39,21 @@ def test_every_command_in_a_shell_block_is_understood(tmp_path, monkeypatch):
             script.parent.mkdir(exist_ok=True)
             script.touch()
         parse([words[0], "--cluster=basin", *words[1:]])  # It exits if they are wrong.
+
+
+def test_the_readme_names_every_page_and_every_link_leads_somewhere():
+    pages = list(ROOT.glob("docs/*.md"))
+    readme = (ROOT / "README.md").read_text()
+    assert [page.name for page in pages if f"(docs/{page.name})" not in readme] == []
+    for page in [ROOT / "README.md", ROOT / "CHANGELOG.md", *pages]:
+        prose = re.sub(r"(?s)```.*?```|`.*?`", "", page.read_text())
+        for name, anchor in re.findall(r"\]\((?!http)([^)#]*)#?([^)]*)\)", prose):
+            target = page.parent / name if name else page
+            assert target.exists(), (page, name)
+            if anchor:
+                titles = re.findall(r"(?m)^#+ (.*)", target.read_text().lower())
+                anchors = [re.sub(r"[^\w -]", "", title).replace(" ", "-") for title in titles]
+                assert anchor in anchors, (page, name, anchor)
 
 
 def test_the_example_hosts_file_is_understood(tmp_path):

@@ -1,6 +1,8 @@
-"""The example and the benchmarks, run as a user would run them, at small sizes."""
+"""The examples and the benchmarks, run as a user would run them, at small sizes."""
 
 import json
+import shutil
+import subprocess
 import sys
 from pathlib import Path
 
@@ -8,7 +10,7 @@ import pytest
 
 from tests.support.clusters import running_cluster
 from tests.support.commands import Command
-from tests.support.scripts import ORACLE, PYTHON, SEQUENTIAL, assert_same, read_files
+from tests.support.scripts import EMBEDDED, ORACLE, PYTHON, SEQUENTIAL, assert_same, read_files
 
 ROOT = Path(__file__).parents[1]
 EXAMPLE = ROOT / "examples" / "ensemble.py"
@@ -38,6 +40,20 @@ def test_the_example_prints_the_same_on_four_nodes_of_four_slots(expected, tmp_p
         outcome = cluster.runner.run(work, EXAMPLE, args=SMALL)
     assert_same(expected, outcome)
     assert outcome.report["executed"] >= 5 * (1 + 2 * 7)
+
+
+@pytest.mark.skipif(not shutil.which("gfortran"), reason="needs gfortran")
+def test_the_compiled_example_gives_the_line_by_line_files_and_runs_only_new_years(tmp_path):
+    plain = shutil.copytree(ROOT / "examples" / "compiled", tmp_path / "plain")
+    subprocess.run(["gfortran", "-O2", "-o", "model", "model.f90"], cwd=plain, check=True)
+    work = shutil.copytree(plain, tmp_path / "work")
+    for years, calls in (2, 8), (3, 4):
+        args = ["--members", "2", "--years", str(years)]
+        expected = ORACLE.run(plain, "ensemble.py", args=args)
+        assert f"archive/m001/{years - 1:03}.txt" in expected.files, str(expected)
+        actual = EMBEDDED.run(work, "ensemble.py", args=args, options=["--reuse"])
+        assert_same(expected, actual)
+        assert actual.report["executed"] == calls
 
 
 def test_the_benchmark_command_checks_and_reports_workloads(tmp_path):

@@ -5,20 +5,19 @@ checks its answer against a plain loop, and writes its figures to the file named
 """
 
 import json
-import os
 import sys
 import time
 from pathlib import Path
 
 import numpy as np
 import psutil
+from sleeps import busy_by_second, timed_sleep
 
 import tessel
 from tessel import ReadWrite
 
 PRIME = 2**61 - 1
 CHECKED_FIELDS = 3
-OWED = os.environ.get("FLEET_OWED")
 
 
 def length(member, step, seconds, spread):
@@ -35,18 +34,6 @@ def diffuse(field, sweeps):
     return field
 
 
-def timed_sleep(seconds):
-    began = time.time()
-    if not OWED:
-        time.sleep(seconds)
-        return began, seconds
-    with open(f"{OWED}/{os.getpid()}", "a+") as file:  # See `standins`.
-        file.seek(0)
-        began += sum(map(float, file))
-        print(seconds, file=file)
-    return began, seconds
-
-
 @tessel.task
 def alone(member, seconds):
     return mix(member, 0), timed_sleep(seconds)
@@ -60,7 +47,6 @@ def alone_in_one_number(member, seconds):
 
 @tessel.task
 def spin_up(member):
-    timed_sleep(0)
     return {"digest": member, "spans": []}
 
 
@@ -150,18 +136,6 @@ def fields(members, steps, cells, sweeps):
 def master_peak_mb():
     statuses = [Path(f"/proc/{one.pid}/status").read_text() for one in psutil.Process().children()]
     return max(int(status.partition("VmHWM:")[2].split()[0]) for status in statuses) // 977
-
-
-def busy_by_second(starts, lengths):
-    """Return the slots in use in each whole second, from the one in which the first task began."""
-    edges = np.arange(int(starts.min()), int((starts + lengths).max()) + 2)
-
-    def elapsed_since(times):
-        times = np.sort(times - edges[0])
-        past = np.searchsorted(times, edges - edges[0])
-        return past * (edges - edges[0]) - np.append(0, times.cumsum())[past]
-
-    return np.diff(elapsed_since(starts) - elapsed_since(starts + lengths)).round(1).tolist()
 
 
 settings = json.loads(sys.argv[1])

@@ -46,17 +46,39 @@ def judge_crowd(out, slots):
         if when.any()
     ]
     contended = wanted.sum(axis=0) >= slots
-    late = users["latecomer"]
-    return {
+    figures = {
         "users": len(users),
         "tasks": sum(run["tasks"] for run in users.values()),
         "wall_s": span - 2,
         "contended_s": int(contended.sum()),
         "busy_pct": round(100 * busy.sum(axis=0)[contended].mean() / slots, 1),
         "pct_of_fair_share": sorted(round(100 * share) for share in shares),
-        "latecomer_first_task_s": round(late["first_start"] - late["called"], 2),
-        "latecomer_launch_s": round(late["called"] - late["launched"], 2),
+        "busy_overall_pct": round(100 * busy.sum() / slots / (span - 2), 1),
+        "restarts": sum(run.get("restarts", 0) for run in users.values()),
         "course_pct": _course(busy.sum(axis=0) / slots),
+    }
+    if late := users.get("latecomer"):
+        figures["latecomer_first_task_s"] = round(late["first_start"] - late["called"], 2)
+        figures["latecomer_launch_s"] = round(late["called"] - late["launched"], 2)
+    return figures
+
+
+def judge_study(run, ideal, slots, watch):
+    """The time is the whole command's, with Python's start and the publishing of files."""
+    wall = run["synced"] - run["launched"]
+    return {
+        "tasks": run["tasks"],
+        "helper_tasks": run["helper_tasks"],
+        "share_of_achievable_pct": round(100 * ideal / wall, 1),
+        "wall_s": round(wall, 1),
+        "ideal_s": round(ideal, 1),
+        "submit_s": round(run["submit_seconds"], 1),
+        "after_last_step_s": round(run["synced"] - run["last_end"], 1),
+        "script_and_master_mb": run["master_peak_bytes"] // 10**6,
+        "sent_gb": round(watch.sent / 1e9, 2),
+        "stored_peak_gb": round(run["stored_peak_bytes"] / 1e9, 2),
+        "restarts": run["restarts"],
+        "busy_pct": _course(np.array(run["busy"]) / slots),
     }
 
 

@@ -13,12 +13,14 @@ from collections import deque
 from functools import partial
 from pathlib import Path
 
+import msgspec
+
 from tessel.node.main import DataDirectory, serve_node
 from tessel.node.workers import WorkerPool
 from tessel.wire.cluster import Cluster
 from tessel.wire.heads import Member
 from tessel.wire.loop import run_and_exit
-from tessel.wire.work import Finished
+from tessel.wire.work import Body, Finished
 
 CLUSTER, OWED, SLOTS, NAMES = Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]), sys.argv[4:]
 
@@ -30,23 +32,31 @@ class SharedWorker:
 
     def __init__(self, session, folder):
         self.attach, self.line, self.users = session.attach, session.line, 0
-        self.pool, self.defined = WorkerPool(self, folder), set()
-        self._queue = deque()
+        self.pool, self.defined = WorkerPool(self, folder), {}
+        self._queue, self._calls = deque(), deque()
 
     def start(self, workers, unit, kind, work):
         self._queue.append((workers, unit, kind, work))
         if len(self._queue) == 1:
-            self.pool.start(0, kind, work)
+            self._start_next()
+
+    def on_text(self, pipe, text):
+        sys.stderr.buffer.write(text)
+        asyncio.get_running_loop().call_soon(self.pool.on_shown, pipe)
 
     def on_worker(self, _, news):
         workers, unit, _, _ = self._queue[0]
         delay = 0.0
         if isinstance(news, Finished):
             outcome, file = news.outcome, OWED / str(news.outcome.pid)
-            owed, count = file.read_text().split() if file.exists() else [], len(outcome.seconds)
-            file.write_text("".join(f"{seconds}\n" for seconds in owed[count:]))
-            outcome.seconds = [float(seconds) for seconds in owed[:count]]
-            delay = sum(outcome.seconds)
+            owed = deque(file.read_text().splitlines(True) if file.exists() else [])
+            for place in range(len(outcome.seconds)):
+                name = self.defined[self._calls.popleft().kind].name
+                if owed and owed[0].split()[0] == name:
+                    delay += (seconds := float(owed.popleft().split()[1]))
+                    outcome.seconds[place] += seconds
+            if delay:
+                file.write_text("".join(owed))
             outcome.busy_seconds += delay
             outcome.ended += delay
             if outcome.continuing:
@@ -57,7 +67,12 @@ class SharedWorker:
         asyncio.get_running_loop().call_later(delay, workers.report, unit, news)
         self._queue.popleft()
         if self._queue:
-            self.pool.start(0, *self._queue[0][2:])
+            self._start_next()
+
+    def _start_next(self):
+        _, _, kind, work = self._queue[0]
+        self._calls = deque(msgspec.msgpack.decode(work.body, type=Body).calls)
+        self.pool.start(0, kind, work)
 
 
 class Workers:
@@ -73,7 +88,7 @@ class Workers:
 
     def define(self, definition):
         if definition.number not in self._worker.defined:
-            self._worker.defined.add(definition.number)
+            self._worker.defined[definition.number] = definition.kind
             self._worker.pool.define(definition)
 
     def start(self, unit, kind, work):
@@ -86,6 +101,12 @@ class Workers:
 
     def feed(self, unit, feed):
         raise NotImplementedError("the lanes of a crew cannot share a worker")
+
+    def skip_unshown(self):
+        pass
+
+    def end_idle(self):
+        pass
 
     def kill(self, unit):
         self._units.remove(unit)

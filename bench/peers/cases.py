@@ -19,6 +19,7 @@ from peer import SLOTS, Function, Peer, start
 Metrics = dict[str, float]
 
 MEMBERS = 64
+SUMMED_MEMBERS, SUMMING_SECONDS = 256, 0.3
 STENCIL_WIDTH = 16
 STENCIL_SECONDS = 0.001
 BROADCAST_WORDS = 64_000_000  # 512 MB
@@ -107,6 +108,27 @@ def ensemble(peer: Peer, steps: int, seconds: float) -> Metrics:
     return metrics
 
 
+def summing(peer: Peer, steps: int) -> Metrics:
+    """Fields stay in memory, and one task adds all of a member's, in order."""
+
+    def script(submit: Function, pause: float) -> Any:
+        total = 0.0
+        for member in range(SUMMED_MEMBERS):
+            state, fields = np.arange(1000.0) + member, []
+            for _ in range(steps):
+                state = submit(tasks.step, state, pause)
+                fields.append(submit(tasks.field_of, state))
+            total = submit(tasks.add_fields, total, *fields)
+        return total
+
+    begin = perf_counter()
+    [total] = peer.gather([script(peer.submit, SUMMING_SECONDS)])
+    wall = perf_counter() - begin
+    check(np.array_equal(total, script(call, 0)))
+    efficiency = 100 * SUMMED_MEMBERS * steps * SUMMING_SECONDS / SLOTS / wall
+    return {"wall_s": wall, "efficiency_pct": efficiency}
+
+
 def stencil(peer: Peer, steps: int) -> Metrics:
     def script(submit: Function, pause: float) -> list[Any]:
         row: list[Any] = list(range(STENCIL_WIDTH))
@@ -162,6 +184,7 @@ CASES: dict[str, Callable[[Peer, int], Metrics]] = {
     "chain": chain,
     "chain-actor": chain,
     **{f"ensemble-{ms}ms": partial(ensemble, seconds=ms / 1e3) for ms in (50, 5, 1, 0)},
+    "summing": summing,
     "stencil": stencil,
     "broadcast": broadcast,
     "roundtrip": roundtrip,

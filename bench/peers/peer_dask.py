@@ -1,4 +1,4 @@
-"""Dask distributed, 16 single-thread worker processes. The variants are in `VARIANTS`."""
+"""Dask distributed, with one single-thread process a slot. The variants are in `VARIANTS`."""
 
 import itertools
 import os

@@ -1,4 +1,4 @@
-"""Two members a slot, each synced after every step, while the harness may take a node away.
+"""Two members a slot, each synced after every step, while the harness may fail or slow a node.
 
 `running_again_s` is the longest that any step took from its call to the start of the attempt that
 counted. It includes the usual wait for a slot, which the run without a fault shows.
@@ -18,7 +18,7 @@ STATE_WORDS = 10_000
 @tessel.task
 def advance(state: ReadWrite[np.ndarray], step, seconds):
     started = time.time()
-    pause(seconds)
+    pause(seconds, sliced=True)
     state *= np.uint64(31)
     state += np.uint64(step)
     return started, int(state.sum())

@@ -14,6 +14,7 @@ import time
 import tessel
 
 WARM_UP_SECONDS = 120
+SLICE_SECONDS = 0.002
 
 
 @tessel.task
@@ -67,9 +68,17 @@ def announce(event, figures=None):
     print("\n@", event, json.dumps(figures or {}), file=sys.stderr, flush=True)
 
 
-def pause(seconds):
-    """Stand in for computation. Even `time.sleep(0)` would take 50 microseconds."""
-    if seconds:
+def pause(seconds, sliced=False):
+    """Stand in for computation. Even `time.sleep(0)` would take 50 microseconds.
+
+    A sliced pause, like computation, gets no further while its process is stopped.
+    """
+    if sliced:
+        while seconds > 0:
+            began = time.perf_counter()
+            time.sleep(min(seconds, SLICE_SECONDS))
+            seconds -= min(time.perf_counter() - began, 2 * SLICE_SECONDS)
+    elif seconds:
         time.sleep(seconds)
 
 

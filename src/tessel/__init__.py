@@ -7,7 +7,8 @@ import sys
 
 TYPE_CHECKING = False  # `typing` is slow to import.
 if TYPE_CHECKING:
-    from tessel.script.api import barrier, put, scratch, sync
+    from tessel.script.api import barrier, put, scratch, sync, untracked
+    from tessel.script.api import map as map
     from tessel.script.failures import TaskCrashed
     from tessel.script.modes import (
         Accumulate,
@@ -24,6 +25,7 @@ if TYPE_CHECKING:
     from tessel.script.tasks import task
     from tessel.values.errors import CannotTravel, TaskMisuse
 
+# `map` is left out, so that `from tessel import *` does not hide the built-in one.
 __all__ = [
     "Accumulate",
     "CannotTravel",
@@ -43,12 +45,13 @@ __all__ = [
     "scratch",
     "sync",
     "task",
+    "untracked",
 ]
 
 _HOMES = {
     "task": "script.tasks",
     "TaskCrashed": "script.failures",
-    **dict.fromkeys(("barrier", "put", "scratch", "sync"), "script.api"),
+    **dict.fromkeys(("barrier", "map", "put", "scratch", "sync", "untracked"), "script.api"),
     **dict.fromkeys(("CannotTravel", "TaskMisuse"), "values.errors"),
 }
 _joined = False
@@ -79,7 +82,7 @@ def _is_imported_for_itself() -> bool:
 
 
 def _load(name: str) -> object:
-    if name not in __all__:
+    if name not in __all__ and name not in _HOMES:
         raise AttributeError(f"module 'tessel' has no attribute {name!r}")
     if not _joined:
         _join()

@@ -143,7 +143,7 @@ def test_a_stopped_job_shows_its_data_until_it_is_discarded(tmp_path):
         wait_until(lambda: not list(cluster.folder.glob("data/node*/packs-*/*")), "the data to go")
 
 
-def test_discarding_a_job_leaves_its_files_and_removes_the_saved_originals(tmp_path):
+def test_discarding_a_job_leaves_its_files_and_sets_the_saved_originals_aside(tmp_path):
     (tmp_path / "input").write_text("a")
     (tmp_path / "study.py").write_text(UPDATE_AND_FAIL)
     env = {"TESSEL_HOME": str(tmp_path / "home")}
@@ -151,7 +151,9 @@ def test_discarding_a_job_leaves_its_files_and_removes_the_saved_originals(tmp_p
         assert run.wait() == 1
     assert list(tmp_path.glob("home/originals/*/*.log"))
     tessel("discard", "study.py", env=env)
-    assert not list(tmp_path.glob("home/*/*"))
+    [aside] = tmp_path.glob("home/*/*")
+    assert aside.parent.name == "rolled-back"
+    assert [path.read_text() for path in aside.rglob("*") if path.is_file()] == ["a"]
     assert (tmp_path / "input").read_text() == "ab"
 
 
@@ -237,7 +239,7 @@ def test_a_large_cluster_lists_only_the_nodes_in_trouble(capsys):
 
 def test_every_command_has_help():
     names = re.findall(r"^  (\w+)", tessel("--help"), re.MULTILINE)
-    assert len(names) == 16
+    assert len(names) == 18
     for name in names:
         assert tessel(name, "-h").startswith(f"usage: tessel {name}")
     assert re.fullmatch(r"tessel [\d.]+\w*\n", tessel("--version"))

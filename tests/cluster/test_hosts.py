@@ -42,6 +42,7 @@ def test_a_bad_line_in_a_hosts_file_is_named(tmp_path, line):
         ("n[08-09,12]:4", [Machine(name, 4) for name in ("n08", "n09", "n12")]),
         ("r[1-2]n[1,3]", [Machine(name) for name in ("r1n1", "r1n3", "r2n1", "r2n3")]),
         ("a, b[1,2] slots=2", [Machine(name, 2) for name in ("a", "b1", "b2")]),
+        ("a slots=22\nb 8 64 GB", [Machine("a", 22), Machine("b", 8, 64 * 10**9)]),
         ("a slots=8 max_slots=16", [Machine("a", 8)]),
         ("a : 8  Mem = 200 GB", [Machine("a", 8, 200 * 10**9)]),
         ("a\nA cores=2 memory=1GB", [Machine("a", 3, 10**9)]),
@@ -57,7 +58,12 @@ def test_the_notations_of_slurm_and_mpi_are_read(tmp_path, text, machines):
     [
         ("a,64", "'64' is not a machine's name"),
         ("a memory=200", "add a unit"),
-        ("a:22022", "the most is 4096"),
+        ("a slots=22022", "the most is 4096"),
+        *((f"a:{port}", "could be a port") for port in (22, 80, 443, 2222, 22022)),
+        ("a 2222", "could be a port"),
+        ("a:81 slots=8", "cannot both be the slots"),
+        ("Our cluster", "`#` before a title"),
+        ("host port\na 80", "'port' is not understood"),
         ("a[1-999]b[1-999]c[1-999]", "limited to 10000"),
         ("a[1-999999999]", "limited to 10000"),
     ],
@@ -66,6 +72,16 @@ def test_a_doubtful_line_is_refused(tmp_path, line, complaint):
     (tmp_path / "hosts").write_text(line)
     with pytest.raises(ClusterError, match=f"line 1: .*{complaint}"):
         read_hosts(tmp_path / "hosts")
+
+
+@pytest.mark.parametrize(
+    "title",
+    ["Machines", "HOSTNAMES", "Hosts:", "Lab machines:", "[lab]", "Basin\n=====", "host\tslots"],
+)
+def test_a_title_is_no_machine(tmp_path, capsys, title):
+    (tmp_path / "hosts").write_text(f"{title}\n\nhost 2\nnodes\n")
+    assert read_hosts(tmp_path / "hosts") == [Machine("host", 2), Machine("nodes")]
+    assert "line 1: took" in capsys.readouterr().err
 
 
 def test_nodes_are_spread_evenly_and_share_all_of_a_machines_slots(tmp_path):

@@ -14,18 +14,18 @@ import psutil
 import pytest
 
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import LOOPBACK
+from tessel.launch.processes import is_running
+from tessel.wire.cluster import LOOPBACK, Cluster
 from tests.cluster.heads import is_alive
 from tests.support.commands import TESSEL, Command, tessel, wait_until
 
-# Addresses as names, so that they resolve.
-MACHINES = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+MACHINES = ["c1", "c2", "c3"]  # Names that only Slurm knows.
 CONFIGURATION = """
 ClusterName=test
 SlurmctldHost={host}(127.0.0.1)
 SlurmctldPort={port}
 SlurmUser=root
-AuthInfo=socket={folder}/munge
+AuthInfo=socket={folder}/munge,cred_expire=5
 StateSaveLocation={folder}
 SlurmdSpoolDir={folder}/spool-%n
 SlurmctldPidFile={folder}/controller.pid
@@ -34,7 +34,7 @@ ProctrackType=proctrack/linuxproc
 SelectType=select/cons_tres
 SelectTypeParameters=CR_CPU_Memory
 SlurmdParameters=config_overrides
-SchedulerParameters=batch_sched_delay=0,sched_min_interval=0
+SchedulerParameters=batch_sched_delay=0,sched_min_interval=0,sched_interval=1
 CommunicationParameters=NoInAddrAny,NoCtldInAddrAny
 MailProg=/bin/true
 ReturnToService=2
@@ -58,6 +58,7 @@ def slurm(monkeypatch):
         (folder / "slurm.conf").write_text(text)
         (folder / "key").write_bytes(os.urandom(64))
         monkeypatch.setenv("SLURM_CONF", str(folder / "slurm.conf"))
+        monkeypatch.setenv("SLURM_TMPDIR", str(folder))  # Killed nodes leave their folders.
         files = [f"--{kind}-file={folder}/{kind}" for kind in ("key", "pid", "seed")]
         munge = stack.enter_context(Command(["munged", "-Ff", f"--socket={folder}/munge", *files]))
         munge.wait_for((folder / "munge").exists, "munged")
@@ -97,6 +98,7 @@ def step(state: tessel.ReadWrite[list], year, folder):
         time.sleep(0.05)
     state.append(year)
 
+tessel.untracked("go")
 states = [[member] for member in range(3)]
 for year in range(10):
     for state in states:
@@ -135,3 +137,152 @@ def test_a_smaller_allocation_carries_on_from_a_larger(slurm, tmp_path):
         processes = [psutil.Process(one["pid"]) for one in second["heads"] + second["nodes"]]
         tessel("down", "--cluster", folder)
         assert not any(map(is_alive, processes))
+
+
+def test_a_job_outlives_a_machine_and_is_requeued_onto_others(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    (tmp_path / "study.py").write_text(STUDY)
+    (tmp_path / "job.sh").write_text(f"""#!/bin/sh -e
+        export TESSEL_CLUSTER={folder} SRUN_CPUS_PER_TASK=1 SLURM_CPUS_PER_TASK=1
+        {TESSEL} up --slurm
+        {TESSEL} run --report report.json study.py > printed
+        until [ -e lost ]; do sleep 0.05; done
+        {TESSEL} up --slurm
+        {TESSEL} status --json > status.json
+        echo damaged > {folder}/cluster.json
+        {TESSEL} down
+        touch finished; sleep 600
+    """)
+    shape = "--nodes=2", "--ntasks-per-node=2", "--mem=1000", "--no-kill", "--requeue"
+    job = run("sbatch", "--parsable", *shape, f"--chdir={tmp_path}", tmp_path / "job.sh")
+
+    def wait_for(name):
+        wait_until(lambda: (tmp_path / name).exists() or not run("squeue", "-h"), name)
+        assert (tmp_path / name).exists(), (tmp_path / f"slurm-{job}.out").read_text()
+
+    def machines():
+        return {plan.machine for plan in Cluster(folder).settings().members.values()}
+
+    try:
+        wait_for("halfway")
+        status = json.loads(tessel("status", "--cluster", folder, "--json"))
+        assert [node["cores"] for node in status["nodes"]] == [2, 2]
+        assert machines() == {"c1", "c2"}
+        run("scontrol", "update", "NodeName=c1", "State=DRAIN", "Reason=test")
+        run("scontrol", "requeue", job)
+        wait_until(lambda: run("squeue", "-h", "-o%T") == "PENDING", "the job to be requeued")
+        (tmp_path / "go").touch()
+        wait_for("report.json")
+        assert machines() == {"c2", "c3"}
+        status = json.loads(tessel("status", "--cluster", folder, "--json"))
+        [name] = [one.name for one in Cluster(folder).settings().nodes if one.machine == "c3"]
+        [lost] = [psutil.Process(one["pid"]) for one in status["nodes"] if one["name"] == name]
+        run("scontrol", "update", "NodeName=c3", "State=DOWN", "Reason=test")
+        with contextlib.suppress(psutil.NoSuchProcess):
+            lost.kill()
+        wait_until(lambda: not is_alive(lost), "the lost machine's node to end")
+        (tmp_path / "lost").touch()
+        wait_for("finished")
+        assert (tmp_path / "printed").read_text() == f"{[[m, *range(10)] for m in range(3)]}\n"
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert (report["skipped"], report["executed"]) == (15, 15)
+        status = json.loads((tmp_path / "status.json").read_text())
+        assert [node["ready"] for node in status["nodes"]] == [True, True]
+        assert not any(is_running(Cluster(folder), name) for name in ("head0", "node0", "node1"))
+    finally:
+        run("scancel", job)
+        wait_until(lambda: not run("squeue", "-h"), "the job to end")
+
+
+STAGES = """
+import os, time, numpy as np, tessel
+
+@tessel.task
+def step(state: tessel.ReadWrite[np.ndarray], year, history: tessel.ReadWriteFile):
+    while year in (3, 6) and not os.path.exists(f"control/go{year}"):
+        time.sleep(0.05)
+    with open("control/ran", "a") as ran:
+        ran.write(f"{year}\\n")
+    state += np.random.default_rng(year).random(len(state))
+    with open(history, "a") as file:
+        file.write(f"{state.sum()}\\n")
+
+tessel.untracked("control")
+states = [np.zeros(size) for size in (10, 20_000, 300_000)]
+for year in range(9):
+    for state in states:
+        step(state, year, f"history{len(state)}")
+    if year % 3 == 2:
+        tessel.barrier()
+        open(f"control/reached{year + 1}", "w").close()
+print([state.sum() for state in tessel.sync(states)])
+"""
+
+
+def test_three_allocations_end_with_no_warning_and_lose_their_local_disks(slurm, tmp_path):
+    work, plain, local = tmp_path / "work", tmp_path / "plain", tmp_path / "local"
+    for folder in work, plain:
+        (folder / "control").mkdir(parents=True)
+        (folder / "study.py").write_text(STAGES)
+        for size in 10, 20_000, 300_000:
+            (folder / f"history{size}").touch()
+    cluster, control = tmp_path / "cluster", work / "control"
+    (tmp_path / "job.sh").write_text(f"""#!/bin/sh -e
+        export TESSEL_CLUSTER={cluster}
+        {TESSEL} up --slurm --local {local}
+        {TESSEL} run study.py > ../printed
+        {TESSEL} down
+        touch control/finished; sleep 600
+    """)
+
+    def submit(machines):
+        shape = f"--nodes={machines}", "--ntasks-per-node=2", "--mem=1000", "--requeue"
+        places = f"--chdir={work}", f"--output={tmp_path}/log"
+        return run("sbatch", "--parsable", *shape, *places, tmp_path / "job.sh")
+
+    def wait_for(name):
+        wait_until(lambda: (control / name).exists() or not run("squeue", "-h"), name)
+        assert (control / name).exists(), (tmp_path / "log").read_text()
+
+    def years_run():
+        years = set(map(int, (control / "ran").read_text().split()))
+        (control / "ran").unlink()
+        return years
+
+    def cut_off(year, *command):
+        """Freeze every member, so that none can act on Slurm's warning, and wipe their disks."""
+        wait_for(f"reached{year}")
+        status = json.loads(tessel("status", "--cluster", cluster, "--json"))
+        members = [psutil.Process(one["pid"]) for one in status["nodes"] + status["heads"]]
+        for action in psutil.Process.suspend, psutil.Process.kill:
+            for member in members:
+                action(member)
+        large = [
+            [file.name for file in folder.glob("*/packs-*/**/*.*") if file.suffix[1:].isdigit()]
+            for folder in (local, cluster / "data")
+        ]
+        run(*command)
+        wait_until(lambda: run("squeue", "-h", "-o%T") in ("", "PENDING"), "the job to end")
+        shutil.rmtree(local)
+        assert years_run() == {year - 3, year - 2, year - 1}
+        (control / f"go{year}").touch()
+        return large
+
+    job = submit(3)
+    try:
+        near, far = cut_off(3, "scancel", job)
+        assert set(near) & set(far)
+        job = submit(2)
+        cut_off(6, "scontrol", "requeue", job)
+        wait_for("finished")
+    finally:
+        run("scancel", job)
+        wait_until(lambda: not run("squeue", "-h"), "the job to end")
+    assert years_run() == {6, 7, 8}
+    for year in 3, 6:
+        (plain / f"control/go{year}").touch()
+    expected = subprocess.check_output([TESSEL, "run", "--sequential", "study.py"], cwd=plain)
+    assert (tmp_path / "printed").read_bytes() == expected
+    for name in "history10", "history20000", "history300000":
+        assert (work / name).read_text() == (plain / name).read_text()
+    assert not any(local.iterdir())

@@ -11,8 +11,10 @@ import psutil
 import pytest
 
 from tessel.launch import remote
+from tessel.launch.hosts import Machine
 from tessel.launch.network import lasting_ports
-from tessel.wire.cluster import Cluster
+from tessel.launch.ssh import SshLauncher
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 from tests.cluster.heads import is_alive, refusal
 from tests.support import clusters
 from tests.support.commands import Command, tessel, wait_until
@@ -21,7 +23,7 @@ MACHINES = {"ash": "127.0.0.2", "elm": "127.0.0.3", "oak": "127.0.0.4"}
 
 
 @pytest.fixture
-def sshd(tmp_path, monkeypatch):
+def sshd(tmp_path, monkeypatch, request):
     program = shutil.which("sshd", path=f"{os.environ['PATH']}:/usr/sbin")
     if program is None or shutil.which("ssh") is None:
         pytest.skip("OpenSSH is not installed")
@@ -32,10 +34,12 @@ def sshd(tmp_path, monkeypatch):
     server = [f"HostKey {key}", f"AuthorizedKeysFile {key}.pub", "StrictModes no", "PidFile none"]
     server += ["PasswordAuthentication no", "KbdInteractiveAuthentication no", "UsePAM no"]
     server += [f"ListenAddress {address}:{port}" for address in MACHINES.values()]
+    server += getattr(request, "param", [])
     client = [f"Port {port}", f"IdentityFile {key}", "StrictHostKeyChecking accept-new"]
     client += [f"UserKnownHostsFile {tmp_path}/known", "LogLevel ERROR"]
     aliases = MACHINES | {"dead": "127.0.0.5"}
     client += [f"Host {name}\nHostName {address}" for name, address in aliases.items()]
+    client += [f"Host inner*\nHostName {MACHINES['elm']}\nProxyJump ash"]
     (tmp_path / "sshd_config").write_text("\n".join(server))
     (tmp_path / "ssh_config").write_text("\n".join(client))
     monkeypatch.setenv("TESSEL_SSH", f"ssh -F {tmp_path}/ssh_config")
@@ -70,9 +74,32 @@ def test_three_machines_get_three_heads_with_etcd_and_tls(sshd, etcd, tmp_path):
         said = tessel("up", *where, "--hosts", tmp_path / "fewer")
         assert "keep their sizes" in said
         assert "until you `tessel drain` them: node2." in said
+        (cluster.folder / "cluster.json").write_text("{")
     finally:
         cluster.down()
     assert not any(map(is_alive, processes))
+
+
+@pytest.mark.parametrize("sshd", [["MaxStartups 4"]], indirect=True)
+def test_a_jump_host_that_turns_some_away_is_tried_again(sshd, tmp_path):
+    cluster = Cluster(tmp_path / "cluster")
+    nodes = [NodePlan(f"node{i}", machine=f"inner{i}") for i in range(8)]
+    cluster.save(Settings(launcher="ssh", heads=[HeadPlan("head0")], nodes=nodes))
+    names = [node.name for node in nodes]
+    cluster.log_file("any").parent.mkdir()
+    for name in names:
+        cluster.log_file(name).write_text("here\n")
+    assert SshLauncher(cluster).logs(names, 1) == {name: ["here"] for name in names}
+
+
+def test_a_number_after_a_colon_is_slots_only_if_the_machine_has_them(sshd, tmp_path):
+    launcher, cores = SshLauncher(Cluster(tmp_path / "cluster")), os.cpu_count()
+    launcher.check_counts([Machine(name, cores, unsure=cores) for name in ("ash", "dead")])
+    with pytest.raises(ClusterError, match=f"has {cores} cores?. .* could be a port"):
+        launcher.check_counts([Machine("ash", cores + 1, unsure=cores + 1)])
+    (tmp_path / "hosts").write_text("ash:4\ndead:81\n")
+    said = refusal("up", "--cluster", tmp_path / "cluster", "--hosts", tmp_path / "hosts")
+    assert "`dead:81`, but ssh failed" in said and "81 could be a port" in said
 
 
 def test_a_machine_that_shares_no_files_gets_a_private_copy(tmp_path):

@@ -142,7 +142,7 @@ def test_a_master_whose_frames_the_nodes_refuse_stops(cluster, tmp_path):
         import sys
         if "tessel.master" in sys.orig_argv:
             from tessel.wire import nodes
-            nodes.Open = lambda pack, partner, Open=nodes.Open: Open("a pack", partner)
+            nodes.Open = lambda pack, *rest, Open=nodes.Open: Open("a pack", *rest)
     """
     script = "import tessel\nprint(tessel.sync(tessel.task(lambda: 1)()))"
     write_files(tmp_path, {"patch/sitecustomize.py": patch, "work/script.py": script})

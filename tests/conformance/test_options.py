@@ -8,10 +8,10 @@ import pytest
 from tests.support.cases import Case, lines_named, with_imports
 from tests.support.scripts import SCRIPT, SEQUENTIAL, write_files
 
-# An undeclared file counts a task's attempts, since nothing rolls it back.
+# An untracked file counts a task's attempts, since nothing rolls it back.
 ATTEMPTS = """
 def attempt(name="attempts"):
-    with open(Path(__file__).resolve().with_name(name), "a") as file:
+    with open(tessel.untracked(Path(__file__).resolve().with_name(name)), "a") as file:
         file.write("x")
         return file.tell()
 """
@@ -195,7 +195,7 @@ def test_timeout_ends_the_executable_too(cluster, tmp_path):
         def model(record):
             subprocess.run(["sh", "-c", 'echo $$ > "$0"; exec sleep 100', record])
         try:
-            sync(model(os.path.abspath("pid")))
+            sync(model(tessel.untracked(os.path.abspath("pid"))))
         except Exception:
             pid = int(Path("pid").read_text())
         for _ in range(600):

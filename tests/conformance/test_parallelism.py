@@ -14,9 +14,10 @@ from tests.support.scripts import SCRIPT, write_files
 MEET = """
 def meet(n):
     folder = Path(__file__).resolve().parent
-    (folder / f"arrived-{n}").touch()
+    mine, other = (tessel.untracked(folder / f"arrived-{each}") for each in (n, 1 - n))
+    mine.touch()
     deadline = time.monotonic() + 60
-    while not (folder / f"arrived-{1 - n}").exists():
+    while not other.exists():
         assert time.monotonic() < deadline, "the other party never started"
         time.sleep(0.01)
 """
@@ -29,6 +30,22 @@ SCRIPTS = {
             if n >= 0:
                 meet(n)
         for n in -1, 0, 1:
+            run(n)
+    """,
+    "tasks-that-set-things-for-themselves": """
+        import ctypes, scipy.constants, sklearn
+        libc = ctypes.CDLL(None)
+        @task
+        def run(n):
+            scipy.constants.G = n
+            libc.srand(n), libc.rand()
+            np.ma.set_fill_value(np.ma.zeros(1), n)
+            os.environ["CASE"] = str(n)
+            subprocess.run("true")
+            with sklearn.config_context(working_memory=n):
+                meet(n)
+            return n
+        for n in range(2):
             run(n)
     """,
     "two-readers": """

@@ -14,7 +14,7 @@ from tests.support.folders import shared_folder
 from tests.support.scripts import PYTHON, read_files, write_files
 
 SCRIPT = """
-    import os, signal, sys
+    import os, signal, sys, threading, time
     from pathlib import Path
     import psutil
 
@@ -29,6 +29,7 @@ SCRIPT = """
                 os.kill(os.getpid(), signal.SIGKILL)
 
     sys.setprofile(count_steps)  # First, because importing Tessel recovers the last run.
+    threading.setprofile(count_steps)  # Files are shown on a thread.
     from tessel import *
 
     def draw():
@@ -68,12 +69,18 @@ SCRIPT = """
         step(call, path)
     if not os.path.exists("cache"):
         step(write, "cache")
+    fresh = [path for path in ("one", "two", "three") if not os.path.exists(path)]
+    sync([write(path) for path in fresh])
+    while not os.access.__wrapped__("three", os.F_OK):  # With no sync, and in one batch.
+        time.sleep(0.01)
+    count_steps.__defaults__[0][0] = -1
     sys.setprofile(None)  # Once the job has ended, the same command starts another.
 """
 BEFORE = {"script.py": SCRIPT, "large": "0" * 300_000, "old": "old", "data/0": "0"}
 AFTER = {
     "large": b"0" * 300_000 + b"++",
     **dict.fromkeys(["old", "cache", "new/other", "new/made/inner"], b"written"),
+    **dict.fromkeys(["one", "two", "three"], b"written"),
     **dict.fromkeys(["data", "new", "new/made"]),
     **{"new/made/filled": b"filled", "data/0": b"0+", "data/1": b"grown"},
 }
@@ -89,7 +96,7 @@ def draw_losses(seed):
 
 ALL = bool(os.environ.get("EVERY_STEP"))
 STORIES = [
-    *([(step, "a", lost)] for step in range(1, 115, 1 if ALL else 23) for lost in (False, True)),
+    *([(step, "a", lost)] for step in range(1, 140, 1 if ALL else 27) for lost in (False, True)),
     *map(draw_losses, range(300 if ALL else 2)),
     [(46, "b", True), (12, "b", False)],
     [(103, "b", False), (14, "b", False)],

@@ -56,6 +56,12 @@ SAME = {
             return os.path.abspath(path), os.path.dirname(path), Path(path).parent, f"<{path}>"
         print(sync([names(p) for p in ("old", "folder/kept", "./old", os.path.abspath("old"))]))
     """,
+    "path-in-a-binary-file": """
+        @task
+        def stamp(path: WriteFile):
+            Path(path).write_text(f"\\0{path}")
+        stamp("a")
+    """,
     "file-left-open": """
         @task
         def forget(path: WriteFile):
@@ -173,15 +179,6 @@ REFUSED = {
         log("old", "a")
         """,
         "script.py:27 appended to",
-    ),
-    "private-path-in-a-binary-file": (
-        """
-        @task
-        def stamp(path: WriteFile):
-            Path(path).write_text(f"\\0{path}")
-        stamp("a")
-        """,
-        "binary file",
     ),
     "unseen-reader-of-an-old-file": (
         """

@@ -21,6 +21,8 @@ import os, time
 from pathlib import Path
 from tessel import *
 
+untracked("../hold"), untracked("../paused")
+
 def hold():
     while os.path.exists("../hold"):
         time.sleep(0.01)
@@ -28,6 +30,10 @@ def hold():
 def pause():
     if os.path.exists("../hold"):
         Path("../paused").touch()
+    hold()
+
+@task
+def stall():  # It keeps the files of later tasks from appearing.
     hold()
 
 @task
@@ -77,7 +83,7 @@ def kill_with_watcher(running):
 
 
 def test_old_file_is_back_soon_after_a_kill(cluster, work):
-    with start_paused(cluster, work, 'append("state", "1"); pause()') as running:
+    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
         assert not (work / "state").exists()
         running.kill()
     wait_until((work / "state").is_file, "the old file")
@@ -87,7 +93,7 @@ def test_old_file_is_back_soon_after_a_kill(cluster, work):
 
 @pytest.mark.parametrize("options", [[], ["--fresh"]])
 def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
-    with start_paused(cluster, work, 'append("state", "1"); pause()') as running:
+    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
         kill_with_watcher(running)
     assert finish(cluster, work, options=options).files["state"][1] == b"01"
 
@@ -95,7 +101,7 @@ def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
 @pytest.mark.parametrize("remains", [b"", b"\0" * 50 + b"\n"])
 def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work, tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
-    with start_paused(cluster, work, 'append("state", "1"); pause()', env=home) as running:
+    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()', env=home) as running:
         kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
     log.write_bytes(remains)
@@ -105,7 +111,7 @@ def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work
 @pytest.mark.parametrize("lost_lines", [0, 1])
 def test_update_is_applied_once_after_a_power_cut(lost_lines, cluster, work, tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
-    lines = 'append("state", "1"); barrier(); append("state", "2"); pause()'
+    lines = 'append("state", "1"); barrier(); stall(); append("state", "2"); pause()'
     with start_paused(cluster, work, lines, env=home) as running:
         kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
@@ -195,7 +201,7 @@ def test_a_run_that_ends_cannot_take_the_home_from_one_that_starts(tmp_path):
 
 
 def test_other_job_is_told_where_the_old_file_is(cluster, work):
-    with start_paused(cluster, work, 'append("state", "1"); pause()'):
+    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()'):
         write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
         outcome = cluster.runner.run(work, "other.py")
     assert outcome.status != 0
@@ -203,7 +209,7 @@ def test_other_job_is_told_where_the_old_file_is(cluster, work):
 
 
 def test_other_job_puts_back_what_a_dead_one_set_aside(cluster, work):
-    with start_paused(cluster, work, 'append("state", "1"); pause()') as running:
+    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
         kill_with_watcher(running)
     write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
     assert finish(cluster, work, script="other.py").files["state"][1] == b"02"
@@ -231,7 +237,7 @@ def test_edit_while_the_run_is_alive_is_not_rolled_back(stop, cluster, work):
 
 
 def test_edit_that_could_be_the_scripts_own_is_saved(cluster, work):
-    lines = 'append("state", "1"); print(2, end="", file=open("state", "a"), flush=True); pause()'
+    lines = 'append("state", "1"); print(2, end="", file=open("state", "a+"), flush=True); pause()'
     with start_paused(cluster, work, lines) as running:
         (work / "state").write_text("edited")
         running.interrupt()
@@ -241,14 +247,14 @@ def test_edit_that_could_be_the_scripts_own_is_saved(cluster, work):
     assert Path(re.search(r"is now in (\S+)", outcome.stderr)[1]).read_text() == "edited"
 
 
-def test_file_added_to_a_published_folder_is_saved(cluster, work):
+def test_file_added_to_a_published_folder_is_kept(cluster, work):
     with start_paused(cluster, work, 'fill("a"); barrier(); pause()') as running:
         (work / "a/notes").write_text("mine")
         running.interrupt()
         running.wait()
     outcome = finish(cluster, work)
     assert outcome.files["a/a"][1] == b"a"
-    assert Path(re.search(r"is now in (\S+)", outcome.stderr)[1], "notes").read_text() == "mine"
+    assert outcome.files["a/notes"][1] == b"mine"
 
 
 def test_published_folder_is_recognised_after_a_power_cut(cluster, work):

@@ -22,8 +22,8 @@ from tests.support.scripts import EMBEDDED, write_files
 NAME = '<img src=x onerror="document.title=1"> \\ "run"\nof mine'
 SCRIPT = """
     import time
-    from tessel import task
-
+    from tessel import task, untracked
+    untracked("elsewhere")  # So the long call is not raced, and takes one slot.
     @task
     def work(seconds):
         time.sleep(seconds)

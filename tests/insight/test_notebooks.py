@@ -24,8 +24,8 @@ SETUP = """
 
     @task
     def held(started, release):
-        pathlib.Path(started).touch()
-        while not os.path.exists(release):
+        pathlib.Path(tessel.untracked(started)).touch()
+        while not os.path.exists(tessel.untracked(release)):
             time.sleep(0.02)
         print("released")
         return 7
@@ -200,7 +200,7 @@ def test_a_restarted_kernel_resumes(tmp_path):
     tally = f"""
         @task
         def counted(x):
-            with open({str(tmp_path / "tally")!r}, "a") as file:
+            with open(tessel.untracked({str(tmp_path / "tally")!r}), "a") as file:
                 file.write(".")
             return x + 1
     """
@@ -235,12 +235,12 @@ def test_why_names_the_cell_and_shows_its_line(notebook):
         return is_named and limits[0]["cause"] == "sync_in_loop" and limits[0]
 
     notebook.run("square(1)")
-    request = notebook.start("while True:\n    int(task(lambda: time.sleep(0.05) or 1)())")
+    request = notebook.start("while True:\n    tessel.sync(task(lambda: time.sleep(0.05))())")
     limit = wait_until(worst, "a finding")
     notebook.manager.interrupt_kernel()
     assert "tessel/script" not in notebook.finish(request).traceback
     assert limit["site"].endswith("]:2")
-    assert limit["source"].startswith("int(task(")
+    assert limit["source"].startswith("tessel.sync(task(")
 
 
 def test_ipython_runs_tasks(tmp_path):

@@ -24,7 +24,7 @@ SCRIPT = """
     from tessel import Accumulate, task
 
     def await_file(name):
-        while not os.path.exists(name):
+        while not os.path.exists(tessel.untracked(name)):
             time.sleep(0.02)
 
     @task
@@ -182,3 +182,36 @@ def test_a_killed_script_gives_the_terminal_back(tmp_path, number):
         assert not terminal.scrolls_whole()
         process.send_signal(number)
         wait_until(lambda: terminal.scrolls_whole() and not terminal.lines()[-1], "a whole screen")
+
+
+READS_TOO_EARLY = """
+    import os, time
+    import tessel
+
+    tessel.untracked("release")
+
+    @tessel.task
+    def make(name):
+        while not os.path.exists("release"):
+            time.sleep(0.02)
+        with open(name[::-1], "w") as file:
+            file.write("made")
+
+    @tessel.task
+    def load(name):
+        return open(name[::-1]).read()
+
+    make("atad")
+    print(tessel.sync(load("atad")))
+    time.sleep(0.5)
+"""
+
+
+def test_a_failure_that_is_run_again_is_not_told(tmp_path):
+    write_files(tmp_path, {"script.py": READS_TOO_EARLY})
+    with PYTHON.start(tmp_path) as running:
+        running.wait_for(lambda: "1 running" in running.stderr, "a line of progress")
+        (tmp_path / "release").touch()
+        outcome = running.finish()
+    assert (outcome.status, outcome.stdout) == (0, "made\n"), str(outcome)
+    assert "Error" not in outcome.stderr

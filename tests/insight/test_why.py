@@ -295,7 +295,7 @@ def test_an_input_that_is_made_again_is_named(tmp_path):
     body = """
         @task
         def field(folder):
-            time.sleep(600 * os.path.exists(f"{folder}/second"))
+            time.sleep(600 * os.path.exists(tessel.untracked(f"{folder}/second")))
             return np.ones(500_000)
 
         data = field(os.getcwd())  # here

@@ -36,9 +36,19 @@ def barrier():
     """Every task has already finished."""
 
 
+def map(function, *iterables):
+    """Make the calls one after another, and list their values."""
+    return [function(*arguments) for arguments in zip(*iterables, strict=False)]
+
+
 def put(value):
     """Return a snapshot, which later changes to `value` do not reach."""
     return copy.deepcopy(value)
+
+
+def untracked(path):
+    """No path is watched."""
+    return path
 
 
 def scratch(name="data"):

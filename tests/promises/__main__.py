@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.cluster.get_etcd import get_etcd
 from tests.promises.drives import FILE_SYSTEMS, Drives
-from tests.promises.faults import FAULTS
+from tests.promises.faults.turn import FAULTS
 from tests.promises.history import History, read_events
 from tests.promises.jobs import WINDOWS, Load
 from tests.promises.judge import judge
@@ -28,6 +28,8 @@ EAGER_FOLDS = """
 
         volumes.VOLUME_BYTES = 2000
 """
+DISK_LOSSES = """wipe_node old_node_disk corrupt_node corrupt_running_node flip_bit_in_marks
+    destroy_node destroy_nodes_with_no_master""".split()  # noqa: SIM905
 
 
 def parse():
@@ -39,6 +41,7 @@ def parse():
     add = parser.add_argument
     add("--faults", type=int, default=50, help="how many")
     add("--only", nargs="+", choices=FAULTS, metavar="FAULT", help=f"of: {', '.join(FAULTS)}")
+    add("--skip", nargs="+", choices=FAULTS, metavar="FAULT", default=[], help="leave these out")
     add("--seed", type=int, default=1, help="for the faults and the scripts")
     add("--lanes", type=int, default=3, help="faults at a time")
     add("--gap", type=float, default=0.7, help="mean seconds between the faults of one lane")
@@ -46,7 +49,10 @@ def parse():
     add("--users", type=int, default=3, help="jobs at a time")
     add("--calls", type=int, default=1500, help="task calls in a job")
     add("--rings", action="store_true", help="jobs that are mostly short, coupled tasks")
+    add("--undeclared", action="store_true", help="tasks also use files that they do not declare")
+    add("--plain", action="store_true", help="scripts pass pending values and paths only to tasks")
     add("--large", action="store_true", help="bundle work and fold ledgers, as in a large job")
+    add("--local", action="store_true", help="first copies go with their nodes; no other disk does")
     add("--heads", type=int, choices=(1, 3), default=3, help="1: SQLite. 3: etcd and TLS")
     add("--nodes", type=int, default=6, help="at least 3")
     add("--slots", type=int, default=2, help="of each node")
@@ -65,12 +71,18 @@ def run_load(given, history, cluster, testbed=None):
     machine = {"prefix": testbed.script_prefix, "drives": testbed.drives} if testbed else {}
     machine["keep"] = not testbed  # To be read again, if this machine loses power.
     load = Load(cluster.absolute(), work, history, given.seed, given.calls, **machine)
+    load.bulks = [0, 1, 1]
     if given.rings:
         load.fixed = {"rings": 30, "window": WINDOWS[-1]}
+    if given.undeclared:
+        load.fixed["undeclared"] = 4
+    if given.plain:
+        load.fixed["pending"] = 0
     if given.large:
         write_files(given.folder, {"site/sitecustomize.py": EAGER_MASTER + EAGER_FOLDS})
         load.env = {"PYTHONPATH": str(given.folder / "site")}
-    names = [name for name in possible_faults(testbed) if name in (given.only or FAULTS)]
+    wanted = set(given.only or FAULTS).difference(given.skip, DISK_LOSSES if given.local else ())
+    names = [name for name in possible_faults(testbed) if name in wanted]
     # A driver that keeps losing power would otherwise repeat its first few faults.
     faults = draw_faults(names, given.faults, given.seed + 1000 * load.earlier_jobs)
     with contextlib.closing(load):
@@ -84,11 +96,15 @@ def run_on_testbed(given, history):
     if given.heads > 1:
         os.environ["TESSEL_ETCD"] = get_etcd() or sys.exit("etcd is missing; use --heads 1")
     network = PrivateNetwork(given.folder / "network") if can_isolate() else Loopback()
+    if given.power and given.local:
+        sys.exit("--power audits every copy, and --local loses the first")
     if given.power and not network.isolated:
         sys.exit("--power needs the right to make namespaces and mounts")
     drives = given.power and Drives(given.folder / "images", given.power)
     sizes = given.heads, given.nodes, given.slots
-    with Testbed(given.folder, history, network, *sizes, drives) as testbed:
+    testbed = Testbed(given.folder, history, network, *sizes, drives)
+    testbed.has_tiers = given.local
+    with testbed:
         testbed.await_ready(testbed.members)
         run_load(given, history, testbed.cluster, testbed)
         testbed.await_ready(testbed.members)

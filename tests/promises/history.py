@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import time
 from pathlib import Path
 
@@ -20,6 +21,11 @@ class History:
     def has(self, job, run, kind):
         """Whether a run of a script has logged an event of this kind."""
         return (self.folder / f"{job}-{run}-{kind}.jsonl").exists()
+
+    def age(self, job, run, kind):
+        """Return the seconds since it last did."""
+        path = self.folder / f"{job}-{run}-{kind}.jsonl"
+        return time.time() - path.stat().st_mtime if path.exists() else math.inf
 
 
 def read_events(*folders):

@@ -18,16 +18,18 @@ from pathlib import Path
 
 from tessel.wire.cluster import write_durably
 from tessel.wire.durable import sync_path
+from tests.promises.folders import describe_files, glimpse
 from tests.promises.history import read_events
 from tests.promises.judge import ORACLE_RUN
 from tests.promises.ledgers import Heads, LedgerWatch
-from tests.promises.scripts.marks import pack, unpack
+from tests.promises.scripts.marks import pack
 from tests.support.commands import wait_until
 from tests.support.scripts import ONE_THREAD, ORACLE
 
 SCRIPTS = Path(__file__).with_name("scripts")
 TESSEL = [sys.executable, "-m", "tessel"]
 WINDOWS = [8_000, 30_000, 200_000, 768_000_000]
+_ARGUMENTS = "seed", "calls", "rings", "undeclared", "pending", "bulk"
 _MOST_UNPROVOKED_STOPS = 3
 _POLL_SECONDS = 0.05
 _LEDGER_SECONDS = 1.0
@@ -46,13 +48,17 @@ class Run:
             "PROMISES_HISTORY": str(job.history.folder),
             "PROMISES_JOB": job.name,
             "PROMISES_RUN": str(number),
+            "TESSEL_IGNORE_ENV": "PROMISES_RUN",
             "PROMISES_NONCES": job.plan["nonces"],
         }
+        if job.plan["races"]:
+            env["NUMBA_CACHE_DIR"] = str(job.history.folder)
+        self.folder = job.folder
         with open(f"{self._stem}.out", "wb") as out, open(f"{self._stem}.err", "wb") as err:
             places = {"folder": str(job.folder), "home": str(job.tessel_home)}
             job.history.note("started", job=job.name, run=number, **places)
             self.process = subprocess.Popen(
-                [*words, "mixed.py", *(str(job.plan[key]) for key in ("seed", "calls", "rings"))],
+                [*words, "mixed.py", *(str(job.plan[key]) for key in _ARGUMENTS)],
                 cwd=job.folder,
                 env=os.environ | ONE_THREAD | env,
                 stdin=subprocess.PIPE,
@@ -64,9 +70,21 @@ class Run:
     def has(self, kind):
         return self.job.history.has(self.job.name, self.number, kind)
 
+    def is_done(self):
+        return self.has("gate") or self.process.poll() is not None
+
     def wait_for(self, kind):
         wait_until(lambda: self.has(kind) or self.process.poll() is not None, f"a {kind} event")
         assert self.has(kind), Path(f"{self._stem}.err").read_text()
+
+    def glimpse(self):
+        """Hold the job's lock, so that no open file keeps its drive from losing power."""
+        fields = {
+            "job": self.job.name,
+            "run": self.number,
+            "ended": self.process.poll() is not None,
+        }
+        self.job.history.note("glimpse", **fields, **glimpse(self.folder))
 
     def end(self):
         """Let the script past its last line, wait for it, and record it. Return its status."""
@@ -126,7 +144,7 @@ class Job:
 
     def start(self):
         options = {"cluster": self._load.cluster, "job": self.name, "report": self.report}
-        options["window"] = self.plan["window"]
+        options |= {"window": self.plan["window"], "moved-from": self._home}  # See `move`.
         words = [*TESSEL, "run", *(f"--{name}={value}" for name, value in options.items())]
         self.run = Run(self, next(self._numbers), [*self._load.prefix, *words], self._load.env)
 
@@ -150,10 +168,15 @@ class Job:
         stops, read_at = 0, time.monotonic()
         while not self.over:
             time.sleep(_POLL_SECONDS)
+            is_due = False
             if self.run and self.run.has("sync") and time.monotonic() - read_at > _LEDGER_SECONDS:
                 self.ledger.read()
-                read_at = time.monotonic()
+                read_at, is_due = time.monotonic(), True
             with self.lock:
+                if self.over:
+                    break
+                if self.run and self.run.has("sync") and (is_due or self.run.harm):
+                    self._glimpse()
                 if self.run is None:
                     self.start()
                 elif self.run.process.poll() is not None:
@@ -161,14 +184,28 @@ class Job:
                     stops += not self.run.harm
                     self.run, self.over = None, stops >= _MOST_UNPROVOKED_STOPS
                 elif self.run.has("gate") and self.ledger.read() is not None:
-                    self._finish()
+                    self.finish()
 
-    def _finish(self):
+    def _glimpse(self):
+        """A loss of power may tear what the script wrote, until the next run has put it right."""
+        if self.run.harm in ("", "killed", "master killed", "cancelled"):
+            self.run.glimpse()
+
+    def run_without_records(self, *, wholly):
+        """Start its last run. The heads have lost all of its ledger, or the end of it."""
+        self.run.end()
+        self.start()
+        self.history.note("records lost", job=self.name, run=self.run.number, wholly=wholly)
+
+    def await_overtaken(self):
+        for thread in self.overtaken:
+            thread.join()
+
+    def finish(self):
         self.history.note("closing", job=self.name)
         self.over = True
         status = self.run.end()
-        for thread in self.overtaken:
-            thread.join()
+        self.await_overtaken()
         if status:
             return
         if self.volume:  # The files are now the only copies of what the job did.
@@ -186,16 +223,6 @@ class Job:
         self.history.note("job", **self.plan, files=describe_files(self.folder))
 
 
-def describe_files(folder):
-    return {
-        str(path.relative_to(folder)): (
-            unpack(path.read_bytes()) if path.suffix == ".bin" else path.read_text("latin-1")
-        )
-        for path in folder.rglob("*")
-        if path.is_file() and path.suffix not in (".py", ".pyc")
-    }
-
-
 def remove_durably(folder):
     """All or nothing, so that a loss of power can't leave what looks like a damaged job."""
     gone = folder.rename(folder.with_name(f"gone.{folder.name}"))
@@ -211,9 +238,10 @@ class Load:
         self.prefix, self.keep, self.heads = prefix, keep, Heads(cluster)
         self.drives = drives  #: If given, each job's files are on a drive of their own.
         self.fixed = {}  #: What every job's plan is to have.
+        self.bulks = [0]  #: The weights that jobs may give to what is large or long.
         self.env = {}  #: For every run but the oracle's.
         self._seed, self._calls = seed, calls
-        self._jobs, self._threads = [], []
+        self.every_job, self._threads = [], []
         self._ending = threading.Event()
         self.admission = threading.Lock()  #: Held to keep new jobs from starting.
         self._unfinished, self.earlier_jobs = self._recall()
@@ -221,7 +249,7 @@ class Load:
 
     @property
     def jobs(self):
-        return [job for job in self._jobs if not job.over]
+        return [job for job in self.every_job if not job.over]
 
     def start(self, users):
         self._threads = [threading.Thread(target=self._use, daemon=True) for _ in range(users)]
@@ -256,6 +284,11 @@ class Load:
             "window": draw.choice(WINDOWS),
             "nonces": draw.choice(["random"] * 4 + ["fixed"]),
             "rings": draw.choice([0, 0, 0.2, 2]),
+            "undeclared": 0,
+            "pending": draw.choice([0, 4, 4, 4]),
+            "bulk": draw.choice(self.bulks),
+            "races": draw.random() < 0.6,
+            "one_machine": not self.keep,
             "every_copy_lost": False,
         }
         return drawn | self.fixed | changes
@@ -264,7 +297,7 @@ class Load:
         while self._unfinished or not self._ending.is_set():
             job = Job(self, *self._unfinished.pop()) if self._unfinished else Job(self, self.plan())
             with self.admission:
-                self._jobs.append(job)
+                self.every_job.append(job)
             job.drive()
 
     def _recall(self):

@@ -1,12 +1,17 @@
 """Checks a history against each promise. README.md explains the rules; this has no I/O."""
 
 import bisect
+import math
+import re
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
+from tests.promises.judge_stories import STORY_PROMISES, count_story, is_refusal
 from tests.promises.scripts.marks import MARK, without_nonces
 
 ORACLE_RUN = 0
+_RESULT = re.compile(r"result(\d+)\.bin")
+_SCRIPTS_OWN = "kept", "archive", "run/", "rows.txt"  # It may be seen writing these, as anywhere.
 _LEAST_TASK_BYTES = 108  # What a call with no arguments, inputs or outputs takes of the window.
 
 
@@ -30,7 +35,8 @@ class JobHistory:
         self.true_syncs = self.syncs.pop(ORACLE_RUN, [])
         self.attempts = [one for one in self.of["attempt"] if one["run"] != ORACLE_RUN]
         self.batches = [batch for view in self.of["ledger"] for batch in view["batches"]]
-        self.visible, self.untraced = self._trace()
+        self.records_lost = next(iter(self.of["records lost"]), {})
+        self.visible, self.untraced = self.trace()
         self.copies_at_rest = dict(self._count_copies(disks_read))
 
     def _count_copies(self, disks_read):
@@ -45,11 +51,13 @@ class JobHistory:
     def comparable(self, text):
         return without_nonces(text) if self.plan["nonces"] == "random" else text
 
-    def _trace(self):
-        """Return the attempts behind all that any run has shown: marks by call, and strays."""
-        shown = [text for texts in self.syncs.values() for text in texts]
-        shown += [end["stdout"] for end in self.ended.values()]
-        shown += [text for event in self.of["files"] for text in event["files"].values()]
+    def trace(self, before=math.inf):
+        """Return the attempts behind all that runs have shown: marks by call, and strays."""
+        shown = [text for run, texts in self.syncs.items() if run < before for text in texts]
+        shown += [end["stdout"] for run, end in self.ended.items() if run < before]
+        folders = [one for one in self.of["glimpse"] if one["run"] < before]
+        folders += self.of["files"] if before == math.inf else []
+        shown += {text for event in folders for text in event["files"].values()}
         logged = {one["mark"]: one for one in self.attempts}
         visible, untraced = defaultdict(set), []
         while shown:
@@ -94,23 +102,93 @@ def sequential_files(job):
                 yield f"{path} ends as {got[-200:]!r}, not {wanted[-200:]!r}"
 
 
-def fresh_inputs(job):
+def whole_versions(job):
+    true = {(one["path"], job.comparable(one["text"])) for one in job.of["version"]}
+    rows = job.comparable(job.plan["files"].get("rows.txt", ""))
+    for seen in job.of["glimpse"]:
+        # A file that was shown is not synced at once, and may be torn until it is shown again.
+        was_cut = any(cut["time"] < seen["time"] for cut in job.of["power cut"])
+        for path, text in seen["files"].items():
+            if (path, job.comparable(text)) in true:
+                continue
+            is_partial = (
+                not text.strip("\0")
+                or text.endswith("torn")
+                or (
+                    path == "rows.txt" and rows.startswith(job.comparable(text.rpartition("\n")[0]))
+                )
+            )
+            if not (is_partial and (was_cut or path.startswith(_SCRIPTS_OWN))):
+                yield f"in run {seen['run']}, {path} was {text[-200:]!r}, as it never is in turn"
+
+
+def _results(paths):
+    return {int(match[1]) for match in map(_RESULT.fullmatch, paths) if match}
+
+
+def files_in_order(job):
+    every, begun = _results(job.plan["files"]), _first_attempts(job)
+    shown = set()
+    for seen in job.of["glimpse"]:
+        there, last = _results(seen["files"]), max(_results(seen["early"]), default=0)
+        if late := [call for call, at in begun.items() if call < last and at > seen["by"]]:
+            yield f"run {seen['run']} showed result {last} before call {min(late)} had begun"
+        if seen["run"] == 1:  # A later one sets aside what the last left.
+            if missing := {call for call in every if call < last}.union(shown) - there:
+                yield f"results {sorted(missing)} were gone, or came after {last}"
+            shown |= there
+
+
+def _first_attempts(job):
+    """Return when each call began, if clocks agree. Only its visible attempt counts, if any."""
+    begun = {}
+    if job.plan.get("one_machine") and not job.records_lost:
+        for one in job.attempts:
+            if one["mark"] in job.visible.get(call := _call(one), [one["mark"]]):
+                begun[call] = min(one["time"], begun.get(call, math.inf))
+    return begun
+
+
+def _stale(job, attempts):
     true = {one["mark"].partition("~")[0] for one in job.of["attempt"] if one["run"] == ORACLE_RUN}
-    for one in job.attempts:
-        if one["mark"].partition("~")[0] not in true:
-            yield f"attempt {one['mark']} of run {one['run']} read {one['inputs']}"
+    return (one for one in attempts if one["mark"].partition("~")[0] not in true)
+
+
+def fresh_inputs(job):
+    attempts = job.attempts
+    if job.plan.get("undeclared"):  # Such a read can only be checked afterwards.
+        attempts = [one for one in attempts if one["mark"] in job.visible.get(_call(one), ())]
+    for one in _stale(job, attempts):
+        yield f"attempt {one['mark']} of run {one['run']} read {one['inputs']}"
 
 
 def one_attempt(job):
+    if job.records_lost.get("wholly"):
+        return
     for call, marks in sorted(job.visible.items()):
         if len(marks) > 1:
             yield f"call {call} is visible as {sorted(marks)}"
 
 
+def _standing(job):
+    """Return each record's epoch and task, less those taken back for a stale undeclared read."""
+    if not job.plan.get("undeclared"):
+        return [(batch["epoch"], task) for batch in job.batches for task in batch["done"]]
+    records = []
+    for batch in job.batches:
+        records = [each for each in records if each[0] not in batch["revoked"]]
+        made = zip(batch["fingerprints"], batch["done"], strict=True)
+        records += [(fingerprint, batch["epoch"], task) for fingerprint, task in made]
+    return [each[1:] for each in records]
+
+
 def no_rerun(job):
-    if job.plan["every_copy_lost"]:
+    if job.plan["every_copy_lost"] or job.records_lost.get("wholly"):
         return
-    done = Counter(task for batch in job.batches for task in batch["done"])
+    revoked = sum(len(batch.get("revoked", ())) for batch in job.batches)
+    if revoked and not job.untraced and not any(_stale(job, job.attempts)):
+        yield f"{revoked} done tasks were revoked, and no attempt had read anything stale"
+    done = Counter(task for _, task in _standing(job))
     done.update(task for batch in job.batches for task in batch["redone"])
     if twice := sorted(task for task, count in done.items() if count > 1):
         yield f"the ledger has {len(twice)} tasks done twice: {twice[:10]}"
@@ -125,11 +203,15 @@ def no_rerun(job):
 def resume_skips(job):
     reports = [end["report"] for end in job.ended.values() if end["status"] == 0]
     views = job.of["ledger"]
-    if reports and reports[0] and views and not job.plan["every_copy_lost"]:
-        earlier = sum(len(b["done"]) for b in job.batches if b["epoch"] < views[-1]["epoch"])
+    lost = job.plan["every_copy_lost"] or job.records_lost
+    if reports and reports[0] and views and not lost:
+        earlier = sum(epoch < views[-1]["epoch"] for epoch, _ in _standing(job))
         # The ledger also has the tasks that apply updates, which the report leaves out.
         if reports[0]["skipped"] < earlier - reports[0]["helper_tasks"]:
             yield f"{reports[0]['skipped']} tasks were skipped, and {earlier} had been done"
+        shown = len(job.trace(before=max(job.ended))[0])
+        if reports[0]["skipped"] < shown:
+            yield f"{reports[0]['skipped']} tasks were skipped, and {shown} had been shown"
 
 
 def ledger_only_grows(job):
@@ -166,9 +248,11 @@ def bounded_window(job):
     for call in job.of["call"]:
         times[call["run"]].append(call["time"])
     times.pop(ORACLE_RUN, None)
-    done = 0
+    recorded, begun = 0, sorted(_first_attempts(job).values())
     for view in job.of["ledger"]:
-        done += sum(len(batch["done"]) for batch in view["batches"])
+        recorded += sum(len(batch["done"]) for batch in view["batches"])
+        # The ledger has helper tasks too, and no more calls are done than have begun.
+        done = min(recorded, bisect.bisect(begun, view["time"])) if begun else recorded
         # The last call to be logged is the one that is blocked, and one may overshoot.
         submitted = max(
             (bisect.bisect(run, view["asked"]) - 2 for run in times.values()), default=0
@@ -178,10 +262,12 @@ def bounded_window(job):
 
 
 def progress(job):
+    last = job.ended.get(job.records_lost.get("run"))
+    refused = last is not None and is_refusal(last)
     for run, end in job.ended.items():
-        if end["status"] and not end["harm"]:
+        if end["status"] and not end["harm"] and not (refused and end is last):
             yield f"run {run} stopped by itself, status {end['status']}: {end['stderr'][-1500:]}"
-    if not job.of["files"] and not job.of["unwatched"]:
+    if not job.of["files"] and not job.of["unwatched"] and not refused:
         yield "the job never finished"
 
 
@@ -189,6 +275,8 @@ PROMISES = [
     sequential_values,
     sequential_output,
     sequential_files,
+    whole_versions,
+    files_in_order,
     fresh_inputs,
     one_attempt,
     no_rerun,
@@ -221,6 +309,11 @@ def judge(events, *, logs_lost=False):
         if job.untraced and not logs_lost:
             violations.append(Violation("one_attempt", name, f"no attempt made {job.untraced[0]}"))
         counts.update(_count(job))
+    for story in (event for event in others if event["kind"] == "story"):
+        name = f"{story['name']} ({story['plot']})"
+        for promise in STORY_PROMISES:
+            violations += [Violation(promise.__name__, name, text) for text in promise(story)][:3]
+        counts.update(count_story(story))
     return violations, counts
 
 
@@ -228,8 +321,21 @@ def _call(attempt):
     return int(attempt["mark"].partition(":")[0])
 
 
+def _was_adopted(job, attempt):
+    """It counted, though it was still running when its run ended."""
+    end = job.ended.get(attempt["run"])
+    outlived = end and attempt["time"] + attempt.get("seconds", 0) > end["time"]
+    is_known = job.plan["nonces"] == "random"
+    return bool(outlived and is_known and attempt["mark"] in job.visible.get(_call(attempt), ()))
+
+
 def _count(job):
     return {
+        "attempts adopted": sum(_was_adopted(job, one) for one in job.attempts),
+        "tasks raced": sum((end["report"] or {}).get("raced", 0) for end in job.ended.values()),
+        "tasks revoked": sum(len(batch.get("revoked", ())) for batch in job.batches),
+        "glimpses": len(job.of["glimpse"]),
+        "results seen early": len(_results(p for one in job.of["glimpse"] for p in one["files"])),
         "jobs": 1,
         "runs": len(job.ended),
         "syncs": sum(map(len, job.syncs.values())),
@@ -242,5 +348,6 @@ def _count(job):
         "extents audited": sum(audit["extents"] for audit in job.of["audit"]),
         "extents audited at rest": sum(map(len, job.copies_at_rest.values())),
         "folders read again": max(0, len(job.of["files"]) - 1),
+        "jobs whose records were lost": bool(job.records_lost),
         "jobs whose end was not seen": bool(job.of["unwatched"]),
     }

@@ -17,9 +17,9 @@ from pathlib import Path
 
 from tessel.wire.cluster import write_durably
 from tests.promises.drives import FILE_SYSTEMS, Drives
+from tests.promises.faults.power import halt
 from tests.promises.jobs import SCRIPTS
 from tests.promises.network import PrivateNetwork
-from tests.promises.power import halt
 from tests.promises.testbed import await_recovery
 from tests.support.commands import TIMEOUT_SECONDS
 

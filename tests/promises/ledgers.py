@@ -11,10 +11,11 @@ from pathlib import Path
 
 import xxhash
 
-from tessel.master.ledger import read_batches
+from tessel.core.ledger import read_batches
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_client import Fenced, HeadClient
 from tessel.wire.heads import Overview, Survey
+from tessel.wire.job_names import title_of
 from tessel.wire.work import LARGE_BYTES
 
 _ANSWER_SECONDS = 3.0
@@ -33,7 +34,8 @@ class Heads:
         answers = self._await(self._client.ask_all(Survey(nodes=False), _ANSWER_SECONDS / 2)) or {}
         overviews = [answer for answer in answers.values() if isinstance(answer, Overview)]
         lists = [overview.jobs for overview in overviews if overview.jobs is not None]
-        return {view.job.name: view.job.id for one in lists for view in one} if lists else None
+        jobs = [view.job for one in lists for view in one]
+        return {title_of(job.name): job.id for job in jobs} if lists else None
 
     def read(self, job_id):
         return self._await(self._client.read(job_id))
@@ -129,6 +131,8 @@ def _describe(batch):
     return {
         "epoch": batch.epoch,
         "done": [task for task, fingerprint in tasks if fingerprint],  # Failures have none.
+        "fingerprints": [fingerprint for _, fingerprint in tasks if fingerprint],
+        "revoked": batch.revoked,
         "redone": [task for unit in batch.units for task, _ in unit.redone],
     }
 

@@ -5,8 +5,18 @@ import threading
 import time
 import traceback
 
-from tests.promises import power  # noqa: F401  It registers its faults.
-from tests.promises.faults import FAULTS, Claims, NotNow, Turn
+from tests.promises.faults import (  # noqa: F401  They register their faults.
+    endings,
+    heads,
+    limits,
+    links,
+    lone_head,
+    nodes,
+    power,
+    reruns,
+    workers,
+)
+from tests.promises.faults.turn import FAULTS, Claims, NotNow, Turn
 from tests.promises.testbed import await_recovery
 
 
@@ -15,7 +25,7 @@ def possible_faults(testbed):
     has = set()
     if testbed:
         facts = {"testbed": True, "isolated": testbed.network.isolated, "etcd": testbed.heads[1:]}
-        facts["power"] = testbed.drives
+        facts |= {"power": testbed.drives, "lone head": not testbed.heads[1:]}
         has = {fact for fact, true in facts.items() if true}
     return [name for name, (_, _, needs) in FAULTS.items() if needs <= has]
 

@@ -9,7 +9,7 @@ import pytest
 
 from tests.cluster.get_etcd import get_etcd
 from tests.promises.drives import can_cut_power
-from tests.promises.faults import stop_script
+from tests.promises.faults.scripts import stop_script
 from tests.promises.history import History, read_events
 from tests.promises.jobs import Job, Load
 from tests.promises.judge import PROMISES, judge
@@ -19,8 +19,17 @@ from tests.support.commands import Command, wait_until
 
 SMALL = "--users 2 --calls 250 --nodes 3 --slots 2 --longest 2 --gap 1"
 NODE_FAULTS = "kill_worker kill_template kill_node pause_node wipe_node old_node_disk corrupt_node"
-OTHER_FAULTS = "kill_master move_script overtake_script wipe_head pause_head"
+OTHER_FAULTS = (
+    "kill_master strike_during_long_task move_script overtake_script wipe_head pause_head"
+)
 NETWORK_FAULTS = "partition one_way_partition cut_node_from_peers fill_disks reset_connections"
+RERUN_FAULTS = {
+    "edits": "insert_call turn_stage_off change_argument collect_at_other_times",
+    "places": "log_in_again change_variable use_two_folders reuse_finished_job",
+    "lone head": "old_lone_head_disk wipe_lone_head lose_records_under_load",
+    "ends": "interrupt_at_end kill_at_end interrupt_embedded_at_end kill_embedded_at_end",
+}
+LIMIT_FAULTS = "limit_open_files flip_bit_in_marks limit_store_size flood_standard_error"
 POWER_FAULTS = "cut_script_power cut_all_power lose_script_machine"
 
 
@@ -32,6 +41,15 @@ def test_the_promises_hold_while_scripts_heads_and_links_fail(tmp_path):
     if get_etcd() is None:
         pytest.skip("etcd is not installed, and could not be fetched")
     check(tmp_path, f"{OTHER_FAULTS} {NETWORK_FAULTS}", "--heads", 3)
+
+
+@pytest.mark.parametrize("kind", RERUN_FAULTS)
+def test_the_promises_hold_over_second_runs(kind, tmp_path):
+    check(tmp_path, RERUN_FAULTS[kind], "--heads", 1, "--users", 1)
+
+
+def test_the_promises_hold_at_the_limits_and_with_damaged_marks(tmp_path):
+    check(tmp_path, LIMIT_FAULTS, "--heads", 1, "--users", 1)
 
 
 def test_the_promises_hold_through_losses_of_power(tmp_path):
@@ -57,11 +75,12 @@ def events(cluster, tmp_path_factory):
     folder = tmp_path_factory.mktemp("honest")
     history = History(folder / "history")
     load = Load(cluster.folder, folder / "work", history, seed=1, calls=150)
-    job = Job(load, load.plan(seed=1, nonces="random", window=8_000))
+    job = Job(load, load.plan(seed=1, nonces="random", window=8_000, bulk=1))
     job.start()
     job.run.wait_for("gate")
     disks = [node["data_dir"] for node in cluster.status()["nodes"]]
     wait_until(lambda: job.ledger.audit(disks, []), "an audit")
+    job.run.glimpse()
     stop_script(job)
     for disk in disks:
         assert note_holdings(load.heads, history, "rest", disk)
@@ -123,20 +142,81 @@ def empty_all_disks_but_one(events):
         event["held"] = []
 
 
+def after_lost_records(doctor, *, wholly):
+    def both(events):
+        job = last(events, "job")["job"]
+        events.append({"kind": "records lost", "job": job, "run": 2, "wholly": wholly})
+        doctor(events)
+
+    return both
+
+
+def stop_last_run(stderr):
+    def doctor(events):
+        last(events, "ended").update(status=1, stderr=stderr)
+        events.remove(last(events, "files"))
+
+    return doctor
+
+
+def edit_glimpse(change):
+    return edit("glimpse", "files", change, run=1)
+
+
+def without_first_result(files):
+    first = min((path for path in files if path.startswith("result")), key=lambda p: (len(p), p))
+    return {path: text for path, text in files.items() if path != first}
+
+
+def revoke_with_no_cause(events):
+    last(events, "job")["undeclared"] = 4
+    add_batch(fingerprints=[], revoked=[1])(events)
+
+
+def hide_skips_among_helpers(report):
+    return report | {"skipped": 1, "helper_tasks": 10**6}
+
+
+def submit_among_helpers(events):
+    """No call has begun, and the ledger has any number of other tasks."""
+    for event in events:
+        event["time"] = {"call": 0, "attempt": 2**40}.get(event["kind"], event["time"])
+
+
+REDRAW = edit("sync", "text", other_nonce, run=2)
+UPDATE_TWICE = edit_journal(lambda text: text + text.splitlines(True)[-1])
 DOCTORS = {
     "stale value": ("sequential_values", edit("sync", "text", lambda t: t.replace(":", ":0"))),
     "lost line": ("sequential_output", edit("ended", "stdout", lambda t: t.partition("\n")[2])),
     "line printed twice": ("sequential_output", edit("ended", "stdout", lambda t: t + t[-20:])),
-    "double effect": ("sequential_files", edit_journal(lambda t: t + t.splitlines(True)[-1])),
+    "double effect": ("sequential_files", UPDATE_TWICE),
     "stray file": ("sequential_files", edit("files", "files", lambda f: f | {"half.bin": "torn"})),
+    "torn file": ("whole_versions", edit_glimpse(lambda f: f | {"out0.bin": "torn"})),
+    "file of no turn": ("whole_versions", edit_glimpse(lambda f: f | {"journal.txt": ""})),
+    "file ahead of a file": ("files_in_order", edit_glimpse(without_first_result)),
+    "file ahead of a task": ("files_in_order", edit("glimpse", "by", lambda _: 0, run=1)),
+    "file of a lost attempt": (
+        "one_attempt",
+        edit_glimpse(lambda files: {path: other_nonce(text) for path, text in files.items()}),
+    ),
     "stale input": ("fresh_inputs", edit("attempt", "mark", lambda t: f"1{t}", run=1)),
     "mixed attempts": ("one_attempt", mix_attempts),
-    "resume differs": ("one_attempt", edit("sync", "text", other_nonce, run=2)),
+    "resume differs": ("one_attempt", REDRAW),
+    "old head, other values": ("one_attempt", after_lost_records(REDRAW, wholly=False)),
+    "empty head, double effect": (
+        "sequential_files",
+        after_lost_records(UPDATE_TWICE, wholly=True),
+    ),
+    "empty head, crash": ("progress", after_lost_records(stop_last_run("KeyError"), wholly=True)),
+    "refusal with no cause": ("progress", stop_last_run("tessel: no")),
     "invented value": ("one_attempt", edit_journal(other_nonce)),
     "done task runs again": ("no_rerun", run_done_task_again),
     "done twice": ("no_rerun", add_batch(done=[1])),
     "needless lineage": ("no_rerun", add_batch(redone=[1])),
     "nothing skipped": ("resume_skips", edit("ended", "report", lambda r: r | {"skipped": 0})),
+    "needless revocation": ("no_rerun", revoke_with_no_cause),
+    "only helpers skipped": ("resume_skips", edit("ended", "report", hide_skips_among_helpers)),
+    "only helpers done": ("bounded_window", submit_among_helpers),
     "rollback": ("ledger_only_grows", edit("ledger", "unchanged", lambda _: 0)),
     "old master appends": ("ledger_only_grows", add_batch(epoch=0)),
     "done at one copy": ("two_copies", edit("audit", "never_on_two", lambda _: ["an extent"])),
@@ -155,6 +235,12 @@ def test_an_honest_history_passes(events):
     assert counts["tasks skipped"] >= 150
     assert counts["extents audited"] > 0
     assert counts["extents audited at rest"] > 0
+
+
+def test_a_job_whose_records_are_lost_may_be_refused(events):
+    doctored = copy.deepcopy(events)
+    after_lost_records(stop_last_run("tessel: the heads have lost records"), wholly=False)(doctored)
+    assert judge(doctored)[0] == []
 
 
 @pytest.mark.parametrize("name", DOCTORS)

@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.promises.faults import master_of, stop_script
+from tests.promises.faults.scripts import master_of, stop_script
 from tests.promises.history import read_events
 from tests.promises.jobs import TESSEL, Job, Load
 from tests.promises.judge import judge
@@ -35,7 +35,7 @@ HELD = """
 
     squares = [square(number) for number in range(50)]
     tessel.barrier()
-    print(tessel.sync(held(squares, sys.argv[1])))
+    print(tessel.sync(held(squares, tessel.untracked(sys.argv[1]))))
 """
 ANSWER = f"{sum(number * number for number in range(50))}\n"
 
@@ -49,8 +49,8 @@ class HeldJob:
         self._signals.mkdir()
         write_files(self._folder, {"script.py": HELD})
 
-    def start(self):
-        return self._runner.start(self._folder, args=[self._signals])
+    def start(self, *options):
+        return self._runner.start(self._folder, args=[self._signals], options=options)
 
     def worker(self, script):
         script.wait_for(lambda: os.listdir(self._signals), "the last task")
@@ -114,12 +114,30 @@ def test_kill_9_of_the_script_and_the_resume_skips_what_was_done(held):
     assert (report["skipped"], report["executed"]) == (50, 1)
 
 
-def test_no_process_is_left_behind_though_a_task_is_running(testbed, held):
+def test_a_task_outlives_its_script_but_not_a_fresh_start(held):
+    with held.start() as script:
+        worker = held.worker(script)
+        script.process.terminate()
+        script.wait()
+    with held.start() as script:
+        script.wait_for(lambda: "carrying on with tasks" in script.stderr, "it to adopt the task")
+    with held.start("--fresh") as script:
+        wait_until(lambda: not worker.is_running(), "the old task to end")
+        assert held.finish(script)["executed"] == 51
+
+
+@pytest.mark.parametrize("ending", ["Ctrl-C", "cancel", "kill, and cancel", "kill the nodes too"])
+def test_no_process_is_left_behind_though_a_task_is_running(testbed, held, ending):
+    members = {member.process for member in testbed.members}
     with held.start() as script:
         held.worker(script)
-        script.kill()
-        members = {member.process for member in testbed.members}
-        wait_until(lambda: set(testbed.processes()) == members, "the master and workers to end")
+        if ending != "cancel":
+            script.process.send_signal(signal.SIGINT if ending == "Ctrl-C" else signal.SIGKILL)
+            script.process.wait()
+        if "cancel" in ending:
+            assert testbed.command("cancel", "script.py").returncode == 0
+        if ending != "kill the nodes too":
+            wait_until(lambda: set(testbed.processes()) == members, "the master and workers to end")
     for member in testbed.members:
         member.kill(alone=True)
     assert testbed.processes() == []

@@ -9,7 +9,7 @@ HELPERS = """
         from pathlib import Path
 
         def first_time():
-            mark = Path(sys.argv[1], "tried")
+            mark = tessel.untracked(Path(sys.argv[1], "tried"))
             return not mark.exists() and not mark.touch()
 """
 
@@ -21,7 +21,7 @@ def test_a_task_is_not_blamed_for_a_write_that_found_no_room(cramped, tmp_path):
             with contextlib.ExitStack() as stack:
                 if first_time():
                     for drive in filter(os.path.ismount, Path(sys.argv[1], "drives").iterdir()):
-                        stack.callback(os.remove, drive / "ballast")
+                        stack.callback(os.remove, tessel.untracked(drive / "ballast"))
                         os.system(f"cat /dev/zero > {drive}/ballast 2> /dev/null")
                 Path(path).write_text("whole")
 

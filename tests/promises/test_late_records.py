@@ -30,7 +30,7 @@ SCRIPT = """
             time.sleep(0.02)
         return value[:8]
 
-    value = draw(sys.argv[1])
+    value = draw(tessel.untracked(sys.argv[1]))
     start = mark(value, sys.argv[1])
     print(tessel.sync(start) == tessel.sync(value)[:8])
 """

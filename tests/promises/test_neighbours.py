@@ -29,7 +29,7 @@ MODEST = """
             time.sleep(0.02)
         return np.full(25_000, ord(name))
 
-    folder = str(Path.cwd())
+    folder = tessel.untracked(str(Path.cwd()))
     print([int(a[0]) for a in tessel.sync([meet(folder, "a", "b"), meet(folder, "b", "a")])])
 """
 

@@ -105,14 +105,14 @@ PUBLISHING = """
     def save(path: tessel.WriteFile, text):
         Path(path).write_text(text)
 
-    def build_and_pause(*arguments, build=disk._build):
+    def build_and_pause(*arguments, build=disk.build):
         build(*arguments)
         Path("../paused").touch()
         while not os.access("../wake", os.F_OK):
             time.sleep(0.02)
 
     if sys.stdin.read():
-        disk._build = build_and_pause
+        disk.build = build_and_pause
     for text in "stale", "final":
         save("out.txt", text)
         tessel.sync("out.txt")
@@ -163,6 +163,7 @@ def test_an_overtaken_script_leaves_its_successors_scratch_files(end, cluster, t
     def start(name):
         write_files(tmp_path / name, {"script.py": SCRATCH, "input.txt": "0"})
         env, job = {"TESSEL_HOME": str(tmp_path / name / "home")}, ["--job", str(tmp_path)]
+        job += ["--moved-from", "../old"] if name == "new" else []
         return cluster.runner.start(tmp_path / name, stdin=name, env=env, options=job)
 
     with start("old") as old:

@@ -40,6 +40,12 @@ def send(processes, number):
             process.send_signal(number)
 
 
+def is_alive(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
 def descendants(process, recursive=True):
     try:
         return process.children(recursive)
@@ -80,6 +86,7 @@ class Member:
         if self.role == "node":
             words += ["--slots", str(testbed.slots), "--memory", "4GB"]
             words += ["--host", self.address, "--machine", self.drive.name]
+            words += ["--local", self.drive / "local"] if testbed.has_tiers else []
         with open(testbed.history.folder / f"{self.name}.log", "ab") as log:
             self._popen = subprocess.Popen(
                 [*self.prefix, *TESSEL, *words],
@@ -132,6 +139,9 @@ class Testbed:
         self.lost_disks = deque()  #: The last few, as they were when they were lost.
         self._numbers = itertools.count(nodes)
         self.drives = drives
+        self.has_tiers = (
+            False  #: Whether nodes keep first copies apart, and lose them as they stop.
+        )
         self.local_disks = self.folder / "local"  #: Of scripts' machines.
         if network.isolated:
             # With the home elsewhere, files are stashed at the top of their own file system.
@@ -174,6 +184,14 @@ class Testbed:
 
     def status(self):
         return json.loads(self.command("status", "--json").stdout)
+
+    def discard_jobs(self):
+        """Return whether there were none left."""
+        listing = self.command("jobs", "--json")
+        ids = [job["id"] for job in json.loads(listing.stdout or "[]")]
+        if ids:
+            self.command("discard", "--any-user", *ids)
+        return not ids and not listing.returncode
 
     def await_ready(self, members):
         wanted = {(member.name, member.process.pid) for member in members}

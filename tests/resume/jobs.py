@@ -14,7 +14,10 @@ CONTROL = """
     import os
     import time
 
+    import tessel
+
     FOLDER = os.path.join(os.path.dirname(os.path.dirname(os.path.abspath(__file__))), "control")
+    tessel.untracked(FOLDER)
 
     def ran(name):
         with open(os.path.join(FOLDER, "ran"), "a") as file:

@@ -48,11 +48,12 @@ BEFORE_THE_STOP = {
         'print(open("state.txt").read()); append("state.txt", "a"); barrier()'
     ),
     "rename-of-an-input": (
-        'append("state.txt", "a"); os.rename("state.txt", "old.txt"); print(read("old.txt"))'
+        'append("state.txt", "a"); os.rename("state.txt", "old.txt"); print(sync(read("old.txt")))'
     ),
-    "removal-of-an-input": 'print(read("state.txt")); os.remove("state.txt")',
+    "removal-of-an-input": 'print(sync(read("state.txt"))); os.remove("state.txt")',
     "script-appends-between-tasks": (
-        'append("state.txt", "a"); open("state.txt", "a").write("b"); print(read("state.txt"))'
+        'append("state.txt", "a"); open("state.txt", "a").write("b");'
+        ' print(sync(read("state.txt")))'
     ),
     "read-write-directory": 'advance("run"); advance("run"); print(sorted(os.listdir("run")))',
     "new-output-is-tested-for": 'print(os.path.exists("new")); write("new", "a"); barrier()',

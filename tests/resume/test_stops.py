@@ -84,7 +84,7 @@ def test_values_already_seen_stay_the_same_though_tasks_are_random(cluster, tmp_
 
         draws = [draw() for _ in range(50)]
         joined = task("".join)(draws)
-        with open("../seen", "a") as file:
+        with open(untracked("../seen"), "a") as file:
             print(sync(joined), file=file)
         pause()
         print("".join(sync(draws)))

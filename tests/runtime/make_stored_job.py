@@ -10,7 +10,7 @@ import tempfile
 import zipfile
 from pathlib import Path
 
-from tessel.master.ledger import FORMAT
+from tessel.core.ledger import FORMAT
 from tessel.node.main import STORE_FORMAT
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_client import HeadClient

@@ -11,7 +11,7 @@ import pytest
 from tessel.node.cores import Cores
 from tessel.node.session import Session
 from tessel.wire import nodes as wire
-from tessel.wire.work import Body, Define, Finished, Kind, Outcome, Part, Setup
+from tessel.wire.work import Body, Call, Define, Finished, Kind, Outcome, Part, Setup
 from tests.support.clusters import running_cluster
 from tests.support.scripts import ORACLE, assert_same, write_files
 
@@ -20,7 +20,7 @@ EAGER_MASTER = """
     from pathlib import Path
 
     if "tessel.master" in sys.orig_argv:
-        from tessel.master import dispatch, placement, units
+        from tessel.core import dispatch, placement, units
 
         def on_split(self, host, split, original=dispatch.Dispatcher.on_split):
             with open(Path(__file__).with_name("splits"), "a") as splits:
@@ -37,9 +37,10 @@ SCRIPT = """
     import os, sys, time
     from pathlib import Path
     import numpy as np, psutil
-    from tessel import ReadWrite, WriteFile, sync, task
+    from tessel import ReadWrite, WriteFile, sync, task, untracked
 
-    board, real = sys.argv[1], sys.argv[2:]
+    board, real = untracked(sys.argv[1]), sys.argv[2:]
+    untracked(f"{board}.killed")
 
     def work(n):
         with open(board, "a") as calls:
@@ -126,11 +127,12 @@ def test_bundles_run_and_trace_each_task_once(run, cluster, tmp_path):
 def test_a_piece_that_outlives_its_cancelled_bundle_ends_when_a_draining_node_seals():
     """Its Split crosses the Cancel, so the master takes the node for idle and has it seal."""
     line, data, workers = mock.Mock(), mock.Mock(), mock.Mock()
-    data.transfers.gather = lambda wants, done: done([])
+    data.user_files.gather = lambda wants, done: done([])
     attach, network, later = wire.Attach("job", "user", 1, Setup({}, b"")), mock.Mock(), mock.Mock()
     cores = Cores(2, 0)
-    session = Session(attach, line, data, cores, ("here", 1), network, lambda _: workers, later)
-    body = Body([(0, ticket, 0, b"", []) for ticket in (1, 2, 3)], [], {}, {}, 0.1)
+    around = ("here", 1), network, lambda _: workers, later
+    session = Session(attach, line, data, cores, mock.Mock(), *around)
+    body = Body([Call(0, ticket, 0, b"", []) for ticket in (1, 2, 3)], [], {}, {}, 0.1)
     run = wire.Run(1, 0, [], msgspec.msgpack.encode(body), False, None, [[0, 1], [2]])
     for message in Define(0, Kind("a", 0, b"")), wire.Open(1, ("partner", 1)), run:
         session.on_message(message)

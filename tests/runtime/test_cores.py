@@ -29,7 +29,7 @@ class Node:
 
     def finish(self, units):
         for _ in range(units):
-            self.cores.release(*self.running.popleft())
+            self.cores.release(self.running.popleft()[1])
             self.cores.fill()
             assert sum(booking.cores for _, booking in self.running) <= self.cores.cores
             assert sum(booking.memory for _, booking in self.running) <= self.cores.memory
@@ -75,7 +75,7 @@ def test_a_withdrawn_wide_task_holds_nothing_back():
     wide = node.job("bo", 1, cores=4)
     narrow = node.job("bo", 3)
     assert narrow.running_cores == 0
-    node.cores.release(wide, wide.queue[0])
+    node.cores.release(wide.queue[0])
     node.cores.fill()
     assert narrow.running_cores == 3
 
@@ -112,7 +112,7 @@ def test_a_job_that_pauses_gets_its_cores_back_from_long_units():
         node.add(solver, 6)
         assert node.users() == {"ada": 4, "bo": 4}
         while solver.first():
-            node.cores.release(solver, solver.first())
+            node.cores.release(solver.first())
 
 
 def test_long_units_take_cores_that_stay_unused():

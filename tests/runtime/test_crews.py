@@ -12,6 +12,8 @@ RING = """
     import tessel
     from tessel import ReadFile, ReadWrite, WriteFile, sync, task
 
+    tessel.untracked({calls!r})
+
     def trouble(step, member):
         with open({calls!r}, "a") as calls:
             print(step, member, file=calls)

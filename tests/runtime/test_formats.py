@@ -5,13 +5,13 @@ The archives in `stored/` come from `make_stored_job.py`.
 
 import zipfile
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
-from tessel.master.hosts import Halt
-from tessel.master.ledger import Ledger, read_batches
-from tessel.master.master import Master, Spool
+from tessel.core.hosts import Halt
+from tessel.core.ledger import Ledger, read_batches
+from tessel.core.master import Master, Spool
+from tessel.core.step import Outbox
 from tessel.node.main import DataDirectory
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
@@ -21,9 +21,9 @@ from tessel.wire.heads import JobRecord
 from tests.support.scripts import read_files
 
 
-@pytest.fixture
-def stored(tmp_path):
-    with zipfile.ZipFile(Path(__file__).with_name("stored") / "ledger-1-packs-1.zip") as archive:
+@pytest.fixture(params=["ledger-1-packs-1.zip", "ledger-2-packs-1.zip"])
+def stored(request, tmp_path):
+    with zipfile.ZipFile(Path(__file__).with_name("stored") / request.param) as archive:
         archive.extractall(tmp_path)
     return tmp_path
 
@@ -34,26 +34,27 @@ def entries_of(stored):
 
 def load(entries, folder):
     spool = Spool(("master", 0), Shelf(Disk(folder / "spool")), None)
-    world = mock.Mock()
-    return Master(JobRecord("job", 2, len(entries)), entries, 10**6, spool, world, 0.0)
+    return Master(JobRecord("job", 2, len(entries)), entries, 10**6, spool, 0.0)
 
 
 def test_a_stored_ledger_and_its_packs_open_whole(stored):
-    graph = load(entries_of(stored), stored).graph
+    master = load(entries_of(stored), stored)
+    graph, records = master.graph, master.resume._records
     directory = DataDirectory(stored / "node", 0)
     [job] = directory.stored_jobs()
-    disk, versions, values = directory.open_disk(job), graph.versions, {}
-    for version in range(1, 20):
+    disk, versions, values = directory.open_disk(job), records.results, {}
+    owners = {row: one for one in range(1, records.count) for row in records.versions([one])}
+    for version, record in owners.items():
         if number := versions.extent[version]:
             extent = graph.extents[number]
             assert checksum(disk.read(extent, 0, extent.size)) == extent.checksum
             data = disk.read(extent, versions.start[version], versions.size[version])
             assert checksum(data) == versions.checksum[version]
-            [values[version]] = codec.decode(bytearray(data))
-    assert values.pop(4) == {"length": 2**20 + 1}
-    lengths = {6: 10, 8: 2000, 10: 5000, 12: 2**20}
-    assert {v: array.tobytes() for v, array in values.items()} == {
-        version: b"\7" * length for version, length in lengths.items()
+            [values[records.place[record]]] = codec.decode(bytearray(data))
+    assert values.pop(2) == {"length": 2**20 + 1}
+    lengths = {3: 10, 4: 2000, 5: 5000, 6: 2**20}
+    assert {task: array.tobytes() for task, array in values.items()} == {
+        task: b"\7" * length for task, length in lengths.items()
     }
     assert disk.load_mark()[0] == 1
 
@@ -74,12 +75,15 @@ def test_packs_of_another_format_are_refused_and_left_alone(stored):
 
 
 def test_a_batch_that_a_crash_cut_short_is_ignored():
-    entries = []
+    entries, outbox = [], Outbox()
     for epoch in 1, 2:
-        ledger = Ledger(epoch, len(entries), lambda _, entry: entries.append(entry))
+        ledger = Ledger(epoch, len(entries), outbox)
         ledger.batch.notes["long"] = bytes([epoch]) * 2_500_000
         ledger.flush()
+        entries.append(outbox.take().append[1])
         ledger.on_appended()
+        entries.append(outbox.take().append[1])
     assert list(read_batches(entries)) == []
     ledger.on_appended()
+    entries.append(outbox.take().append[1])
     assert [batch.notes for batch in read_batches(entries)] == [{"long": b"\2" * 2_500_000}]

@@ -20,6 +20,7 @@ SITTER = """
         while mark.exists():
             time.sleep(0.05)
 
+    tessel.untracked(sys.argv[1])
     tessel.sync([sit(sys.argv[1], number) for number in range(int(sys.argv[2]))])
 """
 

@@ -10,11 +10,12 @@ from unittest import mock
 import msgspec
 import uvloop
 
+from tessel.core.copies import Copies
+from tessel.core.extents import Extents
+from tessel.core.hosts import Host
+from tessel.core.step import Outbox
+from tessel.core.writers import Writers
 from tessel.launch import templates
-from tessel.master.copies import Copies
-from tessel.master.extents import Extents
-from tessel.master.hosts import Host
-from tessel.master.writers import Writers
 from tessel.node import memory
 from tessel.node.workers import WorkerPool
 from tessel.wire import template
@@ -40,8 +41,8 @@ run_and_exit(main())
 BUSY_MEMBER = """
 import select
 from itertools import islice
-from tessel.master.graph import Graph
-from tessel.master.extents import Extents
+from tessel.core.graph import Graph
+from tessel.core.extents import Extents
 from tessel.wire.connection import Credentials, KeepAlive, connect, listen
 from tessel.wire.loop import run_and_exit
 
@@ -70,17 +71,18 @@ def test_a_bug_ends_a_member_even_if_its_log_is_full():
 
 
 def test_a_cancelled_unit_may_report_after_its_draining_node_was_told_to_seal():
-    copies, sent = Copies(Extents(), ("master", 0)), []
-    writers = Writers(1, copies)
-    hosts = [Host(Member(name, name, (name, 1), 1, 1), sent.append) for name in "abc"]
+    outbox = Outbox()
+    copies, sent = Copies(Extents(), outbox, ("master", 0)), outbox.step.to_nodes
+    writers = Writers(1, copies, outbox)
+    hosts = [Host(Member(name, name, (name, 1), 1, 1)) for name in "abc"]
     for host in hosts:
         copies.join(host, [])
         writers.join(host)
     writers.prepare(hosts[0], 0.0)
     hosts[0].member = msgspec.structs.replace(hosts[0].member, draining=True)
     writers.tick(1.0)
-    writers.wrote(hosts[0], [Extent(sent[0].pack, 0, 1, 1)])
-    assert sent[1:] == [Seal()]
+    writers.wrote(hosts[0], [Extent(sent[0][1].pack, 0, 1, 1)])
+    assert sent[1:] == [(hosts[0], Seal())]
 
 
 @scaled_down()

@@ -1,5 +1,6 @@
 """The tree that a hot version flows through: the master's plan, carried out by real stores."""
 
+import os
 import random
 import subprocess
 import sys
@@ -8,9 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from tessel.master.copies import Copies, Pack
-from tessel.master.extents import Extents
-from tessel.master.hosts import Host
+from tessel.core.copies import Copies, Pack
+from tessel.core.extents import Extents
+from tessel.core.hosts import Host
+from tessel.core.step import Outbox
+from tessel.store import pacing
 from tessel.store.disk import Disk
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
@@ -36,8 +39,8 @@ class Tree:
                 lambda: done(work())
             )
         self.stores = [Transfers("job", shelf, self) for shelf in self.shelves]
-        hosts = [Host(Member(str(n), str(n), ("", n), 1, 1), None) for n in HOLDERS + READERS]
-        copies = Copies(Extents(), ("master", 0))
+        hosts = [Host(Member(str(n), str(n), ("", n), 1, 1)) for n in HOLDERS + READERS]
+        copies = Copies(Extents(), Outbox(), ("master", 0))
         copies.add_pack(Pack(EXTENT.pack, 0.0, copies={hosts[node]: set() for node in HOLDERS}))
         number = copies.add_extent(EXTENT)
         self._wants = {node: copies.want(number, hosts[node]) for node in READERS}
@@ -56,6 +59,21 @@ class Tree:
             self._in_flight.append(lambda: answer(None if node in self.dead else data))
 
         self._in_flight.append(lambda: self.stores[node].serve(read, reply))
+
+    def offer(self, stretch):
+        return stretch
+
+    def take(self, source, stretch, span, file, done):
+        file = os.dup(file)
+
+        def carry():
+            whole = Path(os.fsdecode(stretch.path)).read_bytes()
+            data = whole[stretch.start :][: stretch.size] + stretch.tail
+            os.pwrite(file, data, span.start)
+            os.close(file)
+            done(None if source[1] in self.dead else checksum(data))
+
+        self._in_flight.append(carry)
 
     def fetch(self, nodes):
         for node in nodes:
@@ -97,8 +115,8 @@ def test_each_reader_gets_one_copy_and_nobody_sends_much_more(tree, order):
 
 @pytest.mark.parametrize("pack", [EXTENT.pack, 0], ids=["a task's output", "the script's value"])
 def test_routes_to_a_thousand_nodes_are_short_and_even(pack):
-    hosts = [Host(Member(str(n), str(n), ("", n), 1, 1), None) for n in range(1000)]
-    copies = Copies(Extents(), ("master", 0))
+    hosts = [Host(Member(str(n), str(n), ("", n), 1, 1)) for n in range(1000)]
+    copies = Copies(Extents(), Outbox(), ("master", 0))
     copies.add_pack(Pack(EXTENT.pack, 0.0, copies={hosts[node]: set() for node in HOLDERS}))
     number = copies._extents.add(Extent(pack, 0, 2 * 10**9, 0))
     depths, copies_sent = Counter(), Counter()
@@ -151,7 +169,8 @@ def test_an_extent_that_is_freed_while_a_write_is_under_way_leaves_no_file(tree,
 
 
 def test_extents_from_one_source_arrive_shortest_first(tree):
-    parts = DATA, DATA[1:], DATA[: 2 * CHUNK_BYTES]
+    streams = pacing._STREAMS_A_SOURCE  # So many start as they are asked for. The rest queue.
+    parts = [*[DATA] * (streams + 2), DATA[: 2 * CHUNK_BYTES]]
     extents = [Extent(2, n, len(part), checksum(part)) for n, part in enumerate(parts)]
     arrivals = []
     for extent, part in zip(extents, parts, strict=True):
@@ -161,8 +180,7 @@ def test_extents_from_one_source_arrive_shortest_first(tree):
             lambda missing, n=extent.offset: arrivals.append((n, missing)),
         )
     tree.deliver()
-    assert arrivals[0] == (2, [])
-    assert sorted(arrivals[1:]) == [(0, []), (1, [])]
+    assert arrivals == [(n, []) for n in (*range(streams), streams + 2, streams, streams + 1)]
 
 
 def test_a_reader_that_borrows_a_pack_relays_it_without_a_copy(tree, tmp_path):

@@ -30,6 +30,7 @@ def test_calls_around_a_slow_one_do_not_wait_for_it_and_run_once(run, tmp_path, 
                 time.sleep(0.01)
             return 2 * number
 
+        tessel.untracked({str(tmp_path)!r})
         sync([step(None, number) for number in range(2000)])
         results = {{1999: None}}
         for number in range(2000, 4000):

@@ -24,6 +24,7 @@ GREEDY = """
         mark.unlink()
         return number
 
+    tessel.untracked(sys.argv[1])
     print(sum(tessel.sync([hold(sys.argv[1], os.environ["LOGNAME"], n) for n in range(5000)])))
 """
 

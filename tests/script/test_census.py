@@ -108,9 +108,8 @@ INTERRUPTED_COLLECTION = """
     def grow(items: tessel.ReadWrite[list]):
         items.append(1)
 
-    def interrupt(frame, event, _):
-        if frame.f_code.co_name == "_before_collection":
-            sys.setprofile(None)
+    def interrupt(event, _, times=[1]):
+        if event == "gc.get_objects" and times and times.pop():
             signal.raise_signal(signal.SIGINT)
 
     signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -118,7 +117,7 @@ INTERRUPTED_COLLECTION = """
     grow(items)
     tessel.sync(items)
     try:
-        sys.setprofile(interrupt)
+        sys.addaudithook(interrupt)
         gc.collect()
         for _ in range(1000):
             pass

@@ -3,10 +3,11 @@
 import contextlib
 from collections import defaultdict
 
-from tessel.master.ledger import read_batches
-from tessel.master.tables import DONE, FAILED, READY, WAITING
+from tessel.core.ledger import read_batches
+from tessel.core.tables import DONE, FAILED, READY, WAITING
 from tessel.store.parts import checksum
 from tessel.wire.script import Report
+from tests.simulator.masters import KINDS
 from tests.simulator.program import LARGE_BYTES
 
 
@@ -18,37 +19,47 @@ class Checker:
         self.live = {}  # Extents by number, as the ledger has them.
         self._by_pack = defaultdict(dict)
         self._holders = defaultdict(set)  # Drives that have ever synced each extent.
-        self._provenance = {}  # By checksum: the versions read and made by the attempt.
+        # Versions and calls go by their names in `Program`, since edits change their numbers.
+        self._provenance = {}  # By version and checksum: all that the attempt read and made.
         self._truth = {}  # Checksums by version, for done attempts.
-        self._done = {}  # Fingerprints by ticket.
+        self._done = {}  # Fingerprints by call.
+        self._readers = defaultdict(set)  # Calls by version.
+        self._unproven = set()  # Done calls after a version that was made again without them.
+        self._varying = {}  # By the name of a kind: the calls that were done when one last varied.
         self._failed = set()
         self._places = {}
         self._pieces = []
         self._run = self._expected = None
+        self._runs = []
         self._erased = set()
         self._harmed = set()  # Extents of which a fault has taken a synced copy.
         self._hidden = defaultdict(set)  # The same, by drive, while the heads can't know of it.
         self._rotten = defaultdict(set)  # Those that no departure gives away.
-        self._epochs = {}  # Of the run that recorded each ticket.
+        self._epochs = {}  # Of the run that recorded each call.
 
     @property
-    def _redoing(self):
+    def redoing(self):
         """Whether done tasks have a reason to run again, and their old outputs to go."""
-        return self.edited or self.data_destroyed
+        return self.edited or self.data_destroyed or self._has_shed
+
+    @property
+    def _has_shed(self):
+        """Whether synced values have filled the stores, and so been freed."""
+        return any(run.master and run.master.deliveries.synced.has_shed for run in self._runs)
 
     def opened(self, run):
         self._run, self._pieces = run, []
+        self._runs.append(run)
         run.expected_values = run.program.sequential()
-        for ticket in self._failed:  # Failed tasks are tried again, and may differ.
-            for version in range(ticket, ticket + 1 + len(run.program.calls[ticket].sizes)):
-                self._truth.pop(version, None)
+        for call in self._failed:  # Failed tasks are tried again, and may differ.
+            self._forget(call)
         self._failed = set()
 
-    def attempted(self, ticket, versions, read, made):
+    def attempted(self, program, ticket, versions, read, made):
         touched = [*zip(versions, read, strict=True), *enumerate(made, ticket + 1)]
-        facts = [(version, checksum(value)) for version, value in touched if version > 0]
+        facts = [(program.names[v], checksum(value)) for v, value in touched if v > 0]
         for version, value in enumerate(made, ticket + 1):
-            self._provenance[version, checksum(value)] = facts
+            self._provenance[program.names[version], checksum(value)] = facts
 
     def synced(self, drive, extents):
         for extent in extents:
@@ -84,19 +95,30 @@ class Checker:
         self._pieces.append(entry)
         for batch in read_batches(self._pieces):
             self._pieces = []
+            revoked = [call for call, known in self._done.items() if known in batch.revoked]
+            revoked = self._distrusted(revoked)
+            self._remade(batch.units)
             for unit in batch.units:
                 self._recorded(unit)
             for unit in batch.units:  # A batch counts whole or not at all.
                 self._check_inputs(unit)
             for number in batch.freed:
                 self._freed(number)
+            if batch.varying:
+                assert self.redoing and self._run.program.varies, "a steady task is distrusted"
+                self._varying = dict.fromkeys(
+                    [*self._varying, *batch.varying], frozenset(self._done)
+                )
+            self._revoked(revoked)
 
     def delivered(self, run, version, value):
         expected = run.expected_values[version]
         if isinstance(expected, int):
             assert isinstance(value, Report) and value.failed and value.ticket == expected
         elif run.program.varies and version > 0:
-            assert checksum(value) == self._truth.get(version), "a sync saw what is not done"
+            name = run.program.names[version]
+            if name in self._truth or (name[0], 0) not in self._unproven:
+                assert checksum(value) == self._truth.get(name), "a sync saw what is not done"
         else:
             assert value == expected, "a sync differs from the sequential run"
 
@@ -105,7 +127,8 @@ class Checker:
         wanted = [t for t, c in calls.items() if values[t] == t or (c.prints and not values[t])]
         assert [report.ticket for report in run.reports] == wanted, "reports are out of order"
         for report in run.reports:
-            assert report.data == b"report %d" % report.ticket or (report.crash and report.failed)
+            is_crash = report.crash and report.failed
+            assert report.data == run.program.report(report.ticket) or is_crash
 
     def settled(self, run):
         """Long after the faults: everything live has two copies, and nothing else takes space."""
@@ -119,7 +142,11 @@ class Checker:
             spread = len({node.member.machine for node in holders}) > 1
             assert spread or not holders or one_machine or cramped, "all copies are on one machine"
         failing = any(call.raises for call in run.program.calls.values())
-        for version, number in self._places.items():
+        for name, number in self._places.items():
+            version = run.program.versions.get(name)
+            if (self.edited or self._has_shed) and version in run.program.constants:
+                # Kept for a skipped reader.
+                continue
             if number in self.live and self.live[number].size > 1024 and not failing:
                 alone = list(self._places.values()).count(number) == 1
                 assert not alone or version not in run.dropped - run.synced, (
@@ -156,28 +183,83 @@ class Checker:
             assert believed >= 2, "a copy was known to have gone before done"
             self.live[number] = self._by_pack[extent.pack][number] = extent
             self.data_destroyed |= not self.copies(extent) and extent in self._harmed
-        assert not unit.redone or self._redoing, "a done task ran again"
+        assert not unit.redone or self.redoing, "a done task ran again"
+        program = self._run.program
+        names = program.names
         for fingerprint, ticket in zip(unit.fingerprints, unit.tickets, strict=True):
-            assert self.edited or ticket not in self._done, "a task is done twice"
-            assert self._epochs.get(ticket) != self._run.job.epoch, "done twice in one run"
-            self._epochs[ticket] = self._run.job.epoch
+            call = names[ticket]
+            assert call not in self._done, "a task is done twice"
+            assert self._epochs.get(call) != self._run.job.epoch, "done twice in one run"
+            self._epochs[call] = self._run.job.epoch
             if fingerprint:
-                self._done[ticket] = fingerprint
+                self._done[call] = fingerprint
             else:
-                self._failed.add(ticket)
-        for ticket, end in zip(unit.tickets, unit.ends, strict=True):
-            for version in range(ticket, end):  # What an earlier record stored is not this one's.
+                self._failed.add(call)
+            for version in set(program.calls[ticket].inputs) - program.constants:
+                self._readers[names[version]].add(call)
+            for version in self._versions_of(call):  # What an earlier record stored is not its own.
                 self._places.pop(version, None)
         for version, part, _, _, value in unit.stored:
-            self._places[version] = unit.first_extent + part
-            if self._run.program.varies and version not in self._run.program.calls:
-                self._accept(version, value)
+            self._places[names[version]] = unit.first_extent + part
+            if program.varies and version not in program.calls:
+                self._accept(names[version], value)
+
+    def _remade(self, units):
+        """A version that had no checksum may differ now, if this run lacks its readers."""
+        names = self._run.program.names
+        again = {names[ticket] for unit in units for _, ticket in unit.revived}
+        unchecked = [names[v] for unit in units for _, versions in unit.redone for v in versions]
+        for version in unchecked if self.edited or self._has_shed else ():
+            self._truth.pop(version, None)
+            for call in self._following(self._readers[version] - again):
+                self._unproven.add(call)
+                self._forget(call)
+
+    def _revoked(self, calls):
+        """Only a task that could not make its output again may take its followers with it."""
+        assert not calls or (self.redoing and self._run.program.varies), "a done task is revoked"
+        assert not calls or self._run.master.lineage.has_given_up, "a done task is revoked"
+        self._undo(calls)
+
+    def _distrusted(self, calls):
+        """Undo those that are done anew because their kind varies. Return the others."""
+        program, master = self._run.program, self._run.master
+        revived = {program.names[master.graph.tasks.ticket[t]] for t in master.lineage.revived}
+        self._undo(
+            call
+            for call in set(calls) - revived
+            if call in self._varying.get(KINDS[program.known[call[0]].kind].name, ())
+        )
+        return [call for call in calls if call in self._done]
+
+    def _undo(self, calls):
+        for call in self._following(calls):
+            self._done.pop(call, None)
+            self._unproven.discard(call)
+            self._forget(call)
+
+    def _following(self, calls):
+        """Return these calls, and all that were recorded as depending on them."""
+        todo = list(calls)
+        found = set(todo)
+        while todo:
+            for version in self._versions_of(todo.pop()):
+                todo += self._readers[version] - found
+                found |= self._readers[version]
+        return found
+
+    def _versions_of(self, call):
+        return [(call[0], at) for at in range(1 + len(self._run.program.known[call[0]].sizes))]
+
+    def _forget(self, call):
+        for version in self._versions_of(call):
+            self._truth.pop(version, None)
 
     def _check_inputs(self, unit):
+        program = self._run.program
         for ticket in unit.tickets:
-            for version in self._run.program.calls[ticket].inputs:
-                producer = max((t for t in self._run.program.calls if t < version), default=0)
-                assert version < 0 or producer in self._done, "a task is done before its input"
+            for name in (program.names[v] for v in program.calls[ticket].inputs if v > 0):
+                assert (name[0], 0) in self._done, "a task is done before its input"
 
     def _accept(self, version, value):
         facts = [(version, value)]
@@ -185,6 +267,7 @@ class Checker:
             version, value = facts.pop()
             if version not in self._truth:
                 self._truth[version] = value
+                assert (version, value) in self._provenance, "no attempt of the call made this"
                 facts += self._provenance[version, value]
             assert self._truth[version] == value, "two attempts of one task are mixed"
 
@@ -193,17 +276,20 @@ class Checker:
         if extent is None:
             return
         del self._by_pack[extent.pack][number]
-        for version in [v for v, place in self._places.items() if place == number]:
-            del self._places[version]
-            if isinstance(run.expected_values[version], int):
+        program = run.program
+        for name in [name for name, place in self._places.items() if place == number]:
+            del self._places[name]
+            if (name[0], 0) not in self._done:
                 continue
-            producer = max(t for t in run.program.calls if t <= version)
-            graph = run.master.graph
-            if self.edited and self._epochs[producer] < graph.versions.epoch[version]:
+            if self.edited and run.master.resume.has_shed:  # Of calls that were gone, or moved.
                 continue
-            assert version in run.dropped - run.synced, "the script can still name a freed version"
-            for ticket, call in run.program.calls.items():
-                assert version not in call.inputs or ticket in self._done, "a reader still needs it"
+            version = program.versions.get(name)
+            assert version, "a result that another edit may want is freed while there is room"
+            wanted = set() if self._has_shed else run.synced
+            assert version in run.dropped - wanted, "the script can still name a freed version"
+            for ticket, call in program.calls.items():
+                is_done = program.names[ticket] in self._done
+                assert version not in call.inputs or is_done, "a reader still needs it"
 
     def _check_erased(self):
         packs, self._erased = self._erased, set()

@@ -13,9 +13,9 @@ class _Script:
     def __init__(self):
         self.steps, self._ticket = [], 1
 
-    def call(self, kind, inputs=(), seconds=0.003, keep=()):
+    def call(self, kind, inputs=(), seconds=0.003, keep=(), size=SIZE):
         """Return the output. The script lets go of the inputs, but for `keep`."""
-        self.steps.append(("call", Call(kind, b"", tuple(inputs), (SIZE,), seconds)))
+        self.steps.append(("call", Call(kind, b"", tuple(inputs), (size,), seconds)))
         self.steps += [("drop", version) for version in inputs if version not in keep]
         self._ticket += 2
         return self._ticket - 1
@@ -46,6 +46,29 @@ def tree(script, random, depth=6):
     return [script.call(1, tree(script, random, depth - 1) + tree(script, random, depth - 1))]
 
 
+def _sum_in_threes(script, seconds, size=lambda number: SIZE):
+    """As an accumulator's updates are replayed."""
+    total = []
+    for first in range(0, 90, 3):
+        numbers = range(first, first + 3)
+        parts = [script.call(0, seconds=seconds(n), size=size(n)) for n in numbers]
+        total = [script.call(1, total + parts)]
+    return total
+
+
+def latecomers(script, random):
+    """The first wave is sent before any size is known, and ends when others have taken the room."""
+    return _sum_in_threes(script, lambda n: 3 if not n else 1 if n < 12 and n % 4 else 0.003)
+
+
+def swelling(script, random):
+    """Outputs are small until the room is nearly gone, and a wave of large ones is under way."""
+    turn = random.randrange(20, 60)
+    return _sum_in_threes(
+        script, lambda n: 0.1 if n else 5, lambda n: SIZE // 4 if n < turn else SIZE
+    )
+
+
 def hoard(script, random):
     """This one does need it all at once."""
     return [script.call(0) for _ in range(60)]
@@ -55,7 +78,6 @@ def simulate_cramped(seed, shapes=(pile, pile, tables, tree)):
     """Return the world once its job has finished or stopped. In half, one node is slow."""
     with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:
         world = World(seed, folder, 3)
-        world.store_bytes = _OUTPUTS_A_DISK * SIZE * 3 // 4
         for drive in world.drives.values():
             drive.capacity = _OUTPUTS_A_DISK * SIZE
         world.slow[str(seed % 3)] = seed % 2

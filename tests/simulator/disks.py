@@ -18,6 +18,7 @@ class Drive:
         self.folder.mkdir(parents=True)
         self.full = False
         self.capacity = None  # For large extents. The size of a sparse log is the file system's.
+        self.limit = self.most = 0  # A store's size, and what it may hold, if it had more before.
         self.synced = {}
 
     def files(self):
@@ -26,6 +27,9 @@ class Drive:
     def demand_room(self, size):
         if self.full or (self.capacity is not None and self.used() + size > self.capacity):
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def check_limit(self):
+        assert not self.limit or self.used() <= self.most, "a store is over its limit"
 
     def used(self):
         return sum(path.stat().st_size for path in self.files() if path.suffix[1:].isdigit())
@@ -58,6 +62,14 @@ class Drive:
                         os.pwrite(file.fileno(), data[position : position + 1], position)
             self.synced[str(path)] = bytes(data)
 
+    def flip_marks(self, random):
+        for path in self.files():
+            if path.name == "mark" and (data := bytearray(path.read_bytes())):
+                digits = [at for at, byte in enumerate(data) if not chr(byte).isspace()]
+                data[random.choice([digits[0], random.choice(digits)])] ^= 1 << random.randrange(8)
+                path.write_bytes(data)
+                self.synced[str(path)] = bytes(data)
+
     def has(self, job, extent, large):
         """Whether an intact copy is sure to survive a power cut."""
         name, offset = (extent.offset, 0) if large else ("log", extent.offset)
@@ -81,16 +93,20 @@ class SimulatedDisk(Disk):
     def write(self, extent, position, data):
         self._drive.demand_room(len(data) * (extent.size >= LARGE_BYTES))
         super().write(extent, position, data)
+        self._drive.check_limit()
         self._unsynced.setdefault(self.locate(extent)[0], []).append(extent)
 
-    def write_behind(self, extent, position, chunks, done):
-        self.write(extent, position, b"".join(chunks))
-        self._in_thread(None, lambda: None, done)
+    def write_behind(self, extent, growth, fill, done):
+        self._drive.demand_room(len(growth))
+        super().write_behind(extent, growth, fill, done)
+        self._drive.check_limit()
+        self._unsynced.setdefault(self.locate(extent)[0], []).append(extent)
 
     def adopt(self, extent, path):
         if self._drive.capacity is not None:
             self._drive.demand_room(extent.size)
         super().adopt(extent, path)
+        self._drive.check_limit()
 
     def sync(self, extents, done):
         extents = list(extents)
@@ -106,14 +122,21 @@ class SimulatedDisk(Disk):
 
         self._in_thread(None, work, lambda _: done())
 
+    def sync_mark(self, done):
+        def work():
+            if os.path.exists(self._mark):
+                self._drive.synced[self._mark] = Path(self._mark).read_bytes()
+
+        self._in_thread(None, work, lambda _: done())
+
     def punch(self, pack, runs):
         runs = list(runs)
         super().punch(pack, runs)
-        data = bytearray(self._drive.synced.get(self._log(pack), b""))
+        data = bytearray(self._drive.synced.get(self.log(pack), b""))
         for run in runs:
             hole = slice(run.start * 4096, run.stop * 4096)
             data[hole] = bytes(len(data[hole]))
-        self._drive.synced[self._log(pack)] = bytes(data)
+        self._drive.synced[self.log(pack)] = bytes(data)
         self._erased(pack)
 
     def _erased(self, pack):

@@ -1,8 +1,12 @@
 """What goes wrong. Each fault is a generator that does harm, yields how long for, and undoes it."""
 
+import shutil
 from collections import Counter
 
+from tests.simulator.edits import edited
 from tests.simulator.neighbour import Neighbour
+
+_PATIENCE_SECONDS = 20
 
 
 class Faults:
@@ -61,6 +65,78 @@ class Faults:
         self._world.cuts.update(links)
         yield self._spell()
         self._world.cuts -= Counter(links)
+
+    def _alone(self, name, steps):
+        """A fault that is judged by how the job copes, so that no other may strike meanwhile."""
+        world = self._world
+        if self._busy == {name} and world.run.alive and not (world.run.finished or world.neighbour):
+            self._busy.update(world.nodes)
+            yield from steps
+            self._busy.intersection_update({name})
+
+    def _swap_records(self, records, attempts):
+        """The heads have other records until their owner, after some tries, restores the latest."""
+        world, store = self._world, self._world.heads.store
+        latest, store.data, world.heads.are_old = store.data, records, True
+        yield 0 if attempts else self._spell()
+        for _ in range(attempts):
+            world.run.kill()
+            world.start_run()
+            yield 3
+            assert not world.run.alive, "a job went on from records that are out of date"
+            shutil.rmtree(world.folder / world.run.name)  # Its epoch will be given out again.
+        world.run.kill()
+        store.data, world.heads.are_old = latest, False
+        for _ in range(attempts + 1):  # Until its epoch is past those that the nodes have seen.
+            if not world.run.alive:
+                world.start_run()
+                yield 1
+
+    def _go_back_in_time(self):
+        world = self._world
+        yield 0.3 * self._random.random()
+        old, extents = dict(world.heads.store.data), set(world.checker.live)
+        yield self._random.choice([0.05, 0.5, 2])
+        has_moved_on = not extents.issuperset(world.checker.live)
+        yield 0.5
+        if has_moved_on and world.run.alive:
+            self.counts["records_lost"] += 1
+            yield from self._swap_records(old, self._random.randint(1, 3))
+
+    def _part_from_peers(self, name):
+        world, checker = self._world, self._world.checker
+        spare = all(checker.copies(extent) >= 2 for extent in checker.live.values())
+        judged = spare and len(world.nodes) > 2 and not self.rot_unnoticed
+        links = [link for other in world.nodes for link in ((name, other), (other, name))]
+        world.cuts.update(links)
+        executed = None
+        for _ in range(3):
+            if judged and world.run.alive and not (world.run.finished or checker.data_destroyed):
+                assert world.run.master.commits.executed != executed, "one node holds the job up"
+            executed = world.run.master.commits.executed
+            yield _PATIENCE_SECONDS
+        world.cuts -= Counter(links)
+
+    def fault_old_records(self, name):
+        yield from self._alone(name, self._go_back_in_time())
+
+    def fault_empty_records(self, name):
+        yield from self._alone(name, self._swap_records({}, 0))
+
+    def fault_long_cut_from_peers(self, name):
+        yield from self._alone(name, self._part_from_peers(name))
+
+    def fault_flipped_mark(self, name):
+        yield from self._damage(name, lambda drive: drive.flip_marks(self._random))
+
+    def fault_store_limit(self, name):
+        world, drive = self._world, self._world.drives[name]
+        world.nodes[name].kill()
+        drive.limit = self._random.choice([20_000, 100_000, 400_000])
+        drive.most = max(drive.limit, drive.used())
+        world.start_node(name)
+        yield self._spell()
+        drive.limit = 0
 
     def fault_kill_node(self, name):
         yield from self._outage(name)
@@ -125,6 +201,12 @@ class Faults:
         yield self._spell()
         self._world.slow[name] -= 1
 
+    def fault_slow_tasks(self, name):
+        self._world.drags[name] = self._random.choice([2, 10, 100])
+        yield self._spell()
+        del self._world.drags[name]
+        yield max(0, self._world.dragged_until - self._world.clock.now)  # Those stay slow.
+
     def fault_drain(self, name):
         world = self._world
         world.drain(name)
@@ -156,6 +238,11 @@ class Faults:
 
     def fault_kill_master(self, name):
         self._world.run.kill(silently=self._random.random() < 0.5)
+        yield self._spell()
+        self._world.start_run()
+
+    def fault_interrupt(self, name):
+        self._world.run.interrupt()
         yield self._spell()
         self._world.start_run()
 
@@ -206,8 +293,7 @@ class Faults:
 
     def fault_edit_script(self, name):
         world = self._world
-        if not world.program.varies:
-            world.run.kill()
-            world.program, world.checker.edited = world.program.edited(self._random), True
-            world.start_run()
+        world.run.kill()
+        world.program, world.checker.edited = edited(world.program, self._random), True
+        world.start_run()
         yield 0

@@ -38,7 +38,9 @@ def _finish(coroutine):
 class Heads:
     def __init__(self, world):
         self.down = False
-        self.jobs = Jobs(MemoryStore())
+        self.are_old = False  # They lack entries that a master was told of.
+        self.store = MemoryStore()
+        self.jobs = Jobs(self.store)
         self._world = world
 
     def open(self, name):
@@ -75,6 +77,7 @@ class Heads:
                 process.after(world.latency(process), lambda error=error: process.stop(error))
                 return
             if before != [entry] and not outdated:
+                assert not self.are_old, "a job went on from records that are out of date"
                 process.world.checker.appended(job, entry)
             if answer:
                 process.after(world.latency(process), lambda: answered(outdated))

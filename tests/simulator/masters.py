@@ -3,27 +3,29 @@
 import itertools
 from functools import partial
 
+from tessel.core.hosts import Halt, Host
+from tessel.core.master import Master, Spool
 from tessel.master.caretaker import Caretaker
-from tessel.master.hosts import Halt, Host
-from tessel.master.master import Master, Spool
 from tessel.store.parts import make_part, read_private
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 from tessel.wire import script
-from tessel.wire.nodes import Attach, Attached, FromNode, Read, Reply
+from tessel.wire.nodes import Attach, Attached, FromNode, Read, Reply, Stop
 from tessel.wire.work import Define, Kind, Setup
 from tests.simulator.clock import Process
 from tests.simulator.disks import Drive, SimulatedDisk
 from tests.simulator.network import Peers, connect, keep_alive
+from tests.simulator.program import PURE_KIND
 
 KINDS = [Kind("a", 1, b""), Kind("b", 2, b"", retries=1), Kind("c", 3, b"", cores=2)]
+KINDS[PURE_KIND].is_pure = True
 
 
 class _Dialing(Process):
     """Does what `tessel.master.dialer.Dialer` does."""
 
     def dial(self, listener, attach, on_members):
-        self._links, self._members = {}, None
+        self._links, self._lines, self._members = {}, {}, None
 
         def redial():
             members = self.world.members()
@@ -38,6 +40,10 @@ class _Dialing(Process):
         self.do(redial)
         self.every(0.5, redial)
 
+    def send_all(self, step):
+        for host, message in step.to_nodes:
+            self._lines[host].send(message)
+
     def _connect(self, listener, member, attach):
         end, host = connect(self, member.address, FromNode), None
         if end is None:
@@ -46,7 +52,8 @@ class _Dialing(Process):
         def received(message):
             nonlocal host
             if isinstance(message, Attached):
-                host = Host(self.world.nodes[member.name].member, end.send)
+                host = Host(self.world.nodes[member.name].member)
+                self._lines[host] = end
                 host.member = member if host.member.address != member.address else host.member
                 listener.on_attached(host, message)
             else:
@@ -69,7 +76,13 @@ class CaretakerProcess(_Dialing):
         self.dial(
             self._caretaker, partial(Attach, job, "user", 0, None), self._caretaker.on_members
         )
-        self.every(0.1, lambda: self._caretaker.tick() or self.kill())
+        self.every(0.1, self._tick)
+
+    def _tick(self):
+        has_more = self._caretaker.tick()
+        self.send_all(self._caretaker.outbox.take())
+        if not has_more:
+            self.kill()
 
     def perform(self, action):
         self._caretaker.now = self.world.clock.now
@@ -96,7 +109,7 @@ class Run(_Dialing):
         world.checker.opened(self)
         spool = Spool((self.name, 0), self._shelf, self._transfers)
         entries = world.heads.read(job.id)
-        self.master = Master(job, entries, program.window, spool, self, world.clock.now)
+        self.master = Master(job, entries, program.window, spool, world.clock.now)
         self._advancing = False
         self._settled, self._released, self._values, self._answered = 1, 0, {}, set()
         self._script = self._follow_program()
@@ -140,6 +153,12 @@ class Run(_Dialing):
         self.master.roster.demand(self.master.now)
         self.master.roster.on_grant(claims, self.master.now)
 
+    def interrupt(self):
+        """Ctrl-C."""
+        for end in self._links.values():
+            end.send(Stop())
+        self.kill()
+
     def stop(self, error):
         self.error = error
         self.kill()
@@ -156,7 +175,12 @@ class Run(_Dialing):
 
     def _advance(self):
         self._advancing = False
-        self.master.advance()
+        step = self.master.advance()
+        self.send_all(step)
+        for message in step.to_script:
+            self.to_script(message)
+        if step.append:
+            self.append(*step.append)
         self.world.checker.inspect(self.master)
         if not self.finished and self._awaited():
             self._awaited = next(self._script, None)
@@ -203,5 +227,9 @@ class Run(_Dialing):
                         value = next(v for v in values if getattr(v, "ticket", 0) == value)
                     self.world.checker.delivered(self, version, value)
                 send(script.Release(request))
+        flush()
         yield lambda: self._settled == ticket
+        if self._released < taken and self.master.graph.blobs.fullness:
+            # A task that is being made again holds its blobs, which count against the window.
+            yield lambda: self._released == taken or not self.master.graph.blobs.fullness
         assert self._released == taken, "the window did not come back whole"

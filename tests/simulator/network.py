@@ -1,10 +1,12 @@
 """Ordered connections with delays, which stall in a partition and close after a long silence."""
 
 import itertools
+import os
 from collections import deque
 
 import msgspec
 
+from tessel.store.parts import checksum
 from tessel.wire.connection import SILENCE_LIMIT_BEATS
 from tessel.wire.nodes import Reply
 
@@ -111,6 +113,26 @@ class Peers:
         message.request = next(self._requests)
         answers[message.request] = answer
         end.send(message)
+
+    def offer(self, stretch):
+        return msgspec.msgpack.encode(stretch)
+
+    def take(self, source, offer, span, file, done):
+        """A stream that breaks leaves half of its span behind."""
+        process, world = self._process, self._process.world
+        path, start, size, _ = msgspec.msgpack.decode(offer)
+        path = path.decode()
+        server, data = world.listeners.get(source), b""
+        if server and server.alive and os.path.exists(path):
+            with open(path, "rb") as given:
+                data = os.pread(given.fileno(), size, start)
+        is_silent = server and (
+            server.paused or world.is_cut(server, process) or world.is_cut(process, server)
+        )
+        data = data[: size // 2] if is_silent else data
+        os.pwrite(file, data, span.start)
+        delay = SILENCE_LIMIT_BEATS + 1 if is_silent else 2 * world.latency(process)
+        process.after(delay, lambda: done(checksum(data) if len(data) == size else None))
 
     def _link(self, address):
         if address not in self._links or self._links[address][0].closed:

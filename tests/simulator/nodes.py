@@ -1,11 +1,12 @@
 """A real node, on a simulated machine with simulated workers."""
 
+import shutil
 from functools import partial
 
 import msgspec
 
 from tessel.node.node import Node
-from tessel.node.room import Room
+from tessel.node.room import Room, measure_room
 from tessel.wire.heads import Member
 from tessel.wire.nodes import Cause, Returned, ToNode
 from tessel.wire.work import Body, Corrupt, Finished, Outcome
@@ -13,6 +14,7 @@ from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 from tests.simulator.clock import Process
 from tests.simulator.disks import SimulatedDisk
+from tests.simulator.masters import KINDS
 from tests.simulator.network import Peers, keep_alive
 from tests.simulator.program import compute
 
@@ -27,7 +29,9 @@ class NodeProcess(Process):
         self._unnoticed = False
         machine = f"machine-{int(name) // world.nodes_a_machine}"
         self.member = Member(name, machine, (name, port), world.cores, 2**30)
-        (drive.folder / "work").mkdir(exist_ok=True)
+        self.work = drive.folder / "work"
+        shutil.rmtree(self.work, ignore_errors=True)
+        self.work.mkdir()
         self.node = Node(self.member, self, Peers(self))
         world.listeners[self.member.address] = self
         self.every(world.tick_seconds, lambda: self.node.tick(world.clock.now))
@@ -58,8 +62,12 @@ class NodeProcess(Process):
         self.pools.append(Workers(self, session))
         return self.pools[-1]
 
-    def room(self, stored_bytes):
-        return Room(-1 if self.drive.full else self.world.store_bytes - stored_bytes)
+    def room(self, taken_bytes):
+        drive = self.drive
+        if drive.full or not (drive.capacity or drive.limit):
+            return Room(-1 if drive.full else self.world.store_bytes - taken_bytes)
+        total = drive.capacity or 10**12
+        return measure_room(total, total - drive.used(), drive.limit, taken_bytes)
 
 
 class Workers:
@@ -76,11 +84,23 @@ class Workers:
         self.running[unit], self._work[unit] = self._run(unit, work), work
         self._process.after(0.0001, partial(self._step, unit))
 
+    def on_start(self, call):
+        """For tests to watch."""
+
     def feed(self, unit, feed):
         self._fed.setdefault(unit, []).append(feed)
 
     def kill(self, unit):
         del self.running[unit]
+
+    def on_shown(self, pipe):
+        raise AssertionError("these workers write nothing")
+
+    def skip_unshown(self):
+        pass
+
+    def end_idle(self):
+        pass
 
     def close(self):
         self.running.clear()
@@ -88,7 +108,7 @@ class Workers:
     def murder(self, unit):
         """Unless that would be a task's eighth kill, which by the manual makes it fail."""
         body = msgspec.msgpack.decode(self._work[unit].body, type=Body)
-        task, kills = (self._session.attach.job, body.calls[0][1]), self._process.world.kills
+        task, kills = (self._session.attach.job, body.calls[0].ticket), self._process.world.kills
         kills[task] += 1
         if kills[task] >= 8:
             return
@@ -122,7 +142,8 @@ class Workers:
         lane = body.lane and LaneOutputs(folder, body, body.lane)
         outputs, failed = lane or Outputs(folder), False
         values, seconds, handed_over, cut = {}, [], 0, False
-        for index, (_, ticket, _, _, versions) in enumerate(body.calls):
+        for index, sent in enumerate(body.calls):
+            kind, ticket, versions = sent.kind, sent.ticket, sent.inputs
             if lane and not (yield from self._exchange(unit, lane, index)):
                 break
             call = self._program.calls[ticket]
@@ -131,38 +152,46 @@ class Workers:
                 read = [values[version] for version in versions]
             except CorruptInput as error:
                 return Corrupt(error.extent)
-            left = call.seconds
+            self.on_start(call)
+            left = spent = call.seconds * world.drags.get(self._process.name, 1)
+            if spent > call.seconds:
+                world.dragged_until = max(world.dragged_until, world.clock.now + spent)
             if len(body.calls) > 1 and sum(seconds) + left > body.seconds:
                 left -= body.seconds - sum(seconds)
-                yield call.seconds - left
+                yield spent - left
                 handed_over, cut = (lane or body).separable(index), True
-                stored, parts = outputs.take(below=body.calls[handed_over][1])
+                stored, parts = outputs.take(below=body.calls[handed_over].ticket)
                 continuing = index + 1 - handed_over
                 outcome = Outcome(handed_over, False, continuing, stored, seconds[:handed_over], 0)
-                outcome.reports = body.reports(stored)
+                outcome.reports, outcome.raised = body.reports(stored), outputs.raised[:]
                 self._session.on_worker(unit, Finished(outcome, parts))
             yield left
             if call.crashes:
                 return Returned(unit, Cause.CRASHED, "crashed")
-            seconds.append(call.seconds)
+            seconds.append(spent)
             made = compute(call, read, self._program.salt(call, world.random))
-            self._checker.attempted(ticket, versions, read, made)
+            self._checker.attempted(self._program, ticket, versions, read, made)
             values.update(enumerate(made, ticket + 1))
             if call.prints or call.raises:
-                outputs.add(ticket, [b"report %d" % ticket])
+                outputs.add(ticket, [self._program.report(ticket)])
             for version in range(ticket + 1, ticket + 1 + len(made)):
                 if version not in body.unstored:
                     outputs.add(version, [values[version]])
-            if (failed := call.raises) or cut:
+            failed = call.raises
+            if failed and not KINDS[kind].retries and ticket in body.passable():
+                outputs.raised.append(ticket)
+                failed = False
+            if failed or cut:
                 break
         else:
             if lane:
                 yield from self._exchange(unit, lane, len(seconds))
-        for version in sorted({v for later in body.calls[len(seconds) :] for v in later[4]}):
+        for version in sorted({v for later in body.calls[len(seconds) :] for v in later.inputs}):
             if version in values and version in body.unstored:
                 outputs.add(version, [values[version]])
         stored, parts = outputs.take()
         del seconds[:handed_over]
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, sum(seconds))
-        outcome.reports = body.reports(stored)
+        outcome.reports, outcome.raised = body.reports(stored), outputs.raised
+        outcome.is_outward = any(sent.kind in world.outward_kinds for sent in body.calls)
         return Finished(outcome, parts)

@@ -1,9 +1,11 @@
 """Random scripts, in the terms that a master sees, and what their tasks compute."""
 
 import hashlib
-from dataclasses import dataclass, field, replace
+from collections import Counter
+from dataclasses import dataclass, replace
 
 LARGE_BYTES = 8192  # The simulator scales the store's threshold down to this.
+PURE_KIND = 2
 _SIZES = [20, 20, 20, 300, 1500, 5000, 9000, 30000]
 
 
@@ -22,6 +24,11 @@ class Call:
         """Some failures take the worker with them, as a timeout or a limit on memory does."""
         return self.raises and self.arguments < b"3"
 
+    @property
+    def is_constant(self):
+        """Equal calls of the pure kind give equal results, if they read no version."""
+        return self.kind == PURE_KIND and max(self.inputs, default=0) <= 0
+
 
 @dataclass
 class Program:
@@ -30,27 +37,44 @@ class Program:
     steps: list
     window: int
     varies: bool  # Its tasks give another result on every attempt.
-    calls: dict = field(default_factory=dict)  # By ticket.
+    before: "Program | None" = None  # What the user edited into this.
 
     def __post_init__(self):
-        self.calls, ticket = {}, 1
-        for step, call in self.steps:
-            if step == "call":
-                self.calls[ticket] = call
+        self.earlier = [*self.before.earlier, self.before] if self.before else []
+        self.known = self.before.known if self.before else {}  # The job's calls, by name.
+        self.calls = {}  # By ticket.
+        self.names = {}  # By version: what it is in every edit. A call goes by its ticket's.
+        ticket, blob, seen, constants = 1, 0, Counter(), {}
+        for index, (step, item) in enumerate(self.steps):
+            if step == "put":
+                blob -= 1
+                self.names[blob] = hashlib.sha1(item).hexdigest()
+            elif step == "call":
+                inputs = [constants.get(version) or self.names[version] for version in item.inputs]
+                content = repr((item.kind, item.arguments, inputs, len(item.sizes)))
+                seen[content] += 1
+                name = hashlib.sha1(f"{content} {seen[content]}".encode()).hexdigest()
+                if item.is_constant:
+                    first = self.known.setdefault(content, item)
+                    item = replace(first, inputs=item.inputs, raises=False)
+                    constants |= {ticket + at: (content, at) for at in range(1 + len(item.sizes))}
+                # Equal calls may do different things, but the nth of them always does the same.
+                call = replace(self.known.setdefault(name, item), inputs=item.inputs)
+                self.steps[index], self.calls[ticket] = (step, call), call
+                self.names.update({ticket + at: (name, at) for at in range(1 + len(call.sizes))})
                 ticket += 1 + len(call.sizes)
+        self.constants = set(constants)  # Versions.
+        self.versions = {name: version for version, name in self.names.items()}
+        self._some_repeat = len((self.earlier or [self])[0].steps) % 2
+
+    def report(self, ticket):
+        return b"report " + self.names[ticket][0][:8].encode()
 
     def salt(self, call, random):
         """In half of the programs that vary, most calls are repeatable, given their inputs."""
-        repeatable = not self.varies or (len(self.steps) % 2 and call.kind == 0)
-        return b"" if repeatable else random.randbytes(8)
-
-    def edited(self, random):
-        """Return the program with one call changed."""
-        steps = list(self.steps)
-        index = random.choice([i for i, (step, _) in enumerate(steps) if step == "call"])
-        call = steps[index][1]
-        steps[index] = "call", replace(call, arguments=call.arguments + random.randbytes(4))
-        return Program(steps, self.window, self.varies)
+        repeatable = not self.varies or (self._some_repeat and call.kind == 0)
+        salt = b"" if repeatable else random.randbytes(8)
+        return b"" if call.is_constant else salt
 
     def sequential(self):
         """Return each version's value, or the ticket of the failure that prevents it."""

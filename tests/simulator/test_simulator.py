@@ -5,20 +5,20 @@ from unittest import mock
 
 import pytest
 
-from tessel.master import commits
-from tessel.master.claims import Claims
-from tessel.master.copies import Copies, Pack
-from tessel.master.crews import Crews
-from tessel.master.dispatch import Dispatcher
-from tessel.master.extents import Extents
-from tessel.master.graph import Graph
-from tessel.master.hosts import Host
-from tessel.master.resume import Resume
+from tessel.core import commits
+from tessel.core.claims import Claims
+from tessel.core.copies import Copies, Pack
+from tessel.core.crews import Crews
+from tessel.core.dispatch import Dispatcher
+from tessel.core.extents import Extents
+from tessel.core.graph import Graph
+from tessel.core.hosts import Host
+from tessel.core.step import Outbox
 from tessel.node.cores import Cores
 from tessel.node.writer import PackWriter
 from tessel.records.jobs import Jobs
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Attached, Extent, Held, Hold, pack_number
+from tessel.wire.nodes import Attach, Attached, Extent, Held, Hold, Position, pack_number
 from tessel.wire.work import Setup
 from tests.simulator.disks import SimulatedDisk
 from tests.simulator.nodes import NodeProcess
@@ -45,7 +45,7 @@ def test_a_replaced_master_cannot_erase_a_later_run_from_a_node_that_lost_its_ma
     node, heard = NodeProcess(world, "0", drive, 99).node, []
     line = mock.Mock(send=heard.append)
     node.on_message(line, Attach("job", "user", 1, Setup({}, b""), "0"))
-    assert heard == [Attached([pack_number(2, 1)], 2, 0)]
+    assert heard == [Attached([pack_number(2, 1)], 2, Position())]
     line.close.assert_called_once()
 
 
@@ -78,20 +78,21 @@ def test_a_lane_that_commits_without_its_crew_is_caught(monkeypatch):
 
 def test_a_returning_node_keeps_the_only_copy_of_what_three_others_lack():
     extents = Extents()
-    copies, sent = Copies(extents, ("master", 0)), []
+    outbox = Outbox()
+    copies = Copies(extents, outbox, ("master", 0))
     pack = Pack(1, 0.0)
     copies.add_pack(pack)
     extent = Extent(1, 0, 8, 99)
     copies.add_extent(extent)
-    hosts = [Host(Member(name, name, (name, 1), 1, 1), sent.append) for name in "abcd"]
+    hosts = [Host(Member(name, name, (name, 1), 1, 1)) for name in "abcd"]
     for host in hosts[:3]:
         copies.join(host, [1])
         copies.review(0.0, may_copy=False)
         copies.on_held(host, Held(1, [0]), 0.0)
-    sent.clear()
+    outbox.take()
     copies.join(hosts[3], [1])
     copies.review(0.0, may_copy=False)
-    assert sent == [Hold(1, [extent], [], [])]
+    assert outbox.take().to_nodes == [(hosts[3], Hold(1, [extent], [], []))]
 
 
 def test_the_promises_hold_on_a_large_cluster():
@@ -131,7 +132,7 @@ def no_fencing(patch):
 
     async def append(self, job, *request):
         [owner] = await self._store.get(f"owner/{job.id}")
-        return await original(self, type(job)(job.id, int(owner), job.length), *request)
+        return await original(self, type(job)(job.id, int(owner or 0), job.length), *request)
 
     patch.setattr(Jobs, "append", append)
 
@@ -145,10 +146,6 @@ def ignore_machines(patch):
     patch.setattr(Copies, "_short", lambda self, pack, complete: len(complete) < 2)
 
 
-def skip_whatever_the_inputs(patch):
-    patch.setattr(Resume, "_last_decided", lambda *_: 0)
-
-
 @pytest.mark.parametrize(
     ("plant", "complaint"),
     [
@@ -159,14 +156,14 @@ def skip_whatever_the_inputs(patch):
         (no_fencing, "was replaced wrote to the ledger"),
         (append_whoever_has_left, "known to have gone before done"),
         (ignore_machines, "all copies are on one machine"),
-        (skip_whatever_the_inputs, "differs from the sequential run|different result"),
     ],
 )
 def test_a_planted_bug_is_caught(plant, complaint, monkeypatch):
     plant(monkeypatch)
+    faults = {no_fencing: ["zombie_master"], ignore_machines: ["kill_node"]}.get(plant, ())
     for seed in range(300):
         try:
-            simulate(seed)
+            simulate(seed, faults=faults)
         except AssertionError as error:  # Another invariant may break first.
             if re.search(complaint, str(error)):
                 return

@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from tessel.master import copies
+from tessel.core import copies
 from tests.simulator.program import LARGE_BYTES, Call, Program
 from tests.simulator.world import World, scaled_down
 

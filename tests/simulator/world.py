@@ -11,9 +11,24 @@ from unittest import mock
 
 import msgspec
 
-from tessel.master import claims, copies, crews, lanes, ledger, placement, ready, units, writers
-from tessel.node import bundles, cores, job, node
-from tessel.store import disk, layout, parts, shelf, transfer
+from tessel.core import (
+    claims,
+    commits,
+    copies,
+    crews,
+    estimates,
+    fusing,
+    laggards,
+    lanes,
+    ledger,
+    placement,
+    races,
+    ready,
+    units,
+    writers,
+)
+from tessel.node import bundles, cores, job, node, orphans, session
+from tessel.store import disk, files, layout, parts, shelf, transfer
 from tessel.wire.heads import Fenced
 from tessel.worker import lane
 from tests.simulator import program as programs
@@ -33,15 +48,17 @@ _CALM_SECONDS = 600.0
 class World:
     user = "user"
 
-    def __init__(self, seed, folder, nodes=None, faults=(), coupled=False):
+    def __init__(self, seed, folder, nodes=None, faults=(), coupled=False, cores=None):
         self.random = random.Random(seed)
         self.folder, self.clock = Path(folder), Clock()
         count = nodes or self.random.choice([2, 3, 4, 6])
-        self.cores = self.random.choice([1, 2, 4])
+        self.cores = cores or self.random.choice([1, 2, 4])
         self.nodes_a_machine = self.random.choice([1, 2])
         self.tick_seconds = 0.1 if count < 100 else 1.0
         self.listeners, self.runs, self.nodes = {}, {}, {}
         self.cuts, self.slow, self.kills = Counter(), Counter(), Counter()
+        self.drags, self.outward_kinds = {}, set()  # By node, how much longer its tasks take.
+        self.dragged_until = 0.0
         self.heads, self.checker = Heads(self), Checker(self)
         self.checkers, self.neighbour = [self.checker], None
         self.drives = {str(n): Drive(self.folder / str(n)) for n in range(count)}
@@ -110,7 +127,8 @@ class World:
         self.faults.begin(self.random.uniform(0.05, 1) * _FAULT_SECONDS)
         self.clock.run_until(lambda: not self.faults.active, float("inf"))
         deadline = self.clock.now + _CALM_SECONDS
-        for _ in range(3):
+        stops = Counter()  # By whether they revoked tasks, which gains ground.
+        while stops[False] < 3 and stops[True] < 10:
             if not self.run.alive:
                 self.start_run()
             over = self.clock.run_until(lambda: self.run.finished or not self.run.alive, deadline)
@@ -119,6 +137,7 @@ class World:
                 break
             if self.stopped_for_good():
                 return "stopped"
+            stops[self.run.master.lineage.has_given_up] += 1
         assert self.run.finished, f"the job keeps stopping: {self.run.error}"
         self.checker.finished(self.run)
         if self.neighbour:
@@ -131,6 +150,9 @@ class World:
     def stopped_for_good(self):
         error = self.run.error
         assert not isinstance(error, Fenced), f"the latest run was fenced: {error}"
+        if "done anew" in str(error):
+            assert self.program.varies and self.checker.redoing, error
+            return False
         irreproducible = "gave a different result" in str(error)
         assert not irreproducible or (self.program.varies and self.checker.data_destroyed), error
         return irreproducible
@@ -138,7 +160,7 @@ class World:
     def _look_after_job(self):
         """Do what a head does for a job that has no master."""
         masterless = not self.run.alive or self.run.paused
-        if masterless and not (self.caretaker and self.caretaker.alive):
+        if masterless and self.heads.store.data and not (self.caretaker and self.caretaker.alive):
             self.caretaker = CaretakerProcess(self, self.run.job.id)
         self.clock.after(2.0, self._look_after_job)
 
@@ -151,10 +173,16 @@ def scaled_down(eager_crews=False, bundled=False, crowded=False):
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (disk, layout, parts, shelf)),
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (transfer, job, copies)),
             *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (lane, lanes, bundles)),
-            (node, "LARGE_BYTES", programs.LARGE_BYTES),
+            *((m, "LARGE_BYTES", programs.LARGE_BYTES) for m in (node, files, orphans)),
             (ready, "_WORTH_FREEING_BYTES", programs.LARGE_BYTES),
             (units, "_MAX_OUTPUT_BYTES", 30_000),
+            (ready, "_URGENT_FREEING_BYTES", 20_000),
+            (fusing, "_STORED_BYTES_A_SECOND", 1e6),
+            (estimates, "HELPER_PREFIX", "b"),  # That kind stands for lifted operations.
+            *((m, "WORTH_KEEPING_SECONDS", 0.01) for m in (commits, session)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
+            *((m, "NOISE_SECONDS", 0.01) for m in (laggards, races)),
+            (races, "_ANSWER_SECONDS", 0.02),
             (ledger, "ENTRY_BYTES", 700),
             (units, "_MAX_TASKS", 7),
             (writers, "_MAX_LOG_BYTES", 40_000),

@@ -10,8 +10,11 @@ A table holds any number of cases, after an introduction that is ignored:
 A script that does not import Tessel gets that import, and those of `IMPORTS` that it uses.
 Two comments change the verdict, and each marks lines of which the error must name one:
 
-    # fails here      The oracle ends with an exception, and so must Tessel.
-    # may stop here   The contract allows a clear error in place of the right result.
+    # fails here   The oracle ends with an exception, and so must Tessel.
+    # stops here   Tessel refuses the script, as the contract allows. Without this mark a refusal
+                   fails the test, and with it so does the right result: then take the mark away.
+
+What a refused run prints must be the start of what the oracle prints.
 """
 
 import os
@@ -108,10 +111,10 @@ def check_case(case, way, tmp_path, request):
     failing_lines = case.marked("fails here")
     assert ("Traceback" in expected.stderr) == bool(failing_lines), f"Broken case: {expected}"
 
-    stopped = actual.status != 0 and expected.status == 0
-    if stopped and (allowed := case.marked("may stop here")):
+    if way != "sequential" and (allowed := case.marked("stops here")):
+        assert actual.status != 0, f"The case is marked as refused, and was not: {actual}"
         assert allowed & lines_named(actual.stderr), f"None of {allowed} is named: {actual}"
-        request.node.user_properties.append(("stopped", actual.stderr))
+        assert expected.stdout.startswith(actual.stdout), f"It printed a wrong value: {actual}"
         return
     assert_same(expected, actual)
     if failing_lines:

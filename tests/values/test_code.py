@@ -28,11 +28,12 @@ def run(x):
     return [state.heat for _ in {"a", "b"}]
 """
 PRINT_DIGEST = """
+from tessel.ambient import state
 from tessel.values.calls import Packer
 class Link:
     drop = submit = lambda *_: 0
     def define(self, kind): print(kind.digest)
-Packer(Link(), lambda value: None, lambda *_: None).task(run).submit(0, (1,))
+Packer(Link(), lambda value: None, lambda *_: None, state.current).task(run).submit(0, (1,))
 """
 
 

@@ -7,12 +7,13 @@ import pytest
 
 from tessel.values import codec
 from tessel.values.errors import CannotTravel
+from tessel.wire.work import Call
 from tessel.worker.versions import Versions
 
 
 def test_unit_cut_short_leaves_an_error_for_the_reader_of_an_unsendable_output():
     stored, versions = {}, Versions()
-    calls = [(0, 1, 1, b"", []), (0, 3, 1, b"", [2])]
+    calls = [Call(0, 1, 1, b"", []), Call(0, 3, 1, b"", [2])]
     versions.begin(calls, {2}, None, SimpleNamespace(add=stored.__setitem__))
     assert versions.hand_on(2, [threading.Lock()])
     versions.end()

@@ -10,7 +10,13 @@ from tessel.cli.options import Command
 
 _GROUPS = {
     "Jobs": {"run": "run", **dict.fromkeys(("jobs", "logs", "cancel", "discard"), "job_commands")},
-    "Watching": {"why": "why", "dashboard": "dashboard", "graph": "graph"},
+    "Watching": {
+        "why": "why",
+        "follow": "peeking",
+        "fetch": "peeking",
+        "dashboard": "dashboard",
+        "graph": "graph",
+    },
     "Clusters": dict.fromkeys(("up", "status", "down", "drain", "recover"), "cluster_commands"),
     "For other launchers": dict.fromkeys(("init", "head", "node"), "member_commands"),
 }

@@ -1,4 +1,4 @@
-"""Bringing a cluster up, and taking nodes out of it."""
+"""Bringing a cluster up and down, and taking nodes out of it."""
 
 import sys
 import time
@@ -9,12 +9,14 @@ from tessel.cli.survey import ClusterState, MemberState, NodeState, ask_heads, s
 from tessel.launch import processes
 from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
-from tessel.wire.cluster import Cluster, ClusterError
+from tessel.wire.cluster import STARTED_WITH, Cluster, ClusterError, DamagedSettings
+from tessel.wire.durable import write_durably
 from tessel.wire.heads import DrainNode
 from tessel.wire.sizes import format_size
-from tessel.wire.wording import plural, some_of
+from tessel.wire.wording import TO_MEND, plural, some_of
 
 READY_SECONDS = 120.0
+_REFUSED_SECONDS = 3.0  # For a site's etcd, one of whose other members may yet let us in.
 _POLL_SECONDS = 0.05
 _CHECK_SECONDS = 2.0
 _MOST_CHECKED = 3
@@ -29,6 +31,10 @@ def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
     settings = plan(cluster, wishes)
     if not cluster.exists() or cluster.settings() != settings:
         cluster.save(settings)
+    cluster.credentials()  # A fault in them is named here, before it stops every member.
+    if settings.runs_etcd:
+        cluster.check_certificates()
+    write_durably(cluster.path / STARTED_WITH, (cluster.path / "cluster.json").read_bytes())
     launcher = launcher_of(cluster)
     failures = launcher.start()
     planned = {name for name, one in settings.members.items() if one.machine not in failures}
@@ -45,9 +51,26 @@ def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
             _check_running(launcher, [one.name for one in waiting if not one.alive])
             checked = time.monotonic()
         reasons = "".join(f"\n  {one.name}: {one.problem}" for one in waiting[:20])
-        if any(one.needs_operator for one in state.heads) or checked - began > READY_SECONDS:
+        is_refused = settings.site_etcd and all(TO_MEND in one.problem for one in state.heads)
+        patience = _REFUSED_SECONDS if is_refused else READY_SECONDS
+        if any(one.needs_operator for one in state.heads) or checked - began > patience:
             raise ClusterError(f"the cluster is not ready; see `tessel logs`:{reasons}")
         time.sleep(_POLL_SECONDS)
+
+
+def bring_down(cluster: Cluster) -> None:
+    """Stop the members, whatever has become of the settings."""
+    spare = Cluster(cluster.path, STARTED_WITH)
+    try:
+        launcher = launcher_of(spare if spare.exists() and not cluster.exists() else cluster)
+    except DamagedSettings as error:
+        print(f"tessel: {error}", file=sys.stderr)
+        try:
+            launcher = launcher_of(spare)
+        except ClusterError:
+            print("tessel: stopping only the members on this machine", file=sys.stderr)
+            launcher = Launcher(cluster)
+    launcher.stop()
 
 
 def _can_do_with(cluster: Cluster, names: set[str]) -> bool:

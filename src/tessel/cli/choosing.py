@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from tessel.cli.survey import SHORT_ID, JobState
 from tessel.wire.cluster import ClusterError
+from tessel.wire.wording import harmless
 
 JOB_HELP = "its name, its script (such as study.py), or the start of its id"
 _SHORTEST_ID = 4  # So that a script's argument, typed without quotes, is not taken for an id.
@@ -14,7 +15,7 @@ _MOST_LISTED = 10
 
 
 def matching(text: str, jobs: list[JobState], *, loosely: bool = False) -> list[JobState]:
-    """Return the jobs that fit best, and this user's alone if there are any.
+    """Return the jobs that fit best, and this user's and folder's alone if there are any.
 
     Loosely, any part of a name or start of an id fits. That is for commands that only look.
     """
@@ -29,7 +30,8 @@ def matching(text: str, jobs: list[JobState], *, loosely: bool = False) -> list[
     ]
     for test in tests if text or loosely else []:
         if found := list(filter(test, jobs)):
-            return [job for job in found if job.user == getpass.getuser()] or found
+            found = [job for job in found if job.user == getpass.getuser()] or found
+            return [job for job in found if job.folder == os.getcwd()] or found
     return []
 
 
@@ -37,7 +39,10 @@ def only_one(text: str, found: list[JobState]) -> JobState:
     if not found:
         raise ClusterError(f"no unfinished job matches {text!r}; see `tessel jobs`")
     if len(found) > 1:
-        lines = [f"\n  {job.id[:SHORT_ID]}  {job.short_name}" for job in found[:_MOST_LISTED]]
+        listed = found[:_MOST_LISTED]
+        lines = [
+            f"\n  {job.id[:SHORT_ID]}  {job.short_name}  {harmless(job.folder)}" for job in listed
+        ]
         raise ClusterError(f"{len(found)} jobs match {text!r}; name one by its id:{''.join(lines)}")
     return found[0]
 

@@ -5,11 +5,11 @@ from pathlib import Path
 from typing import Any
 
 from tessel.cli import options, tables
-from tessel.cli.changes import bring_up, drain_nodes
+from tessel.cli.changes import bring_down, bring_up, drain_nodes
 from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import NodeState, ask_heads, survey, survey_all
 from tessel.launch.hosts import MAX_MACHINES, read_hosts
-from tessel.launch.plans import Wishes, launcher_of, site_etcd
+from tessel.launch.plans import Wishes, site_etcd
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import Done, Recover
 from tessel.wire.wording import plural, some_of
@@ -26,7 +26,7 @@ from tessel.wire.wording import plural, some_of
 )
 def up(directory: Path, hosts: Path | None, **given: Any) -> None:
     """Start a cluster, or those of its members that are not running."""
-    site = site_etcd(*map(given.pop, ("etcd", "etcd_ca", "etcd_cert", "etcd_key")))
+    site = site_etcd(*map(given.pop, ("etcd", "etcd_ca", "etcd_cert", "etcd_key", "etcd_login")))
     wishes = Wishes(hosts=read_hosts(hosts) if hosts else None, site_etcd=site, **given)
     cluster = Cluster(directory)
     state, trouble = bring_up(cluster, wishes)
@@ -57,7 +57,7 @@ def _say_what_stays(cluster: Cluster, wishes: Wishes, ready: list[NodeState]) ->
 def down(directory: Path) -> None:
     """Stop a cluster. Unfinished jobs resume after the next `tessel up`."""
     cluster = Cluster(directory)
-    launcher_of(cluster).stop()
+    bring_down(cluster)
     print(f"{cluster.path} is down. Its data is kept.")
 
 

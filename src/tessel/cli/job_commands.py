@@ -19,7 +19,7 @@ _ANY_USER = flag("--any-user", "allow another user's job")
 
 @command(options.CLUSTER_OR_EMBEDDED, options.JSON)
 def jobs(directory: Path | None, json: bool) -> None:
-    """List the unfinished jobs."""
+    """List the unfinished jobs, and those whose results `run --reuse` has kept."""
     (tables.show_json if json else tables.show_jobs)(all_jobs(directory))
 
 
@@ -28,6 +28,10 @@ def cancel(job: str, directory: Path | None, any_user: bool) -> None:
     """Stop a job. What is done is kept, and the same command resumes it."""
     found = only_one(job, running_first(matching(job, all_jobs(directory))))
     _check_owner(found, any_user)
+    if found.state == "kept":
+        raise ClusterError(
+            f"{found.id[:SHORT_ID]} has finished; `tessel discard` frees its results"
+        )
     if directory is not None or found.state == "running":
         ask_any_head(Cluster(Path(found.cluster)), CancelJob(found.id, found.epoch, discard=False))
     print(f"Cancelled {found.id[:SHORT_ID]}. `tessel discard` removes its data.")
@@ -40,8 +44,8 @@ def cancel(job: str, directory: Path | None, any_user: bool) -> None:
     _ANY_USER,
 )
 def discard(names: list[str], directory: Path | None, every: bool, any_user: bool) -> None:
-    """Remove stopped jobs and their data. They can no longer be resumed."""
-    from tessel.script.files import journal
+    """Remove stopped or kept jobs and their data. They can no longer be resumed or reused."""
+    from tessel.script.files import recovery
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")
@@ -59,7 +63,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
             embedded.discard_stopped(Path(job.cluster))
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
-        journal.forget(f"{job.name} {job.cluster}", job.id)  # Its copies of overwritten inputs.
+        recovery.forget(job.stored_name, job.cluster, job.id)
         size = format_size(job.stored_bytes)
         print(f"Discarded {job.id[:SHORT_ID]} ({size}): {job.short_name}")
     if not chosen:

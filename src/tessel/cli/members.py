@@ -60,7 +60,8 @@ def serve(
         run_head(cluster, plan, data_dir)
         return
     if expects_job:
-        templates.start_spare(origin.for_workers())
+        templates.start_spare(origin.for_workers_start())
+    from tessel.launch.local import make_local_folder
     from tessel.node.main import run_node
 
     sharers = [node.name for node in settings.nodes if node.machine == plan.machine]
@@ -74,13 +75,14 @@ def serve(
         port=port,
         machine=machine or socket.gethostname(),
         store_limit=plan.store_size,
+        local=make_local_folder(settings, plan),
     )
 
 
 def _other_hosts(settings: Settings) -> list[str]:
     """Return hosts that lie on the cluster's network."""
     if settings.launcher == "slurm":
-        return list(dict.fromkeys(plan.machine for plan in settings.members.values()))
+        return settings.addresses
     return [head.host for head in settings.heads]
 
 
@@ -98,6 +100,9 @@ def _detach(cluster: Cluster, name: str) -> None:
 
 def main(action: str, directory: str, *words: str) -> None:
     cluster = Cluster(Path(directory))
+    if action == "stop":  # It needs no settings, which may be damaged.
+        processes.stop(cluster)
+        return
     plans, run = cluster.settings().members, functools.partial(_serve_planned, cluster)
     if action in ("start", "step"):  # Once, for all the members that are forked.
         import_module("tessel.head.main"), import_module("tessel.node.main")
@@ -112,8 +117,6 @@ def main(action: str, directory: str, *words: str) -> None:
     elif action == "step":
         here = os.environ["SLURMD_NODENAME"]
         run_step(cluster, [name for name in plans if plans[name].machine == here], run)
-    elif action == "stop":
-        processes.stop(cluster)
 
 
 if __name__ == "__main__":

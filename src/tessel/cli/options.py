@@ -105,6 +105,13 @@ NODE_SIZES = (
     number("--slots", among=range(1, MAX_SLOTS + 1), help="a node's cores (default: its share)"),
     size("--memory", "a node's memory for tasks (default: its share)"),
     size("--store-size", "the most that a node stores (default: the disk)"),
+    option(
+        "--local",
+        type=lambda text: "none" if text.lower() == "none" else str(Path(text).absolute()),
+        metavar="DIR",
+        help="a disk of each machine for first copies and running tasks' files, if the data is on"
+        " a shared file system; or `none` (default: under Slurm, the temporary folder)",
+    ),
 )
 #: What is fixed when a cluster is made.
 FOUNDATION = (
@@ -125,4 +132,5 @@ FOUNDATION = (
     option("--etcd-ca", type=_existing_file, metavar="FILE", help="that etcd's authority"),
     option("--etcd-cert", type=_existing_file, metavar="FILE", help="a client certificate for it"),
     option("--etcd-key", type=_existing_file, metavar="FILE", help="that certificate's key"),
+    option("--etcd-login", type=_existing_file, metavar="FILE", help="holds USER:PASSWORD for it"),
 )

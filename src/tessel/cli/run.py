@@ -31,7 +31,9 @@ def _json_output(text: str) -> Path:
     options.SCRIPT,
     options.cluster("an embedded cluster"),
     option("--job", metavar="NAME", help="the job's name (default: the script and its arguments)"),
-    flag("--fresh", "discard an unfinished job of this name"),
+    option("--moved-from", type=Path, metavar="FOLDER", help="resume here a job that ran there"),
+    flag("--fresh", "discard an unfinished job of this name, or what --reuse would use"),
+    flag("--reuse", "keep the results, and skip the calls that an earlier such run has done"),
     options.size("--window", "cap the graph's memory, such as 64MB"),
     option("--report", type=_json_output, metavar="FILE", help="write the run's figures, as JSON"),
     option("--trace", type=_json_output, metavar="FILE", help="write a timeline, for Perfetto"),
@@ -45,6 +47,8 @@ def run(script: list[str], directory: Path | None, **given: Any) -> None:
     """Run a script. After a crash or Ctrl-C, the same command resumes it."""
     if given["trace"] and (given["sequential"] or given["check"]):
         sys.exit("tessel: --trace shows a parallel run, and cannot go with --sequential or --check")
+    if given["reuse"] and (given["sequential"] or given["check"]):
+        sys.exit("tessel: --sequential and --check run every call, and cannot go with --reuse")
 
     from tessel.script.start import runner
     from tessel.script.start.options import RunOptions

@@ -13,8 +13,10 @@ from tessel.head.return_rules import NO_DISK
 from tessel.launch import embedded, processes
 from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster, ClusterError
+from tessel.wire.framing import Address
 from tessel.wire.head_client import HeadClient
 from tessel.wire.insight import Insight
+from tessel.wire.job_names import Folder, title_of
 from tessel.wire.wording import harmless
 
 SHORT_ID = 8  #: How much of a job's id people see.
@@ -55,7 +57,7 @@ class JobState(msgspec.Struct):
     id: str
     name: str
     user: str
-    state: str  #: running, stopped (no master), cancelled, or unknown (data with no record).
+    state: str  #: running, stopped (no master), cancelled, kept, or unknown (only data).
     epoch: int
     opened: float
     cluster: str  #: Its cluster's directory.
@@ -66,6 +68,9 @@ class JobState(msgspec.Struct):
     running: int = 0
     failed: int = 0
     insight: Insight | None = None
+    address: Address | None = None  #: Its master's.
+    folder: str = ""  #: Where its latest run began, if that is known.
+    stored_name: str = ""  #: With the tag that tells it from its namesakes in other folders.
 
     @property
     def short_name(self) -> str:
@@ -170,9 +175,15 @@ def _add_embedded(whole: ClusterState, cluster: Cluster) -> None:
             whole.nodes.append(node)
         whole.jobs += state.jobs
     else:
-        job_id, name, opened, size = embedded.describe(path)
-        user = getpass.getuser()
-        whole.jobs.append(JobState(job_id, name, user, "stopped", 0, opened, str(path), size))
+        job_id, name, opened, size, title, is_kept = embedded.describe(path)
+        user, condition = getpass.getuser(), "kept" if is_kept else "stopped"
+        job = JobState(job_id, title, user, condition, 0, opened, str(path), size)
+        job.folder, job.stored_name = _shown(embedded.working_folder(path)), name
+        whole.jobs.append(job)
+
+
+def _shown(folder: Folder | None) -> str:
+    return folder.path.decode(errors="replace") if folder else ""
 
 
 def _add_process(
@@ -219,8 +230,10 @@ def _jobs(cluster: Cluster, overviews: list[wire.Overview], stored: Counter[str]
     for view in sorted(views, key=lambda view: (view.job.opened, view.status is not None)):
         job = view.job
         state = "cancelled" if job.cancelled else "running" if view.status else "stopped"
+        state = "kept" if job.kept else state
         figures = msgspec.structs.asdict(view.status) if view.status else {}
-        known = job.id, job.name, job.user, state, job.epoch, job.opened
+        known = job.id, job.title or title_of(job.name), job.user, state, job.epoch, job.opened
+        figures |= {"folder": _shown(job.folder), "stored_name": job.name}
         jobs[job.id] = JobState(*known, where, stored[job.id], **figures)
     for stray in sorted({job_id for overview in overviews for job_id in overview.strays}):
         jobs.setdefault(stray, JobState(stray, "", "", "unknown", 0, 0, where, stored[stray]))

@@ -48,8 +48,8 @@ def show_jobs(jobs: list[JobState]) -> None:
     if not jobs:
         print("No unfinished jobs.")
         return
-    headings = ["JOB", "USER", "STATE", "STARTED", "DONE", "RUNNING", "FAILED", "STORED", "NAME"]
-    _show(headings, map(_job_row, sorted(jobs, key=lambda job: job.opened)))
+    headings = ["JOB", "USER", "STATE", "STARTED", "DONE", "RUNNING", "FAILED", "STORED"]
+    _show([*headings, "FOLDER", "NAME"], map(_job_row, sorted(jobs, key=lambda job: job.opened)))
 
 
 def _state(node: NodeState) -> str:
@@ -70,7 +70,8 @@ def _job_row(job: JobState) -> list[object]:
     if job.state != "running":
         figures = [None] * 3
     stored = format_size(job.stored_bytes)
-    return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, job.short_name]
+    names = job.folder or None, job.short_name
+    return [job.id[:SHORT_ID], job.user or None, job.state, since, *figures, stored, *names]
 
 
 def _show(headings: list[str], rows: Iterable[list[object]]) -> None:

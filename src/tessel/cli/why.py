@@ -32,6 +32,8 @@ def why(job: str, directory: Path | None, json: bool) -> None:
 
 def _explain(job: JobState) -> str:
     lines = [f"{job.id[:SHORT_ID]}  {job.short_name}"]
+    if job.state == "kept":
+        return f"{lines[0]}\nThe job has finished. Its results are kept for `tessel run --reuse`."
     if (insight := job.insight) is None:
         lines += [
             f"The job is {job.state}: its script is not running. The same command resumes it."
@@ -64,6 +66,8 @@ def _describe(limit: Limit) -> list[str]:
     lines = [f"{limit.recent:.0%} of {whose} time lately, {limit.overall:.0%} overall"]
     if limit.ahead > limit.recent:
         lines = [f"{limit.ahead:.0%} of the time left, since a chain will outlast the other tasks"]
+    if limit.cause == "held_logs":
+        lines = ["Room on the nodes' disks"]
     if limit.site:
         lines.append(f"  {harmless(limit.site)}")
     if limit.source:

@@ -57,6 +57,10 @@ class Keeper:
         self._auditing = False  # The rest is unfinished.
         self.problem = "etcd is starting"  #: Empty while all is well.
 
+    @property
+    def is_nearly_full(self) -> bool:
+        return bool(self._store.nearly_full)
+
     def recover(self, order: Recover) -> None:
         log.warning("told to recover without the heads that are out of reach")
         self._order = order, time.monotonic() + _ORDER_SECONDS

@@ -19,6 +19,7 @@ from tessel.wire import heads as wire
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, SiteEtcd
 from tessel.wire.connection import listen
 from tessel.wire.durable import sync_path
+from tessel.wire.loop import log_only_bugs
 
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
@@ -35,6 +36,7 @@ def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
 
 
 async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
+    asyncio.get_running_loop().set_exception_handler(log_only_bugs)
     records, keeper = _open_records(cluster, plan, data_dir)
     head = Head(cluster, plan.name, data_dir, Jobs(records), keeper)
     duties: list[asyncio.Task[object]] = []
@@ -47,6 +49,7 @@ async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
         ended.pop().result()
     finally:
         cluster.withdraw_address(plan.name)
+        await head.stop_answering()  # First, since a keeper closes the records as it ends.
         for duty in duties:
             duty.cancel()
         await asyncio.gather(*duties, return_exceptions=True)
@@ -61,22 +64,43 @@ def _open_records(
     if settings.runs_etcd:
         from tessel.head.keeper import Keeper
 
+        cluster.check_certificates()
         keeper = Keeper(cluster, plan, data_dir)
         return keeper.records, keeper
     if settings.site_etcd is not None:
         from tessel.records.etcd import EtcdStore
         from tessel.records.gateway import Gateway
 
-        gateway = Gateway(settings.site_etcd.urls, _site_context(settings.site_etcd))
+        site = settings.site_etcd
+        gateway = Gateway(site.urls, _site_context(site), _site_login(site))
         return CheckedStore(EtcdStore(gateway, settings.id)), None
     return CheckedStore(SqliteStore(data_dir / "records.sqlite")), None
 
 
 def _site_context(site: SiteEtcd) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=site.authority)
-    if site.certificate is not None:
-        context.load_cert_chain(site.certificate, site.key)
+    files = [file for file in (site.authority, site.certificate, site.key) if file]
+    try:
+        context = ssl.create_default_context(cafile=site.authority)
+        if site.certificate is not None:
+            context.load_cert_chain(site.certificate, site.key)
+    except OSError as error:
+        named = ", ".join([file for file in files if not Path(file).exists()] or files)
+        raise ClusterError(f"cannot load {named}, for the site's etcd: {error}") from None
+    # Python 3.13 began to refuse authorities that etcd's own clients accept.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     return context
+
+
+def _site_login(site: SiteEtcd) -> dict[str, str] | None:
+    if site.login is None:
+        return None
+    try:
+        name, password = Path(site.login).read_text("utf-8-sig").strip("\n").split(":", 1)
+    except OSError as error:
+        raise ClusterError(f"cannot read {site.login}: {error.strerror}") from None
+    except ValueError:
+        raise ClusterError(f"{site.login} must hold USER:PASSWORD, as UTF-8 text") from None
+    return {"name": name, "password": password}
 
 
 async def _listen(cluster: Cluster, plan: HeadPlan, head: Head) -> None:

@@ -107,6 +107,12 @@ class Roster:
             if held := ended.intersection(node.status.jobs):
                 node.connection.send(wire.JobsEnded(sorted(held)))
 
+    def announce_cancelled(self, epochs: dict[str, int], *, to_all: bool = False) -> None:
+        """Tell the nodes that keep attempts of these jobs, or may soon, to end them."""
+        for node in self._live.values():
+            if to_all or not epochs.keys().isdisjoint(node.status.orphaned):
+                node.connection.send(wire.RunsCancelled(epochs))
+
     async def refresh(self) -> None:
         """Ask every node for its figures, and wait a short while for the slowest."""
         self._probes = probe = self._probes + 1

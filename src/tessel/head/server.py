@@ -5,6 +5,7 @@ jobs that need a caretaker. It only makes these things prompt: no promise rests 
 """
 
 import asyncio
+import contextlib
 import logging
 import os
 import socket
@@ -13,6 +14,7 @@ from typing import TYPE_CHECKING
 
 from tessel.head.caretakers import Caretakers
 from tessel.head.grants import Grants
+from tessel.head.kept import surplus
 from tessel.head.roster import Roster
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
@@ -46,6 +48,9 @@ class Head:
         self._peers = HeadClient(cluster)
         self._masters: dict[Connection, wire.JobReport] = {}
         self._strays: list[str] = []
+        self._dropped: set[str] = set()  # Kept jobs.
+        self._replies: set[asyncio.Task[None]] = set()
+        self._is_stopping = False
 
     def accept(self, connection: Connection) -> None:
         connection.on_message = lambda message: self._take(connection, message)
@@ -67,10 +72,18 @@ class Head:
             self._caretakers.close()
             self._peers.close()
 
+    async def stop_answering(self) -> None:
+        """The records are about to close. Whoever still waits asks again, of any head."""
+        self._is_stopping = True
+        for reply in self._replies:
+            reply.cancel()
+        await asyncio.gather(*self._replies, return_exceptions=True)
+
     def _take(self, connection: Connection, message: wire.ToHead) -> None:
         match message:
-            case wire.Ask():
-                spawn(self._reply(connection, message))
+            case wire.Ask() if not self._is_stopping:
+                self._replies.add(reply := spawn(self._reply(connection, message)))
+                reply.add_done_callback(self._replies.discard)
             case wire.NodeReport():
                 self._roster.report(connection, message)
             case wire.JobReport():
@@ -116,17 +129,24 @@ class Head:
                 return wire.Page(*await (await self._records()).read(job_id, first))
             case wire.FindJob(name, user):
                 return wire.Found(await (await self._records()).find(name, user))
+            case wire.ListJobs(user):
+                jobs = await (await self._records()).unfinished()
+                return wire.Listed([job for job in jobs if job.user == user])
             case wire.OpenJob(name, user):
                 if opened := await (await self._records()).open(question):
                     log.info("job %s: %r began run %d of %r", opened.id, user, opened.epoch, name)
                     return wire.Opened(opened)
                 return await self._answer(wire.FindJob(name, user))
+            case wire.FinishJob(job, keep=True):
+                await (await self._records()).keep(job)
+                log.info("job %s: finished, and kept for --reuse", job.id)
             case wire.FinishJob(job):
                 await (await self._records()).finish(job)
                 log.info("job %s: finished", job.id)
                 spawn(self._release(job.id))
             case wire.CancelJob(job_id, epoch, discard):
                 await (await self._records()).cancel(job_id, epoch, discard)
+                self._roster.announce_cancelled({job_id: epoch}, to_all=True)
                 log.info("job %s: %s", job_id, "discarded" if discard else "cancelled")
             case wire.Survey(nodes):
                 return await self._overview(nodes)
@@ -177,6 +197,8 @@ class Head:
         stored = self._roster.stored_jobs()  # First, so that no new job can look like a stray.
         jobs = await (await self._records()).unfinished()
         await self._tell_fenced({(job.id, job.epoch) for job in jobs if not job.cancelled})
+        self._roster.announce_cancelled({job.id: job.epoch for job in jobs if job.cancelled})
+        await self._drop_surplus(jobs)
         unlisted = stored - {job.id for job in jobs}
         ended = {job_id for job_id in unlisted if await self._jobs.has_ended(job_id)}
         self._roster.announce_end(ended)
@@ -186,6 +208,19 @@ class Head:
         for job_id in await self._left_to_us(due):
             self._caretakers.start(job_id, self._roster.changes)
         await self._count_departures()  # Last, since full records refuse it.
+
+    async def _drop_surplus(self, jobs: list[wire.Job]) -> None:
+        """Nodes count a dropped job's bytes until they are erased, so it waits for that."""
+        self._dropped &= self._roster.stored_jobs()
+        if self._dropped or not self._roster.settled or not any(job.kept for job in jobs):
+            return
+        nodes = [view.status for view in self._roster.views() if view.alive]
+        are_records_full = self._keeper is not None and self._keeper.is_nearly_full
+        for job in surplus(jobs, nodes, are_records_full=are_records_full):
+            with contextlib.suppress(wire.Fenced):  # A run has just taken it up.
+                await self._jobs.cancel(job.id, job.epoch, discard=True)
+                self._dropped.add(job.id)
+                log.info("job %s: its kept results were dropped, to make room", job.id)
 
     async def _tell_fenced(self, owners: set[tuple[str, int]]) -> None:
         for connection, report in list(self._masters.items()):

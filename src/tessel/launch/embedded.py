@@ -1,5 +1,6 @@
 """The cluster that a script gets when none is named: one head and two nodes on this machine."""
 
+import contextlib
 import os
 import re
 import shutil
@@ -7,24 +8,41 @@ import subprocess
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import xxhash
 
 from tessel.launch.processes import lock, members_command
 from tessel.launch.resources import usable_cores
+from tessel.wire import kept
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
+from tessel.wire.durable import write_durably
+from tessel.wire.job_names import Folder, Known, title_of
+from tessel.wire.sizes import parse_size
 
 HEAD = "head0"
+_KEPT_BYTES = 20 * 10**9  # For all of a user's embedded jobs, unless TESSEL_KEEP says otherwise.
+_RESERVE_BYTES = 4 * 2**30  # Nodes slow down with less than this free, or a quarter of the disk.
+
+
+class Busy(ClusterError):
+    """Another process holds the job."""
 
 
 class Embedded:
-    def __init__(self, job: str) -> None:
+    def __init__(self, job: str, folder: Folder | None = None, title: str = "") -> None:
         """Start the members without waiting for them. They end when this process does."""
         settings = Settings(heads=[HeadPlan(HEAD)], nodes=_plan_nodes())
-        label = re.sub(r"[^\w.-]+", "-", job, flags=re.ASCII)[-40:].strip("-.") or "job"
-        self.path = _home() / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
+        label = re.sub(r"[^\w.-]+", "-", title_of(job), flags=re.ASCII)[-40:].strip("-.") or "job"
+        self.name = job
+        self.path = home() / "jobs" / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._lock = _lock_folder(self.path, job)
-        (self.path / "name").write_bytes(os.fsencode(job))
+        write_durably(self.path / "name", os.fsencode(job))
+        (self.path / "kept").unlink(missing_ok=True)
+        if title and title != _title(self.path):
+            write_durably(self.path / "title", os.fsencode(title))
+        if folder != working_folder(self.path):
+            write_durably(self.path / "folder", msgspec.msgpack.encode(folder))
         cluster = Cluster(self.path)
         self.is_new = not cluster.exists()
         if not self.is_new:
@@ -38,18 +56,69 @@ class Embedded:
             process_group=0,  # Ctrl-C is for the script.
         )
 
-    def stop(self, *, discard: bool) -> None:
-        """End the members. `discard` also removes all that they stored."""
+    def stop(self, *, discard: bool, keep: bool = False) -> None:
+        """End the members. `discard` removes all that they stored, and `keep` marks it kept."""
+        if keep:
+            write_durably(self.path / "kept", b"%d" % describe(self.path).stored_bytes)
         self._supervisor.terminate()
+        if discard:  # A slow member must not leave a finished job listed.
+            (self.path / "cluster.json").unlink()
         self._supervisor.wait()
         if discard:
             _remove(self.path)
         os.close(self._lock)
+        if keep:
+            drop_surplus()
 
 
 def folders() -> list[Path]:
-    """Return the cluster directories of this user's unfinished embedded jobs."""
-    return sorted(file.parent for file in _home().glob("[!.]*/cluster.json"))
+    """Return the cluster directories of this user's embedded jobs, unfinished or kept."""
+    return sorted(file.parent for file in home().glob("jobs/[!.]*/cluster.json"))
+
+
+def known() -> dict[Path, Known]:
+    found = {}
+    for path in folders():
+        with contextlib.suppress(FileNotFoundError):  # It has ended since.
+            name, opened = os.fsdecode((path / "name").read_bytes()), _opened(path)
+            found[path] = Known(name, _title(path), working_folder(path), _is_kept(path), opened)
+    return found
+
+
+def kept_limit(*, is_embedded: bool) -> int:
+    """Return the most bytes that `--reuse` may keep, in all copies, however large the disks are."""
+    try:
+        text = os.environ.get("TESSEL_KEEP", "").strip()
+        return parse_size(text) if text else _KEPT_BYTES if is_embedded else 2**62
+    except ValueError as error:
+        raise ClusterError(f"TESSEL_KEEP: {error}") from None
+
+
+def drop_surplus() -> None:
+    """Remove the kept jobs that there is no more room for."""
+    with contextlib.suppress(OSError, ClusterError):  # Another process is at one of them.
+        marks = sorted(home().glob("jobs/[!.]*/kept"), key=os.path.getmtime)
+        sizes = {str(mark.parent): int(mark.read_bytes()) for mark in marks}
+        disk, limit = shutil.disk_usage(home()), kept_limit(is_embedded=True)
+        room = disk.free - min(disk.total // 4, _RESERVE_BYTES)
+        jobs = list(sizes)
+        # The latest has held itself to the limit.
+        over = [job for at, job in enumerate(jobs[:-1]) if sum([*sizes.values()][at:]) > limit]
+        for path in map(Path, sorted({*over, *kept.to_drop(sizes, room), *kept.too_many(jobs)})):
+            descriptor = _lock_folder(path, "")
+            try:
+                if _is_kept(path):
+                    _remove(path)
+            finally:
+                os.close(descriptor)
+
+
+def working_folder(path: Path) -> Folder | None:
+    """Return where a job's latest run began. Releases before 0.3.0 did not record it."""
+    try:
+        return msgspec.msgpack.decode((path / "folder").read_bytes(), type=Folder)
+    except FileNotFoundError:
+        return None
 
 
 class Stopped(NamedTuple):
@@ -59,6 +128,8 @@ class Stopped(NamedTuple):
     name: str
     opened: float  #: When its latest run began.
     stored_bytes: int
+    title: str
+    kept: bool
 
 
 def describe(path: Path) -> Stopped:
@@ -66,8 +137,10 @@ def describe(path: Path) -> Stopped:
     return Stopped(
         stores[-1].name if stores else path.name.rpartition("-")[2],
         (path / "name").read_text(errors="replace"),
-        (path / "name").stat().st_mtime,
+        _opened(path),
         sum(file.stat().st_blocks * 512 for store in stores for file in store.glob("*")),
+        os.fsencode(_title(path)).decode(errors="replace"),
+        _is_kept(path),
     )
 
 
@@ -77,17 +150,40 @@ def discard_stopped(path: Path) -> None:
     os.close(descriptor)
 
 
-def _home() -> Path:
-    home = os.environ.get("TESSEL_HOME") or Path.home() / ".cache" / "tessel"
-    return Path(home).absolute() / "jobs"
+def home() -> Path:
+    return Path(os.environ.get("TESSEL_HOME") or Path.home() / ".cache" / "tessel").absolute()
+
+
+def check_home() -> None:
+    """Make the folder, or say why a job cannot keep its records there."""
+    try:
+        home().mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        cause = "it is a file" if home().is_file() else error.strerror
+        raise ClusterError(
+            f"cannot keep jobs in {home()} ({cause}); set TESSEL_HOME to a folder of yours"
+        ) from None
+
+
+def _title(path: Path) -> str:
+    file = path / "title"
+    return title_of(os.fsdecode((file if file.exists() else path / "name").read_bytes()))
+
+
+def _opened(path: Path) -> float:
+    return (path / "name").stat().st_mtime
+
+
+def _is_kept(path: Path) -> bool:
+    return (path / "kept").exists()
 
 
 def _lock_folder(path: Path, job: str) -> int:
     descriptor = lock(path / "script.lock")
     if descriptor is None:
-        raise ClusterError(
-            f"the job {job!r} is already running on this machine; wait for it, or give this"
-            " run another name with `tessel run --job NAME`"
+        raise Busy(
+            f"the job {title_of(job)!r} is already running on this machine; wait for it, or give"
+            " this run another name with `tessel run --job NAME`"
         )
     return descriptor
 

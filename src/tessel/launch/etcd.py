@@ -1,6 +1,8 @@
 """Finding the etcd program, and the command lines of one head's member."""
 
+import functools
 import os
+import platform
 import re
 import shutil
 import subprocess
@@ -11,7 +13,8 @@ from tessel.launch.network import listening_address
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
 from tessel.wire.tls import AUTHORITY, CERTIFICATE, KEY
 
-_OLDEST_VERSION = (3, 4)  # The first with learners.
+_OLDEST_VERSION = (3, 4, 2)  # The first with learners and with every option below.
+_BROKEN_VERSIONS = {(3, 6, patch) for patch in range(4)}  # etcd's issue 20387.
 _HOW_TO_INSTALL = (
     "Install it with `apt install etcd-server` or `conda install -c conda-forge etcd`, and put it"
     " on PATH or name it in TESSEL_ETCD. One head (--heads 1) needs no etcd."
@@ -25,16 +28,35 @@ def find_etcd() -> str:
     if program is None:
         missing = f"TESSEL_ETCD names {named}, which is not a program" if named else "it is missing"
         raise ClusterError(f"several heads need etcd, but {missing}. {_HOW_TO_INSTALL}")
-    said = subprocess.run([program, "--version"], capture_output=True, env=environment()).stdout
-    version = re.search(rb"etcd Version: (\d+)\.(\d+)", said)
-    if version is None or tuple(map(int, version.groups())) < _OLDEST_VERSION:
-        raise ClusterError(f"{program} is not etcd 3.4 or later. {_HOW_TO_INSTALL}")
-    return os.path.abspath(program)
+    program = os.path.abspath(program)
+    if _version(program) < _OLDEST_VERSION:
+        raise ClusterError(f"{program} is not etcd 3.4.2 or later. {_HOW_TO_INSTALL}")
+    if _version(program) in _BROKEN_VERSIONS:
+        raise ClusterError(
+            f"{program} is one of etcd 3.6.0 to 3.6.3, which can fail to start once a head has"
+            f" rejoined; use 3.6.6 or later. {_HOW_TO_INSTALL}"
+        )
+    return program
+
+
+@functools.cache
+def _version(program: str) -> tuple[int, ...]:
+    result = subprocess.run([program, "--version"], capture_output=True, env=environment())
+    said = (result.stdout + result.stderr).decode(errors="replace").strip()
+    version = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
+    if version is None:
+        raise ClusterError(
+            f"{program} is not etcd 3.4.2 or later, or cannot run here: asked for its version,"
+            f" it said {said[:200]!r}. {_HOW_TO_INSTALL}"
+        )
+    return tuple(map(int, version.groups()))
 
 
 def environment() -> dict[str, str]:
     """Return ours, without the variables from which etcd would take settings or a proxy."""
-    return {
+    # etcd 3.4 exits on ARM unless told to go on. Later releases support it.
+    arm = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
+    return arm | {
         name: value
         for name, value in os.environ.items()
         if not name.upper().endswith("_PROXY")
@@ -55,6 +77,7 @@ def member_options(
 ) -> list[str]:
     """`members` and `new` count only while `folder` is empty."""
     settings, address = cluster.settings(), listening_address(head.host)
+    trial = "experimental-" if _version(find_etcd()) < (3, 6) else ""
     options = [
         *_common_options(head, folder),
         f"--listen-client-urls=https://{address}:{head.etcd_client_port}",
@@ -70,6 +93,9 @@ def member_options(
         "--strict-reconfig-check=false",
         "--snapshot-count=5000",  # That many entries, each of up to 1 MB, stay in memory.
         "--log-level=error",
+        # A machine with several addresses may dial from one that the certificate does not name.
+        # The certificate is still checked, and the cluster's authority has signed no other.
+        f"--{trial}peer-skip-client-san-verification",
     ]
     for side in "--", "--peer-":  # TLS even on loopback: nothing else keeps other users out.
         options += [

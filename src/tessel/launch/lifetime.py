@@ -6,7 +6,7 @@ import signal
 import subprocess
 from typing import Any
 
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_CHILD_SUBREAPER = 1, 36
 _prctl = ctypes.CDLL(None).prctl
 
 
@@ -15,6 +15,11 @@ def die_with(parent: int) -> None:
     _prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
     if os.getppid() != parent:
         os._exit(1)
+
+
+def adopt_orphans() -> None:
+    """Become the parent of each descendant whose own ends. The caller must wait for them."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
 
 
 def start_child(command: list[str], **options: Any) -> "subprocess.Popen[bytes]":

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tessel.launch.hosts import Machine
 from tessel.launch.launcher import Launcher
+from tessel.launch.processes import is_running
 from tessel.launch.resources import share
 from tessel.launch.slurm import SlurmLauncher, allocation
 from tessel.launch.ssh import SshLauncher
@@ -37,6 +38,7 @@ class Wishes:
     slots: int | None = None
     memory: int | None = None
     store_size: int | None = None
+    local: str | None = None
     heads: int | None = None
     tls: bool | None = None
     site_etcd: SiteEtcd | None = None
@@ -57,21 +59,29 @@ def plan(cluster: Cluster, wishes: Wishes) -> Settings:
     if old is not None:
         _check_unchanged(cluster, old, kind, wishes)
         kind = old.launcher
+    SshLauncher(cluster).check_counts(wishes.hosts or [])
     job, machines = allocation() if kind == "slurm" else (None, _machines(old, wishes))
     if old is not None and kind == "slurm":
         SlurmLauncher(cluster).check_free()
     settings = old or _new_settings(cluster, kind, machines, wishes)
-    if kind == "slurm" and job != settings.allocation:
-        settings = _move(replace(settings, allocation=job), machines)
+    if kind == "slurm":  # Even the same job can lose machines, or be requeued onto others.
+        running = {name for name in settings.members if is_running(cluster, name)}
+        addresses = list(dict.fromkeys(machine.address for machine in machines))
+        settings = _move(replace(settings, allocation=job, addresses=addresses), machines, running)
     return replace(settings, nodes=_plan_nodes(settings, machines, wishes))
 
 
 def site_etcd(
-    etcd: list[str] | None, etcd_ca: str | None, etcd_cert: str | None, etcd_key: str | None
+    etcd: list[str] | None,
+    etcd_ca: str | None,
+    etcd_cert: str | None,
+    etcd_key: str | None,
+    etcd_login: str | None,
 ) -> SiteEtcd | None:
-    if not etcd and (etcd_ca or etcd_cert or etcd_key):
-        raise ClusterError("--etcd-ca, --etcd-cert and --etcd-key go with --etcd")
-    return SiteEtcd(etcd, etcd_ca, etcd_cert, etcd_key) if etcd else None
+    files = etcd_ca, etcd_cert, etcd_key, etcd_login
+    if not etcd and any(files):
+        raise ClusterError("--etcd-login, --etcd-ca, --etcd-cert and --etcd-key go with --etcd")
+    return SiteEtcd(etcd, *files) if etcd else None
 
 
 def check_heads(count: int, site_etcd: SiteEtcd | None) -> None:
@@ -121,14 +131,15 @@ def _new_settings(
     )
 
 
-def _move(settings: Settings, machines: list[Machine]) -> Settings:
-    """Spread the members evenly over a new allocation. Those that can stay where they were do."""
+def _move(settings: Settings, machines: list[Machine], running: set[str]) -> Settings:
+    """Spread the members evenly over an allocation. Those that can stay where they were do."""
     moved: dict[str, str] = {}
     for plans in settings.heads, settings.nodes:
         load = dict.fromkeys((machine.name for machine in machines), 0)
         homeless = []
+        fair = max(1, len(plans) // len(machines))
         for one in plans:
-            if one.machine in load and load[one.machine] < max(1, len(plans) // len(machines)):
+            if one.machine in load and (one.name in running or load[one.machine] < fair):
                 load[one.machine] += 1
             else:
                 homeless.append(one.name)
@@ -180,4 +191,5 @@ def _sized(node: NodePlan, machine: Machine | None, sharers: list[str], wishes: 
         slots=slots or node.slots,
         memory=memory or node.memory,
         store_size=wishes.store_size or node.store_size,
+        local=wishes.local or node.local,
     )

@@ -5,6 +5,7 @@ however the process ends, so neither a stale file nor a reused process id can pa
 """
 
 import contextlib
+import errno
 import os
 import signal
 import socket
@@ -15,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from tessel.wire.cluster import Cluster, ClusterError
+from tessel.wire.locks import UNSUPPORTED, no_locks
 
 _STOP_SECONDS = 10.0
 
@@ -36,6 +38,9 @@ def lock(path: Path) -> int | None:
     except (BlockingIOError, PermissionError):
         os.close(descriptor)
         return None
+    except OSError:
+        os.close(descriptor)
+        raise no_locks(path.parent) from None
     return descriptor
 
 
@@ -56,8 +61,9 @@ def is_running(cluster: Cluster, name: str) -> bool:
             os.lockf(file.fileno(), os.F_TEST, 0)
     except (BlockingIOError, PermissionError):
         return True
-    except FileNotFoundError:
-        pass
+    except OSError as error:
+        if error.errno not in (errno.ENOENT, *UNSUPPORTED):  # Without locks, none can start.
+            raise
     return False
 
 

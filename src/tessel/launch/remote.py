@@ -42,13 +42,17 @@ class IsRunning(msgspec.Struct, tag=True):
     name: str
 
 
+class CountCores(msgspec.Struct, tag=True):
+    pass
+
+
 class Logs(msgspec.Struct, tag=True):
     names: list[str]
     lines: int
     containing: str
 
 
-Request = Inspect | Start | Stop | IsRunning | Logs
+Request = Inspect | Start | Stop | IsRunning | CountCores | Logs
 
 
 class Call(msgspec.Struct):
@@ -75,6 +79,8 @@ def _carry_out(cluster: Cluster, request: Request) -> object:
             processes.stop(cluster)
         case IsRunning(name):
             return processes.is_running(cluster, name)
+        case CountCores():
+            return os.cpu_count()
         case Logs(names, lines, containing):
             return Launcher(cluster).logs(names, lines, containing)
     return True

@@ -29,6 +29,12 @@ def usable_memory() -> int:
     return min(limits)
 
 
+def peak_memory() -> int:
+    """Of this process. Not from getrusage, whose peak is inherited from the one that started it."""
+    status = Path("/proc/self/status").read_bytes()
+    return 1024 * int(status.partition(b"VmHWM:")[2].split()[0])
+
+
 def share(whole: int, node: str, sharers: list[str]) -> int:
     """Return a node's part of its machine's cores or memory. The first nodes get the remainder."""
     if node not in sharers:

@@ -5,6 +5,7 @@ or a port, so the next allocation takes over the same members, with their data, 
 """
 
 import os
+import re
 import subprocess
 import time
 
@@ -15,14 +16,31 @@ from tessel.launch.supervisor import STARTED
 from tessel.wire.cluster import ClusterError, HeadPlan
 
 _START_SECONDS = 300.0
+#: srun would take these as `--cpus-per-task`, which overrides `--whole`.
+_NARROWING = "SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK"
 
 
 def allocation() -> tuple[str, list[Machine]]:
     """Return the id and the machines of the allocation that we are in."""
-    job, machines = os.environ.get("SLURM_JOB_ID"), os.environ.get("SLURM_JOB_NODELIST")
-    if not job or not machines:
+    job = os.environ.get("SLURM_JOB_ID")
+    if not job:
         raise ClusterError("--slurm works inside an allocation; run it under sbatch or salloc")
-    return job, [Machine(name) for name in _run("scontrol", "show", "hostnames", machines).split()]
+    names = _machines_of(job)
+    if not names:
+        raise ClusterError(f"SLURM_JOB_ID is {job}, but Slurm is running no such job")
+    listing = _run("scontrol", "--all", "--oneliner", "show", "node", ",".join(names))
+    addresses = dict(re.findall(r"^NodeName=(\S+).*? NodeAddr=(\S+)", listing, re.MULTILINE))
+    return job, [Machine(name, address=addresses.get(name, name)) for name in names]
+
+
+def _machines_of(job: str | None) -> list[str]:
+    """Return those that a job has now. SLURM_JOB_NODELIST goes on naming one that it has lost."""
+    listing = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A %N")
+    for line in listing.splitlines():
+        number, _, machines = line.partition(" ")
+        if number == job:
+            return _run("scontrol", "show", "hostnames", machines).split()
+    return []
 
 
 class SlurmLauncher(Launcher):
@@ -35,12 +53,13 @@ class SlurmLauncher(Launcher):
         return [HeadPlan(f"head{i}", "", machine=one.name) for i, one in enumerate(machines)]
 
     def start(self) -> dict[str, str]:
-        log_file = self.cluster.log_file("srun")
+        machines, log_file = self._machines(), self.cluster.log_file("srun")
         log_file.parent.mkdir(mode=0o700, exist_ok=True)
         log_file.unlink(missing_ok=True)  # An earlier step may still be writing to it.
         with log_file.open("wb") as log:
             step = subprocess.Popen(
-                self._step("step"),
+                self._step("step", machines),
+                env=_environment(),
                 cwd=self.cluster.path,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -50,7 +69,7 @@ class SlurmLauncher(Launcher):
         deadline = time.monotonic() + _START_SECONDS
         while True:
             ended, said = step.poll() is not None, log_file.read_text(errors="replace")
-            if said.count(STARTED) >= len(self._machines()):
+            if said.count(STARTED) >= len(machines):
                 return {}
             if ended or time.monotonic() > deadline:
                 step.terminate()
@@ -58,24 +77,23 @@ class SlurmLauncher(Launcher):
             time.sleep(0.05)
 
     def stop(self) -> None:
-        if self._is_in_use():
+        if machines := self._machines() & self._granted():
             if "SLURM_JOB_ID" in os.environ:
                 self.check_free()
-            _run(*self._step("stop"))
+            _run(*self._step("stop", machines))
         super().stop()
 
     def check_free(self) -> None:
         """Refuse to let one allocation take over, or stop, the members that another is running."""
         owner = self.cluster.settings().allocation
-        if owner != os.environ.get("SLURM_JOB_ID") and self._is_in_use() and self._has_members():
+        if owner != os.environ.get("SLURM_JOB_ID") and self._granted() and self._has_members():
             raise ClusterError(
                 f"{self.cluster.path} is running in Slurm job {owner}; give each allocation its own"
                 f" directory, or submit this one with --dependency=afterany:{owner}"
             )
 
-    def _is_in_use(self) -> bool:
-        running = _run("squeue", "--noheader", "--all", "--states=RUNNING", "--format=%A").split()
-        return self.cluster.settings().allocation in running
+    def _granted(self) -> set[str]:
+        return set(_machines_of(self.cluster.settings().allocation))
 
     def _has_members(self) -> bool:
         return any(map(self.is_running, self.cluster.settings().members))
@@ -83,8 +101,7 @@ class SlurmLauncher(Launcher):
     def _machines(self) -> set[str]:
         return {plan.machine for plan in self.cluster.settings().members.values()}
 
-    def _step(self, action: str) -> list[str]:
-        machines = self._machines()
+    def _step(self, action: str, machines: set[str]) -> list[str]:
         return [
             "srun",
             f"--jobid={self.cluster.settings().allocation}",
@@ -102,8 +119,19 @@ class SlurmLauncher(Launcher):
         ]
 
 
+def _environment() -> dict[str, str]:
+    """Return ours, without what would narrow a step, or filter the jobs that squeue lists."""
+    return {
+        name: value
+        for name, value in os.environ.items()
+        if name not in _NARROWING and not name.startswith("SQUEUE_")
+    }
+
+
 def _run(*command: str) -> str:
-    result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    result = subprocess.run(
+        command, env=_environment(), stdin=subprocess.DEVNULL, capture_output=True, text=True
+    )
     if result.returncode:
         raise ClusterError(f"{command[0]} failed: {result.stderr.strip()}")
     return result.stdout

@@ -6,9 +6,12 @@ input, so keys never appear on a command line, and the remote shell sees only fi
 """
 
 import os
+import random
+import re
 import shlex
 import subprocess
 import sys
+import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
@@ -16,13 +19,18 @@ from typing import Any, TypeVar
 import msgspec
 
 from tessel.launch import remote
-from tessel.launch.hosts import Machine
+from tessel.launch.hosts import Machine, port_or_count
 from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.network import is_loopback
 from tessel.wire.cluster import ClusterError, HeadPlan
+from tessel.wire.wording import plural
 
 _MOST_AT_ONCE = 32
 _COMMAND_SECONDS = 120
+_PAUSES = 0.25, 0.5, 1, 2, 4, 8, 16  # Seconds, at most, before each further try.
+#: How ssh tells of a server that hung up before its greeting, as one does past MaxStartups.
+_TURNED_AWAY = re.compile(rb"_exchange_identification|Connection (closed|reset) by \S+ port")
+_BEYOND_THE_JUMP = b"open failed"  # The jump host let us in, but cannot reach the machine.
 T = TypeVar("T")
 
 
@@ -37,6 +45,26 @@ class SshLauncher(Launcher):
             host = found[name].address
             plans.append(HeadPlan(f"head{number}", host, port, client_port, peer_port, name))
         return plans
+
+    def check_counts(self, machines: list[Machine]) -> None:
+        """Take `name:N` for slots only if ssh reaches the machine as it is, and it has N cores.
+
+        A large cluster always has a dead machine. It passes if N is a count elsewhere.
+        """
+        unsure = {machine.name: machine.unsure for machine in machines if machine.unsure}
+        cores, failures = self._try(dict.fromkeys(unsure, remote.CountCores()), int)
+        known = self.cluster.settings().nodes if self.cluster.exists() else []
+        counts = {node.slots for node in known} | {unsure[name] for name in cores}
+        for name, count in unsure.items():
+            if name in failures and count not in counts:
+                why = f"ssh failed ({failures[name]})"
+            elif cores.get(name, count) < count:
+                why = f"that machine has {plural(cores[name], 'core')}"
+            else:
+                continue
+            raise ClusterError(
+                f"the hosts file has `{name}:{count}`, but {why}. {port_or_count(count)}"
+            )
 
     def start(self) -> dict[str, str]:
         folder, etcd = self.cluster.path, os.environ.get("TESSEL_ETCD")
@@ -99,12 +127,16 @@ class SshLauncher(Launcher):
     def _ssh(self, machine: str, request: remote.Request, reply: Any) -> Any:
         ssh = shlex.split(os.environ.get("TESSEL_SSH") or "ssh")
         command = shlex.join([sys.executable, "-P", "-m", remote.__name__])
-        result = subprocess.run(
-            [*ssh, "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "--", machine, command],
-            input=msgspec.json.encode(remote.Call(remote.VERSION, str(self.cluster.path), request)),
-            capture_output=True,
-            timeout=_COMMAND_SECONDS,
-        )
+        words = [*ssh, "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "--", machine, command]
+        call = msgspec.json.encode(remote.Call(remote.VERSION, str(self.cluster.path), request))
+        for pause in 0, *_PAUSES:
+            time.sleep(random.uniform(pause / 2, pause))
+            result = subprocess.run(
+                words, input=call, capture_output=True, timeout=_COMMAND_SECONDS
+            )
+            busy = _TURNED_AWAY.search(result.stderr) and _BEYOND_THE_JUMP not in result.stderr
+            if result.returncode != 255 or not busy:
+                break
         if result.returncode or not result.stdout:
             said = result.stderr.decode(errors="replace").strip().splitlines()
             raise ClusterError(" ".join(said[-3:]) or f"exit status {result.returncode}")

@@ -9,7 +9,7 @@ import traceback
 from collections import Counter
 from collections.abc import Callable
 
-from tessel.launch import logs
+from tessel.launch import embedded, logs
 from tessel.launch.lifetime import die_with
 from tessel.launch.processes import is_running
 from tessel.wire.cluster import Cluster
@@ -17,6 +17,7 @@ from tessel.wire.cluster import Cluster
 STARTED = "members started"  #: What each task of a Slurm step prints.
 _POLL_SECONDS = 0.05
 _STOP_SECONDS = 2.0
+_SURPLUS_SECONDS = 1.0
 _MOST_FAILURES = 3
 _WATCHED = {signal.SIGCHLD, signal.SIGTERM}
 
@@ -45,12 +46,15 @@ def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], ow
         fcntl.flock(shared, fcntl.LOCK_EX)
         children: dict[int, str] = {}
         failures: Counter[str] = Counter()
-        missing = names
+        missing, looked_at = names, time.monotonic()
         while os.getppid() == owner:
             children |= {_fork_member(run, name): name for name in missing}
             caught = signal.sigtimedwait(_WATCHED, _POLL_SECONDS)
             if caught is not None and caught.si_signo == signal.SIGTERM:
                 break
+            if time.monotonic() > looked_at + _SURPLUS_SECONDS:
+                embedded.drop_surplus()  # Kept jobs give way as this one fills the disk.
+                looked_at = time.monotonic()
             ended = _reap(children)
             failures.update(name for name, status in ended if status > 0)
             missing = [name for name, _ in ended if _worth_restarting(cluster, name, failures)]

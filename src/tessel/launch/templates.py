@@ -4,39 +4,42 @@ Its imports take longer than all else in a short job. It learns of its job only 
 node that is sure to get a job can start one in advance.
 """
 
-import os
 import socket
 import subprocess
 import sys
 from typing import NamedTuple
 
+from tessel.launch.preload import with_preload
+from tessel.wire.environment import at_start
+
 
 class Template(NamedTuple):
     process: "subprocess.Popen[bytes]"
     control: socket.socket  #: The first packet names the job's folder.
-    environment: dict[str, str]
+    environment: dict[bytes, bytes]
 
 
 _spares: list[Template] = []
 
 
-def start_spare(environment: dict[str, str]) -> None:
-    _spares.append(_start(environment))
+def start_spare(scripts: dict[bytes, bytes]) -> None:
+    _spares.append(_start(at_start(scripts)))
 
 
-def start(environment: dict[str, str]) -> Template:
-    """Return a new template, whose environment is this process's with these changes."""
+def start(scripts: dict[bytes, bytes]) -> Template:
+    """Return a new template, for a script that has this environment."""
+    environment = at_start(scripts)
     if _spares and _spares[-1].environment == environment:
         return _spares.pop()
     return _start(environment)
 
 
-def _start(environment: dict[str, str]) -> Template:
+def _start(environment: dict[bytes, bytes]) -> Template:
     ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
     with theirs:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "tessel.worker", str(theirs.fileno())],
-            env=os.environ | environment,
+            env=with_preload(environment),
             pass_fds=[theirs.fileno()],
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,

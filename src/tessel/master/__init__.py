@@ -1,1 +1,1 @@
-"""The process that runs one job: its window, placement, commits and copies."""
+"""The process that runs one job: the sockets, clock and files around `tessel.core`."""

@@ -2,41 +2,56 @@
 
 import asyncio
 import contextlib
+import errno
 import gc
 import getpass
 import resource
 import signal
 import socket
 import sys
-import tempfile
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import psutil
 
+from tessel.core.finding import locate
+from tessel.core.hosts import Halt, Host
+from tessel.core.master import Master, Spool
+from tessel.core.step import Step
+from tessel.launch.resources import peak_memory
+from tessel.master import variables
 from tessel.master.dialer import Dialer
-from tessel.master.hosts import Halt, Host
-from tessel.master.master import Master, Spool
+from tessel.master.folders import temporary_folder
+from tessel.master.loans import Loans
 from tessel.master.observer import Observer
+from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
 from tessel.store.disk import Disk
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
-from tessel.store.transfer import Transfers
+from tessel.store.transfer import Answer, Transfers
 from tessel.wire import nodes, script
 from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.connection import Connection, adopt, listen
+from tessel.wire.files import Lend, Reclaim, Stage
 from tessel.wire.framing import Message, ProtocolError
 from tessel.wire.head_client import Fenced, HeadClient
 from tessel.wire.heads import Member
 from tessel.wire.insight import Observe
 from tessel.wire.loop import run_and_exit
+from tessel.wire.peeks import Find, Layers
+from tessel.wire.work import Define
 
 _TICK_SECONDS = 0.02
 _MIN_MAPPED_BYTES = 16 * 2**20
+_KEEP_SECONDS = 5.0
+_KEPT_LEDGER_BYTES, _KEPT_BYTES_A_TASK = 64 * 2**20, 1000  # About 30 runs that reuse nothing.
 _STOPPING = (Halt, Fenced, ClusterError, ProtocolError, OSError)
 
 
@@ -50,6 +65,8 @@ class MasterProcess:
         self._advancing = self._stopped = False
         self._departures = 0  # The heads' count, when we last made sure of the nodes.
         self._heard_at = 0.0
+        self._finders: deque[Answer] = deque()  # They wait for the script, which answers in turn.
+        self._salt = self._environment = 0  # See `tessel.master.variables`.
 
     async def serve(self, sock: socket.socket) -> None:
         gone = asyncio.Event()
@@ -67,7 +84,7 @@ class MasterProcess:
     def to_script(self, message: Message) -> None:
         self._script.send(message)
 
-    def append(self, index: int, entry: bytes) -> None:
+    def _append(self, index: int, entry: bytes) -> None:
         async def append() -> None:
             try:
                 outdated = await self._heads.append(self._job, index, entry, self._departures)
@@ -87,7 +104,7 @@ class MasterProcess:
 
     def on_node(self, host: Host, message: nodes.FromNode) -> None:
         if isinstance(message, nodes.Stderr):
-            self._stderr.write(message.data)
+            self._stderr.write(message, partial(self._dialer.send, host))
         else:
             self._event(Master.on_node, host, message)
         if self._master and self._master.now > self._heard_at + _TICK_SECONDS:
@@ -95,6 +112,9 @@ class MasterProcess:
 
     def on_lost(self, host: Host) -> None:
         self._event(Master.on_lost, host)
+
+    def _notify(self, text: str) -> None:
+        self.to_script(script.Notice(text))
 
     def _hear_script(self) -> None:
         """Among hundreds of nodes, the script's turn comes too seldom to keep the window deep."""
@@ -109,6 +129,21 @@ class MasterProcess:
             self._early.append(message)
         elif isinstance(message, Observe):
             self._event(lambda _: self._observer.on_message(message))
+        elif isinstance(message, Define):
+            message.kind.digest ^= self._salt
+            message.kind.environment = self._environment
+            self._event(Master.on_script, message)
+        elif isinstance(message, Layers):
+            found = locate(message.layers, self._master.graph, self._master.copies)
+            self._finders.popleft()(msgspec.msgpack.encode(found))
+        elif isinstance(message, Stage):
+            self._event(lambda _: self._staging.on_script(message))
+        elif isinstance(message, Lend):
+            self._event(lambda _: self._loans.lend(message))
+        elif isinstance(message, Reclaim):
+            self._spawn(self._loans.reclaim(message))
+        elif isinstance(message, script.Put) and message.loan:
+            self._loans.put(message.part, message.loan)
         elif isinstance(message, script.Fence):
             self._spawn(self._fence(message.request))
         elif isinstance(message, script.End):
@@ -119,55 +154,81 @@ class MasterProcess:
     async def _start(self, start: script.Start) -> None:
         cluster, user = Cluster(Path(start.cluster)), getpass.getuser()
         credentials, self._heads = cluster.credentials(), HeadClient(cluster)
-        job = self._job = await self._heads.open_job(start.job, user, start.fresh)
-        self._departures = job.departures
+        name, job = await self._heads.open_wanted(
+            start.job, start.name, user, start.fresh, self._notify
+        )
+        self._job, self._departures = job, job.departures
         entries = await self._heads.read(job.id) if job.length else []
+        self._ledger_bytes = sum(map(len, entries))
         shelf = Shelf(Disk(self._folder))
         peers = Peers(credentials, on_answer=self._request_advance)
         transfers = Transfers(job.id, shelf, peers)
 
-        def serve_blobs(connection: Connection) -> None:
-            connection.on_message = lambda read: transfers.serve(
-                read, lambda data: connection.send(nodes.Reply(read.request, data))
-            )
+        def serve(connection: Connection, request: nodes.Read | Find) -> None:
+            def answer(data: bytes | None) -> None:
+                connection.send(nodes.Reply(request.request, data))
+
+            if isinstance(request, Find):
+                self._finders.append(answer)
+                self.to_script(request)
+            elif self._master and request.extent.pack == nodes.lent_pack(job.epoch):
+                stretch = self._loans.stretch_for(request)
+                answer(peers.offer(stretch) if stretch else None)
+            else:
+                transfers.serve(request, answer)
+
+        def opened(connection: Connection) -> None:
+            connection.on_message = partial(serve, connection)
 
         host = await self._heads.local_host()
-        _, port = await listen((host, 0), credentials, nodes.Read, serve_blobs)
+        _, port = await listen((host, 0), credentials, nodes.Read | Find, opened, peers.give)
         spool = Spool((host, port), shelf, transfers)
         # On a thread, so that a long ledger doesn't make us seem dead to the heads.
         master = await asyncio.to_thread(
-            Master, job, _consume(entries), start.window, spool, self, time.monotonic()
+            Master, job, _consume(entries), start.window, spool, time.monotonic(), start.keep
         )
+        environment = start.setup.environment | start.job.software
+        verdict = variables.compare(environment, job.id, master.notes)
+        self._salt, self._environment, notes, notice = verdict
+        master.ledger.batch.notes.update(notes)
+        if notice:
+            self._notify(notice)
+        self._loans = Loans(master, job.epoch, self._folder, self._request_advance)
+        self._staging = Staging(master, self._loans, job.id, peers)
         self._master, self._observer = master, Observer(master, self.to_script)
 
         def attach(node: str) -> nodes.Attach:
             next_pack, place = master.writers.next_pack, (socket.gethostname(), str(self._folder))
             return nodes.Attach(job.id, user, job.epoch, start.setup, node, next_pack, place)
 
-        self._dialer = Dialer(
-            credentials, attach, self, lambda text: self.to_script(script.Notice(text)), self._stop
-        )
+        self._dialer = Dialer(credentials, attach, self, self._notify, self._stop)
         self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)
-        self._heads.report_job(job, self._observer.status, self._on_fenced)
-        self.to_script(script.Ready(job.id, job.epoch, master.notes, str(self._folder)))
+        self._heads.report_job(job, partial(self._observer.status, spool.address), self._on_fenced)
+        self.to_script(
+            script.Ready(job.id, name, job.epoch, master.notes, str(self._folder), job.since)
+        )
         while self._early:
             self._on_script(self._early.pop(0))
         await self._tick_forever(master, max(start.window // 4, _MIN_MAPPED_BYTES))
 
     async def _tick_forever(self, master: Master, mapped_limit: int) -> None:
-        process, graph = psutil.Process(), master.graph
-        tables = graph.tasks, graph.versions, graph.edges, graph.arguments, graph.extents
-        baseline = None
+        process, baseline = psutil.Process(), None
         while not self._stopped:
             self._event(Master.tick)
             self._event(lambda _: self._observer.tick())
+            self._event(self._tend_files)
             mapped = process.memory_info().shared
             if baseline is None or mapped - baseline > mapped_limit:
-                for table in *tables, graph.blobs:
-                    table.evict()
+                master.graph.evict()
+                master.resume.evict()
                 baseline = process.memory_info().shared
             await asyncio.sleep(_TICK_SECONDS)
+
+    def _tend_files(self, master: Master) -> None:
+        self._staging.tick(master.now)
+        for extent in self._loans.tick(master.now, is_shared=self._staging.is_shared):
+            self._spawn(self._loans.investigate(extent))
 
     def _on_members(self, members: list[Member]) -> None:
         self._event(lambda master: master.roster.on_members(members, master.now))
@@ -183,22 +244,55 @@ class MasterProcess:
         self.to_script(script.Answer(request))
 
     async def _end(self, master: Master, end: script.End) -> None:
+        is_kept = end.finished and await self._prepare_to_keep(master, end)
+        self._carry_out(master.outbox.take())
         self._observer.close()
         self.to_script(
             script.Summary(
                 master.commits.executed,
                 master.graph.skipped,
                 master.dispatcher.estimates.total_seconds,
-                _peak_memory(),
+                peak_memory(),
                 master.dispatcher.space.stored_peak_bytes,
+                is_kept,
+                master.races.raced,
+                self._staging.streamed_bytes + self._loans.carried_bytes,
             )
         )
-        if end.finished and not self._stopped:
-            self._stopped = True
-            await self._heads.finish(self._job)
-            await self._dialer.discard()
         await self._stderr.drain()
+        if end.finished:
+            if self._stopped:
+                return  # The script has heard why. An answer would say that the job has finished.
+            self._stopped = True
+            await self._heads.finish(self._job, keep=is_kept)
+            await self._dialer.leave(nodes.Stop() if is_kept else nodes.Discard())
+            await self._stderr.drain()
+        elif not self._stopped:  # Or it is not the user who ends it, and the next run can adopt.
+            self._stopped = True
+            await self._dialer.leave(nodes.Stop())
         self.to_script(script.Answer(end.request))
+
+    async def _prepare_to_keep(self, master: Master, end: script.End) -> bool:
+        """Cut the job down to its limit, if it is to be kept. Return whether it is."""
+        if master.keeping is None or self._stopped:
+            return False
+        if self._ledger_bytes > _KEPT_LEDGER_BYTES + _KEPT_BYTES_A_TASK * master.resume.most_tasks:
+            self._notify(
+                "the records of this job's many runs are too long to keep; the next starts anew"
+            )
+            return False
+        master.resume.note_left(end.left)
+        if master.ledger.batch.notes:
+            master.ledger.answer_when_durable(-1)  # No request has that number.
+        master.keeping.finish()
+        self._advance()
+        # Nothing rests on these appends, and they wait for nodes, of which none may be up.
+        deadline = time.monotonic() + _KEEP_SECONDS
+        ledger, keeping = master.ledger, master.keeping
+        while (ledger.pending or ledger.busy or keeping.is_erasing) and time.monotonic() < deadline:
+            await asyncio.sleep(_TICK_SECONDS / 4)
+        self._advance()
+        return True
 
     def _event(self, handler: Callable[..., None], *arguments: Any) -> None:
         master = self._master
@@ -209,7 +303,7 @@ class MasterProcess:
             handler(master, *arguments)
         except _STOPPING as error:
             self._stop(error)
-        if handler is not Master.advance:
+        if handler != self._step:
             self._request_advance()
 
     def _request_advance(self) -> None:
@@ -219,7 +313,20 @@ class MasterProcess:
 
     def _advance(self) -> None:
         self._advancing = False
-        self._event(Master.advance)
+        self._event(self._step)
+
+    def _step(self, master: Master) -> None:
+        master.deliveries.script_is_behind = self._script.is_congested
+        self._carry_out(master.advance())
+
+    def _carry_out(self, step: Step) -> None:
+        for host, message in step.to_nodes:
+            self._dialer.send(host, message)
+        for message in step.to_script:
+            self._script.send(message)
+        if step.append:
+            self._append(*step.append)
+        self._observer.on_done(step.done)
 
     def _on_fenced(self, error: Fenced) -> None:
         if not self._stopped:  # Or else the heads have only noticed our own end.
@@ -227,7 +334,15 @@ class MasterProcess:
 
     def _stop(self, error: Exception) -> None:
         self._stopped = True
-        self.to_script(script.Stopped(str(error)))
+        for message in self._master.outbox.take().to_script if self._master else ():
+            self.to_script(message)
+        reason = str(error)
+        if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+            reason = (
+                f"cannot write to TMPDIR ({self._folder.parent}): {error.strerror}. Make room"
+                " there, or point TMPDIR at a larger disk, and run the same command."
+            )
+        self.to_script(script.Stopped(reason))
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:
@@ -246,19 +361,13 @@ def _consume(entries: list[bytes]) -> Iterator[bytes]:
         yield entries.pop()
 
 
-def _peak_memory() -> int:
-    # Not getrusage, whose peak is inherited from the process that forked us.
-    status = Path("/proc/self/status").read_text()
-    return 1024 * int(status.partition("VmHWM:")[2].split()[0])
-
-
 async def main() -> None:
     limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     gc.freeze()
     gc.set_threshold(50_000)  # A batch makes thousands of tuples, and next to no cycles.
-    with tempfile.TemporaryDirectory(prefix="tessel-", ignore_cleanup_errors=True) as folder:
-        await MasterProcess(Path(folder)).serve(socket.socket(fileno=int(sys.argv[1])))
+    with temporary_folder() as folder:
+        await MasterProcess(folder).serve(socket.socket(fileno=int(sys.argv[1])))
 
 
 if __name__ == "__main__":

@@ -12,12 +12,13 @@ from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 
-from tessel.master.copies import Copies
+from tessel.core.copies import Copies
+from tessel.core.extents import Extents
+from tessel.core.hosts import Host
+from tessel.core.ledger import read_batches
+from tessel.core.resume import load_packs
+from tessel.core.step import Outbox
 from tessel.master.dialer import Dialer
-from tessel.master.extents import Extents
-from tessel.master.hosts import Host
-from tessel.master.ledger import read_batches
-from tessel.master.resume import load_packs
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_client import Fenced, HeadClient
 from tessel.wire.heads import Member
@@ -32,7 +33,8 @@ class Caretaker:
     def __init__(self, entries: Iterable[bytes], now: float) -> None:
         self.now = self._began = now
         extents = Extents()
-        self._copies = Copies(extents)
+        self.outbox = Outbox()
+        self._copies = Copies(extents, self.outbox)
         self._members: set[str] = set()
         for batch in read_batches(entries):
             load_packs(batch, extents, self._copies, now)
@@ -79,6 +81,8 @@ async def main(cluster: Cluster, job: str) -> None:
         while working:
             caretaker.now = time.monotonic()
             working = caretaker.tick()
+            for host, message in caretaker.outbox.take().to_nodes:
+                dialer.send(host, message)
             await asyncio.sleep(_TICK_SECONDS)
 
 

@@ -5,14 +5,15 @@ from collections import Counter
 from collections.abc import Callable, Collection
 from typing import Protocol
 
-from tessel.master.hosts import Halt, Host
-from tessel.wire.connection import Connection, Credentials, connect
-from tessel.wire.framing import Address, ProtocolError
+from tessel.core.hosts import Halt, Host
+from tessel.wire.connection import Connection, Credentials
+from tessel.wire.dials import Dials
+from tessel.wire.framing import Address, Message, ProtocolError
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Attached, Discard, FromNode
+from tessel.wire.nodes import Attach, Attached, Discard, FromNode, Stop
 
 _REDIAL_SECONDS = 0.5
-_DISCARD_SECONDS = 2.0
+_LEAVE_SECONDS = 0.2  # The job has finished, and a script that is killed now cannot say so.
 _MAX_REFUSALS = 3  # One may be a network's damage.
 _DIALS_AT_ONCE, _DIAL_SECONDS = 16, 0.04  # Or the first task would wait for every handshake.
 
@@ -34,11 +35,12 @@ class Dialer:
         notify: Callable[[str], None],
         halt: Callable[[Halt], None] = lambda reason: None,
     ) -> None:
-        self._credentials, self._attach = credentials, attach
+        self._dials, self._attach = Dials(credentials, 2 * _DIALS_AT_ONCE), attach
         self._listener, self._notify, self._halt = listener, notify, halt
         self._members: dict[str, Member] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._connections: dict[str, tuple[Address, Connection]] = {}
+        self._lines: dict[Host, Connection] = {}
         self._refusals: Counter[Address] = Counter()
         self._favoured: Collection[str] = ()
         self._pacing = False
@@ -51,17 +53,21 @@ class Dialer:
         if not self._pacing:
             self._dial_more()
 
+    def send(self, host: Host, message: Message) -> None:
+        if connection := self._lines.get(host):
+            connection.send(message)
+
     def favour(self, names: Collection[str]) -> None:
         """Connect to these nodes before the others."""
         self._favoured = names
 
-    async def discard(self) -> None:
-        """Tell the nodes that the job is over. Any that misses it hears from the heads."""
+    async def leave(self, last: Discard | Stop) -> None:
+        """Give the nodes a last word, and wait a moment for them to hang up."""
         self._members = {}
         for _, connection in self._connections.values():
-            connection.send(Discard())
+            connection.send(last)
         if self._tasks:
-            await asyncio.wait(self._tasks.values(), timeout=_DISCARD_SECONDS)
+            await asyncio.wait(self._tasks.values(), timeout=_LEAVE_SECONDS)
 
     def _dial_more(self) -> None:
         names = [name for name in self._members if name not in self._tasks]
@@ -106,20 +112,22 @@ class Dialer:
                 if host:
                     self._listener.on_node(host, message)
                 elif isinstance(message, Attached):
-                    host = Host(self._members.get(member.name, member), connection.send)
+                    host = Host(self._members.get(member.name, member))
+                    self._lines[host] = connection
                     self._listener.on_attached(host, message)
 
             def lost() -> None:
                 del self._connections[member.name]
                 closed.set()
                 if host:
+                    del self._lines[host]
                     self._listener.on_lost(host)
 
             connection.on_message, connection.on_close = received, lost
             self._connections[member.name] = member.address, connection
             connection.send(self._attach(member.name))
 
-        connection = await connect(member.address, self._credentials, FromNode, opened)
+        connection = await self._dials.connect(member.address, FromNode, opened)
         await closed.wait()
         if isinstance(connection.error, ProtocolError):
             raise connection.error

@@ -1,32 +1,37 @@
-"""Passing tasks' standard error on to the script's."""
+"""Passing tasks' standard error on to the script's. See `node/stderr.py` for what bounds it."""
 
 import asyncio
 import contextlib
-import sys
-from concurrent.futures import Future, ThreadPoolExecutor
+import os
+import select
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-_MAX_BACKLOG_BYTES = 64 * 2**20
+from tessel.wire.nodes import Shown, Stderr
 
 
 class StderrRelay:
-    """Writes on a thread, so that a pager cannot stall the master. Past a limit, text is lost."""
+    """Writes on a thread, so that a pager stalls only the tasks."""
 
     def __init__(self) -> None:
         self._thread = ThreadPoolExecutor(1)
-        self._queued = self._written = 0  # Each is changed by one thread only.
-        self._last: Future[None] | None = None
+        self._last: asyncio.Future[None] | None = None
 
-    def write(self, data: bytes) -> None:
-        if self._queued - self._written < _MAX_BACKLOG_BYTES:
-            self._queued += len(data)
-            self._last = self._thread.submit(self._write, data)
+    def write(self, text: Stderr, answer: Callable[[Shown], None]) -> None:
+        loop = asyncio.get_running_loop()
+        self._last = loop.run_in_executor(self._thread, _write_all, text.data)
+        self._last.add_done_callback(lambda _: answer(Shown(text.pipe)))
 
     async def drain(self) -> None:
         if self._last:
-            await asyncio.wrap_future(self._last)
+            await self._last
 
-    def _write(self, data: bytes) -> None:
-        with contextlib.suppress(OSError):
-            sys.stderr.buffer.write(data)
-            sys.stderr.buffer.flush()
-        self._written += len(data)
+
+def _write_all(data: bytes) -> None:
+    rest = memoryview(data)
+    with contextlib.suppress(OSError):  # Nobody is reading any more.
+        while rest:
+            try:
+                rest = rest[os.write(2, rest) :]
+            except BlockingIOError:  # Another process that shares it has made it non-blocking.
+                select.select([], [2], [])

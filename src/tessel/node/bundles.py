@@ -6,12 +6,13 @@ end well wait a little for the others, and go back as one unit. A piece that has
 becomes a unit of its own first, so failures need no logic of their own.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
 
+from tessel.node.attempts import Attempt
 from tessel.node.writer import Later
 from tessel.store.parts import checksum, remove_files
 from tessel.wire.framing import Message
@@ -24,36 +25,39 @@ _decode, _encode = msgspec.msgpack.Decoder(Body).decode, msgspec.msgpack.Encoder
 
 @dataclass
 class _Bundle:
-    run: Run
+    attempt: Attempt
     tickets: dict[int, list[int]] = field(default_factory=dict)  # Of the pieces that it still has.
     held: dict[int, Finished] = field(default_factory=dict)
+
+    def only(self, pieces: Iterable[int]) -> Attempt:
+        run = self.attempt.run
+        return self.attempt.only(sorted(at for n in pieces for at in run.pieces[n - run.unit - 1]))
 
 
 class Bundles:
     def __init__(
         self,
         send: Callable[[Message], None],
-        store: Callable[[int, Finished, bool], None],
+        store: Callable[[int, Finished, Attempt], None],
         later: Later,
     ) -> None:
         self._send, self._store, self._later = send, store, later
         self._bundles: dict[int, _Bundle] = {}
         self._by_piece: dict[int, _Bundle] = {}
 
-    def unpack(self, run: Run) -> list[Run]:
+    def unpack(self, whole: Attempt) -> list[tuple[Run, Attempt]]:
         """Return what to book."""
-        if not run.pieces:
-            return [run]
-        bundle = self._bundles[run.unit] = _Bundle(run)
+        if not (run := whole.run).pieces:
+            return [(run, whole)]
+        bundle = self._bundles[run.unit] = _Bundle(whole)
         body, runs = _decode(run.body), []
         unstored = set(body.unstored)
         for number, places in enumerate(run.pieces, run.unit + 1):
             calls = [body.calls[place] for place in places]
             piece, wants = _excerpt(body, calls, unstored, run.inputs)
-            bundle.tickets[number], self._by_piece[number] = [call[1] for call in calls], bundle
-            runs.append(
-                Run(number, run.kind, wants, _encode(piece), run.urgent, seconds=run.seconds)
-            )
+            bundle.tickets[number], self._by_piece[number] = [call.ticket for call in calls], bundle
+            own = Run(number, run.kind, wants, _encode(piece), run.urgent, seconds=run.seconds)
+            runs.append((own, bundle.only([number])))
         return runs
 
     def hold(self, unit: int, finished: Finished) -> bool:
@@ -79,6 +83,13 @@ class Bundles:
         if bundle := self._by_piece.get(unit):
             self._split(bundle, [unit])
 
+    def dissolve(self, unit: int) -> None:
+        """Make each piece of a bundle a unit of its own."""
+        if bundle := self._bundles.get(unit):
+            self._hand_over(bundle)
+            for piece in list(bundle.tickets):
+                self._split(bundle, [piece])
+
     def cancel(self, unit: int) -> list[int]:
         """Return the bookings to end."""
         bundle = self._bundles.pop(unit, None)
@@ -90,38 +101,51 @@ class Bundles:
             remove_files(bundle.held.popitem()[1].parts)
         return list(bundle.tickets)
 
-    def close(self) -> None:
-        for unit in list(self._bundles):
-            self.cancel(unit)
+    def close(self) -> list[tuple[Attempt, Finished]]:
+        """Return the outcomes that were waiting for others."""
+        held = []
+        for bundle in self._bundles.values():
+            held += [(bundle.only([piece]), finished) for piece, finished in bundle.held.items()]
+            bundle.held.clear()
+        return held
 
     def _hand_over(self, bundle: _Bundle) -> None:
         held, bundle.held = bundle.held, {}
         if held:
             merged = _merge([(bundle.tickets[piece], held[piece]) for piece in held])
             self._split(bundle, list(held))
-            self._store(next(iter(held)), merged, bundle.run.urgent)
+            self._store(next(iter(held)), merged, bundle.only(held))
 
     def _split(self, bundle: _Bundle, pieces: list[int]) -> None:
         tickets = sorted(ticket for piece in pieces for ticket in bundle.tickets.pop(piece))
         for piece in pieces:
             del self._by_piece[piece]
         if not bundle.tickets:
-            del self._bundles[bundle.run.unit]
-        self._send(Split(bundle.run.unit, pieces[0], tickets, len(pieces)))
+            del self._bundles[bundle.attempt.run.unit]
+        self._send(Split(bundle.attempt.run.unit, pieces[0], tickets, len(pieces)))
 
 
 def _excerpt(
     body: Body, calls: list[Call], unstored: set[int], wants: list[Want]
 ) -> tuple[Body, list[Want]]:
-    made = [v for _, ticket, count, _, _ in calls for v in range(ticket + 1, ticket + 1 + count)]
+    made = [version for call in calls for version in call.outputs]
     piece = Body(calls, [version for version in made if version in unstored], {}, {}, body.seconds)
     indexes: dict[int, int] = {}
-    for version in {version for call in calls for version in call[4]}:
+    piece.refusing, piece.untracked = body.refusing, body.untracked
+    piece.fleeting, piece.expected = body.fleeting, body.expected
+    piece.given = {t: body.given[t] for call in calls if (t := call.ticket) in body.given}
+    read = {version for call in calls for version in call.inputs}
+    for version in read.union(*piece.given.values()):
         if version in body.inline:
             piece.inline[version] = body.inline[version]
         elif version in body.places:
             index, start, size, digest = body.places[version]
             piece.places[version] = indexes.setdefault(index, len(indexes)), start, size, digest
+        if extents := body.recipes.get(version):
+            piece.recipes[version] = [
+                (indexes.setdefault(index, len(indexes)), size, digest)
+                for index, size, digest in extents
+            ]
     return piece, [wants[index] for index in indexes]
 
 
@@ -152,5 +176,9 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
             Piece(tickets, outcome.busy_seconds, outcome.ended, outcome.pid)
             for (tickets, _), outcome in zip(pieces, outcomes, strict=True)
         ],
+        placed=[ticket for outcome in outcomes for ticket in outcome.placed],
+        raised=[ticket for outcome in outcomes for ticket in outcome.raised],
+        bases={own: bases for outcome in outcomes for own, bases in outcome.bases.items()},
+        is_outward=any(outcome.is_outward for outcome in outcomes),
     )
     return Finished(merged, [Part(len(small), checksum(small), bytes(small)), *large])

@@ -71,7 +71,12 @@ class Cores:
         self._claimed: dict[str, float] = {}  # By user.
         self._holders: dict[Booking, Tenant] = {}
         self._on_probation: dict[Booking, Tenant] = {}
-        self._now = 0.0
+        self.now = 0.0
+
+    @property
+    def are_wanted(self) -> bool:
+        """Whether any unit is waiting for cores or memory."""
+        return any(tenant.first() for tenant in self.tenants)
 
     def leave(self, tenant: Tenant) -> None:
         self.tenants.remove(tenant)
@@ -86,15 +91,21 @@ class Cores:
 
     def enqueue(self, tenant: Tenant, booking: Booking) -> None:
         if not tenant.first():
-            tenant.served_at = self._now
+            tenant.served_at = self.now
         tenant.queue.append(booking)
         self.fill()
 
-    def release(self, tenant: Tenant, booking: Booking) -> None:
+    def release(self, booking: Booking) -> None:
         """Forget a booking, whether or not it has started."""
         booking.withdrawn = True
-        if booking in self._holders:
-            self._vacate(tenant, booking)
+        if holder := self._holders.get(booking):
+            self._vacate(holder, booking)
+
+    def hand_over(self, booking: Booking, tenant: Tenant) -> None:
+        """Count a running unit as another tenant's."""
+        self._vacate(self._holders[booking], booking)
+        self._holders[booking] = tenant
+        self._charge(tenant, booking.cores, booking.memory)
 
     def fill(self) -> None:
         """Start what fits."""
@@ -117,8 +128,8 @@ class Cores:
             self.tenants.append(tenant)
             booking.seconds = booking.run.seconds or self._oldest_age(tenant)
             wait = booking.seconds > _LONG_SECONDS and self._ahead_of(tenant, 0)
-            tenant.served_at, tenant.stalled_until = self._now, 0.0
-            booking.since, self._holders[booking] = self._now, tenant
+            tenant.served_at, tenant.stalled_until = self.now, 0.0
+            booking.since, self._holders[booking] = self.now, tenant
             self._charge(tenant, booking.cores, booking.memory)
             if wait:
                 self._on_probation[booking] = tenant
@@ -126,7 +137,7 @@ class Cores:
                 self._start(tenant, booking)
 
     def tick(self, now: float) -> None:
-        self._now = now
+        self.now = now
         for booking, tenant in list(self._on_probation.items()):
             length = min(booking.seconds / _LENGTH_OVER_PROBATION, _MAX_PROBATION_SECONDS)
             ahead = self._ahead_of(tenant, booking.cores)
@@ -142,7 +153,7 @@ class Cores:
 
     def within_reach(self, tenant: Tenant) -> int:
         """Return the cores that a job has, or can expect to come free soon."""
-        now = self._now
+        now = self.now
         others = [b for b, holder in self._holders.items() if holder is not tenant and b.started]
         if not any(max(b.seconds, now - b.since) > _LONG_SECONDS for b in others):
             return self.cores
@@ -167,7 +178,7 @@ class Cores:
 
     def _oldest_age(self, tenant: Tenant) -> float:
         """Before any of a job's tasks has ended, this is all that is known of their length."""
-        ages = (self._now - b.since for b, holder in self._holders.items() if holder is tenant)
+        ages = (self.now - b.since for b, holder in self._holders.items() if holder is tenant)
         return next(ages, 0.0)
 
     def _ahead_of(self, tenant: Tenant, cores: int) -> list[Tenant]:

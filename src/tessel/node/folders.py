@@ -11,12 +11,12 @@ from pathlib import Path
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
 
 
-def make_pool_folder(root: Path) -> Path:
+def make_pool_folder(root: Path, job: str) -> Path:
     """Return a new folder whose subfolders ext4 will place far apart, as `chattr +T` would.
 
     Otherwise all workers take inodes from one group, and queue for its lock with each new file.
     """
-    folder = tempfile.mkdtemp(dir=root)
+    folder = tempfile.mkdtemp(prefix=f"{job}-", dir=root)
     descriptor = os.open(folder, os.O_RDONLY)
     with contextlib.suppress(OSError):  # Other file systems have no such flag.
         (flags,) = struct.unpack("i", fcntl.ioctl(descriptor, _GET_FLAGS, bytes(4)))

@@ -1,17 +1,32 @@
 """One job's data on this node. It outlives the job's masters, and serves peers without one."""
 
+import math
 import os
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
+from tessel.node.user_files import UserFiles
 from tessel.store.disk import Disk
+from tessel.store.files import PackFiles
+from tessel.store.mark import Mark
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Network, Transfers
-from tessel.wire.nodes import Extent, Free, Held, Hold, Keep, Want, pack_epoch, pack_number
+from tessel.wire.nodes import (
+    Extent,
+    Free,
+    Held,
+    Hold,
+    Keep,
+    Position,
+    Want,
+    pack_epoch,
+    pack_number,
+)
 from tessel.wire.work import LARGE_BYTES, Part
+
+_MARK_SYNC_SECONDS = 1.0
 
 
 class JobData:
@@ -19,23 +34,37 @@ class JobData:
         self.id = job
         self.shelf = Shelf(disk)
         self.transfers = Transfers(job, self.shelf, network)
+        self.user_files = UserFiles(self.shelf, self.transfers)
         self.epoch, self.position = disk.load_mark()
+        self._mark_is_synced, self._may_sync_mark_at = True, 0.0
         self.released = False  #: A caretaker has found that the ledger needs none of it.
         self.next_pack = 0  #: From the latest Attach.
         # Packs that a master has settled. A writer that it gave up on may still be sending.
         self._sealed: set[int] = set()
 
-    def obey(self, epoch: int, position: int) -> None:
+    @property
+    def disk_bytes(self) -> int:
+        return self.shelf.disk_bytes + self.transfers.partial_bytes
+
+    def obey(self, epoch: int, position: Position) -> None:
         """Remember how far the job's records had got, so that older ones can be recognised."""
-        if epoch > self.epoch or position > self.position:
-            self.epoch, self.position = max(epoch, self.epoch), max(position, self.position)
-            self.shelf.disk.save_mark(self.epoch, self.position)
+        if epoch > self.epoch or position.length > self.position.length:
+            self.epoch = max(epoch, self.epoch)
+            self.position = position if position.length > self.position.length else self.position
+            self.shelf.disk.save_mark(Mark(self.epoch, self.position))
+            self._mark_is_synced = False
+
+    def tick(self, now: float) -> None:
+        self.transfers.tick(now)
+        self.shelf.reclaim()
+        if not self._mark_is_synced and now >= self._may_sync_mark_at:
+            self._mark_is_synced, self._may_sync_mark_at = True, math.inf
+            self.shelf.disk.sync_mark(partial(self._on_mark_synced, now))
 
     def borrow_blobs(self, epoch: int, folder: Path) -> None:
         """Use the master's own files, unless they are another user's or in another container."""
         if os.access(folder, os.R_OK | os.X_OK):
-            with suppress(OSError):  # The master may have ended, and be removing the folder.
-                self.transfers.borrow(pack_number(epoch, 0), Disk(folder))
+            self.transfers.borrow(pack_number(epoch, 0), PackFiles(folder))
 
     def free(self, order: Free) -> None:
         self.obey(self.epoch, order.position)
@@ -54,6 +83,7 @@ class JobData:
         if pack in self._sealed or pack < max(self.next_pack, pack_number(self.epoch, 0)):
             answer(None)
             return
+        self.shelf.disk.keep(pack)
         try:
             for extent, data in zip(request.extents, request.data, strict=True):
                 if data is not None and checksum(data) == extent.checksum:
@@ -71,6 +101,7 @@ class JobData:
         def finish(missing: list[Extent]) -> None:
             answer(Held(order.pack, [extent.offset for extent in missing]))
 
+        self.shelf.disk.keep(order.pack)
         for extent in order.doubted:
             self.shelf.doubt(extent)
         if trim:
@@ -95,11 +126,16 @@ class JobData:
                 self.shelf.account_for(account, self.transfers.arriving(account))
             # Only what was here before the sync, and is still here after it, counts.
             here = {extent for extent in extents if extent in self.shelf}
-            self.shelf.disk.sync(
-                here, lambda: done([e for e in extents if e not in here or e not in self.shelf])
-            )
+            self.shelf.disk.sync(here, partial(synced, here))
+
+        def synced(here: set[Extent]) -> None:
+            lasts = self.shelf.disk.lasts
+            done([e for e in extents if not (e in here and e in self.shelf and lasts(e))])
 
         self.transfers.gather(wants, gathered, urgent=urgent)
+
+    def _on_mark_synced(self, now: float) -> None:
+        self._may_sync_mark_at = now + _MARK_SYNC_SECONDS
 
     def _sync_early(self, extent: Extent, missing: list[Extent]) -> None:
         """Keep the disk busy while the rest of a round arrives."""

@@ -9,54 +9,62 @@ import signal
 import socket
 import time
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from tessel.node.ballast import Ballast
 from tessel.node.node import Node
-from tessel.node.room import Room
+from tessel.node.room import Room, measure_room
 from tessel.node.session import Session
+from tessel.node.tails import Tails
 from tessel.node.workers import WorkerPool
 from tessel.store.disk import Disk
 from tessel.store.peers import Peers
+from tessel.store.tiers import TieredDisk
 from tessel.wire.cluster import Cluster
 from tessel.wire.connection import Connection, listen
 from tessel.wire.durable import sync_path
 from tessel.wire.framing import ProtocolError
 from tessel.wire.head_client import HeadClient
 from tessel.wire.heads import Member
+from tessel.wire.locks import lock_if_supported, no_locks
 from tessel.wire.loop import run_and_exit
 from tessel.wire.nodes import ToNode
+from tessel.wire.peeks import Tail
 
 STORE_FORMAT = 1
 _TICK_SECONDS = 0.1
-_RESERVE_PARTS = 4  # One of this many parts of the store.
-_MAX_RESERVE_BYTES = 4 * 2**30
 
 log = logging.getLogger(__name__)
 
 
 class DataDirectory:
-    """`packs-FORMAT/JOB/` holds what must last, and `work/` what running tasks have open."""
+    """`packs-FORMAT/JOB/` holds what must last, and `work/` what running tasks have open.
 
-    def __init__(self, path: Path, store_limit: int) -> None:
-        self.path, self._limit = path, store_limit
-        self._packs, self._work = path / f"packs-{STORE_FORMAT}", path / "work"
+    With `local`, a new folder on a local disk, `work/` is there, and so are first copies.
+    """
+
+    def __init__(self, path: Path, store_limit: int, local: Path | None = None) -> None:
+        self.path, self._limit, self._local = path, store_limit, local
+        self._packs, self.work = path / f"packs-{STORE_FORMAT}", (local or path) / "work"
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._lock = os.open(path, os.O_RDONLY)
-        try:
-            fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise SystemExit(f"tessel: another node is using {path}") from None
         for other in set(path.glob("packs-*")) - {self._packs}:
             raise SystemExit(f"tessel: {other} is in a format that this release cannot read")
-        shutil.rmtree(self._work, ignore_errors=True)
-        self._work.mkdir(exist_ok=True)
+        # A file: NFS keeps a lock on a folder to the machine that took it.
+        self._lock = os.open(path / "node.lock", os.O_RDWR | os.O_CREAT, 0o600)
+        try:
+            if not lock_if_supported(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB):
+                raise no_locks(path)
+        except BlockingIOError:
+            raise SystemExit(f"tessel: another node is using {path}") from None
+        shutil.rmtree(path / "work", ignore_errors=True)
+        self.work.mkdir(exist_ok=True)
         if not self._packs.exists():
             self._packs.mkdir()
             sync_path(path)
             sync_path(path.parent)
+        self.ballast = Ballast(path)
 
     def stored_jobs(self) -> list[str]:
         return [entry.name for entry in self._packs.iterdir() if entry.name.isalnum()]
@@ -64,23 +72,23 @@ class DataDirectory:
     def open_disk(self, job: str) -> Disk:
         if not job.isalnum():
             raise ProtocolError(f"{job!r} is not a job's id")
+        if self._local:
+            return TieredDisk(self._packs / job, self._local / f"packs-{job}")
         return Disk(self._packs / job)
 
     def make_workers(self, session: Session) -> WorkerPool:
-        return WorkerPool(session, self._work)
+        return WorkerPool(session, self.work)
 
     def after(self, seconds: float, action: Callable[[], None]) -> object:
         return asyncio.get_running_loop().call_later(seconds, action)
 
-    def room(self, stored_bytes: int) -> Room:
-        """The reserve is for each job's oldest task, for tasks that free space, and for repair."""
+    def room(self, taken_bytes: int) -> Room:
+        self.ballast.fit(taken_bytes)
         disk = shutil.disk_usage(self._packs)
-        reserve = min(disk.total // _RESERVE_PARTS, _MAX_RESERVE_BYTES)
-        room = disk.free - reserve
-        if self._limit:
-            room = min(room, self._limit - self._limit // _RESERVE_PARTS - stored_bytes)
-            reserve = min(reserve, self._limit // _RESERVE_PARTS)
-        return Room(room, disk.free, reserve)
+        room = measure_room(disk.total, disk.free, self._limit, taken_bytes)
+        if self.ballast.is_short:
+            room.common = min(room.common, -1)
+        return room
 
 
 def run_node(
@@ -93,9 +101,10 @@ def run_node(
     port: int = 0,
     machine: str = socket.gethostname(),
     store_limit: int = 0,
+    local: Path | None = None,
 ) -> None:
     """Serve until SIGTERM, then end the process."""
-    directory = DataDirectory(data_dir.absolute(), store_limit)
+    directory = DataDirectory(data_dir.absolute(), store_limit, local)
     member = Member(name, machine, (host, port), slots, memory)
 
     async def serve() -> None:
@@ -103,6 +112,8 @@ def run_node(
         for number in signal.SIGTERM, signal.SIGINT:
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         await serve_node(cluster, member, directory, stop)
+        if local:
+            shutil.rmtree(local, ignore_errors=True)
 
     run_and_exit(serve())
 
@@ -113,15 +124,28 @@ async def serve_node(
     """The member's port may be 0, for any free one."""
 
     def opened(connection: Connection) -> None:
-        connection.on_message = partial(node.on_message, connection)
-        connection.on_close = partial(node.on_close, connection)
+        tails = Tails(directory.work)
+
+        def on_message(message: ToNode | Tail) -> None:
+            if isinstance(message, Tail):
+                connection.send(tails.answer(message))
+            else:
+                node.on_message(connection, message)
+
+        def on_close() -> None:
+            tails.close()
+            node.on_close(connection)
+
+        connection.on_message, connection.on_close = on_message, on_close
 
     credentials, (host, _) = cluster.credentials(), member.address
-    _, port = await listen(member.address, credentials, ToNode, opened)
+    peers = Peers(credentials)
+    _, port = await listen(member.address, credentials, ToNode | Tail, opened, peers.give)
     member = msgspec.structs.replace(member, address=(host, port))
-    node = Node(member, directory, Peers(credentials))
-    HeadClient(cluster).join(member, directory.path, node.status, node.on_finished)
+    node = Node(member, directory, peers)
+    HeadClient(cluster).join(member, directory.path, node.status, node.on_finished, node.on_stopped)
     log.info("node %s has %d slots and listens on %s:%d", member.name, member.cores, host, port)
     while not stop.is_set():
+        directory.ballast.tick(time.monotonic())
         node.tick(time.monotonic())
         await asyncio.sleep(_TICK_SECONDS)

@@ -1,8 +1,11 @@
 """How much memory a task is using."""
 
+import itertools
 from pathlib import Path
 
 import psutil
+
+_PRIVATE_SIZES = "Pss_Anon:", "Pss:", "Anonymous:"
 
 
 def private_bytes(pid: int, exact_above: float) -> int:
@@ -34,4 +37,6 @@ def _proportional_bytes(pid: int) -> int:
         words = Path(f"/proc/{pid}/smaps_rollup").read_text().split()
     except ProcessLookupError:  # A child that has ended, and has not been waited for.
         return 0
-    return 1024 * int(words[words.index("Pss_Anon:") + 1]) if "Pss_Anon:" in words else 0
+    sizes = dict(itertools.pairwise(words))
+    # Linux has the first from 5.3. Neither of the others can be less than it.
+    return 1024 * min((int(sizes[name]) for name in _PRIVATE_SIZES if name in sizes), default=0)

@@ -1,15 +1,16 @@
 """A node's decisions, apart from its sockets, files and processes: who may do what to which job."""
 
-import errno
 import logging
+import sys
 from collections.abc import Callable, Iterable
-from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Protocol
 
 from tessel.node.cores import Cores
 from tessel.node.job import JobData
+from tessel.node.orphans import Orphans
+from tessel.node.probe import echo
 from tessel.node.room import Room
 from tessel.node.session import Line, Session, Workers
 from tessel.store.disk import Disk
@@ -27,11 +28,13 @@ log = logging.getLogger(__name__)
 class Machine(Protocol):
     """What a node needs of the world."""
 
+    work: Path  #: For files that are in no store, and need not outlast the node.
+
     def stored_jobs(self) -> list[str]: ...
     def open_disk(self, job: str) -> Disk: ...
     def make_workers(self, session: Session) -> Workers: ...
     def after(self, seconds: float, action: Callable[[], None]) -> object: ...
-    def room(self, stored_bytes: int) -> Room: ...
+    def room(self, taken_bytes: int) -> Room: ...
 
 
 class Node:
@@ -41,17 +44,19 @@ class Node:
         self._cores = Cores(member.cores, member.memory)
         self._machine, self._network = machine, network
         self._jobs: dict[str, JobData] = {}
+        self._orphans: dict[str, Orphans] = {}  # Of those jobs.
         self._finished: set[str] = set()
         self._sessions: dict[Line, Session] = {}
         self._caretakers: dict[Line, JobData] = {}
         self._sent_bytes = 0  # By jobs that have finished.
         self._room = Room()
+        self._ran_out = False  # Of room, since the last tick.
         self._now = 0.0
         for job in machine.stored_jobs():
             self._data(job)
 
     def on_message(self, line: Line, message: wire.ToNode) -> None:
-        if isinstance(message, wire.Read | wire.Keep):
+        if isinstance(message, wire.Read | wire.Keep | wire.Place):
             self._serve_peer(line, message)
         elif isinstance(message, wire.Relay):
             for other in self._sessions.values():
@@ -59,13 +64,20 @@ class Node:
                     other.feeds.deliver(message.units, message)
         elif isinstance(message, wire.Attach):
             self._attach(line, message)
+        elif isinstance(message, wire.Echo):
+            echo(self._network, message, partial(_reply, line, message.request))
         elif isinstance(message, wire.Ping):
             line.send(wire.Pong())
         elif session := self._sessions.get(line):
             if isinstance(message, wire.Discard):
                 del self._sessions[line]
+                self._orphans[session.data.id].stop(session.attach.epoch)
                 session.end()
                 self._discard(session.data.id, line.close)
+            elif isinstance(message, wire.Stop):
+                self.on_stopped({session.data.id: session.attach.epoch})
+                self.on_close(line)
+                line.close()
             else:
                 session.on_message(message)
         elif line in self._caretakers and isinstance(message, wire.Hold):
@@ -89,12 +101,22 @@ class Node:
         for job in jobs:
             self._discard(job, lambda: None)
 
+    def on_stopped(self, epochs: dict[str, int]) -> None:
+        """The user has stopped these jobs' runs, so their attempts are not to outlive them."""
+        for job in epochs.keys() & self._orphans.keys():
+            self._orphans[job].stop(epochs[job])
+
     def tick(self, now: float) -> None:
         self._now = now
         self._cores.tick(now)
         for data in self._jobs.values():
-            data.transfers.tick(now)
-            data.shelf.reclaim()
+            data.tick(now)
+        for orphans in filter(None, self._orphans.values()):
+            self._measure_room()
+            orphans.tick(is_short_of_room=self._room.common < 0)
+        for session in self._sessions.values() if self._ran_out else ():
+            session.make_room()
+        self._ran_out = False
         if self._sessions or self._caretakers:
             self._report(self._sessions.values())
 
@@ -102,7 +124,9 @@ class Node:
         sent = self._sent_bytes + sum(data.transfers.sent_bytes for data in self._jobs.values())
         needed = sum(data.shelf.stored_bytes for data in self._jobs.values() if not data.released)
         jobs = {job: data.shelf.stored_bytes for job, data in self._jobs.items()}
-        return NodeStatus(needed, sent, self._cores.busy_cores, jobs)
+        self._measure_room()
+        orphaned = [job for job, orphans in self._orphans.items() if orphans]
+        return NodeStatus(needed, sent, self._cores.busy_cores, jobs, self._room.common, orphaned)
 
     def _data(self, job: str) -> JobData | None:
         """Return None if the job has finished, or if there isn't even room for its folder."""
@@ -113,16 +137,20 @@ class Node:
                 log.warning("cannot take job %s: %s", job, error)
                 return None
             data = self._jobs[job]
+            machine = self._machine
+            self._orphans[job] = Orphans(self._cores, data.shelf, machine.work, machine.after)
             data.transfers.tick(self._now)
             data.shelf.disk.admit = partial(self._admit, data)
         return self._jobs.get(job)
 
-    def _serve_peer(self, line: Line, message: wire.Read | wire.Keep) -> None:
+    def _serve_peer(self, line: Line, message: wire.Read | wire.Keep | wire.Place) -> None:
         answer, data = partial(_reply, line, message.request), self._data(message.job)
         if data is None:
             answer(None)
         elif isinstance(message, wire.Read):
             data.transfers.serve(message, answer)
+        elif isinstance(message, wire.Place):
+            data.user_files.place(message, answer)
         else:
             data.keep(message, answer)
             if any(extent.size >= LARGE_BYTES for extent in message.extents):
@@ -136,17 +164,20 @@ class Node:
         if attach.setup is None and any(other.data is data for other in self._sessions.values()):
             line.close()  # The job has a master, which would never learn of a caretaker's copies.
             return
-        # The mark is not synced, but a pack says which epoch made it. Without this, a replaced
+        # The mark may be old or lost, but a pack says which epoch made it. Without this, a replaced
         # master could take a later run's packs for garbage.
         packs = data.packs()
         data.obey(max(map(pack_epoch, packs), default=0), data.position)
-        line.send(wire.Attached(packs, data.epoch, data.position))
+        attached, orphans = wire.Attached(packs, data.epoch, data.position), self._orphans[data.id]
+        if attach.setup is not None and attach.epoch >= data.epoch:
+            self._disconnect(data)
+            attached.offers = orphans.offers()
+        line.send(attached)
         if attach.setup is None:
             self._caretakers[line] = data
         elif attach.epoch < data.epoch:
             line.close()
         else:
-            self._disconnect(data)
             log.info("job %s of %s attached, in epoch %d", attach.job, attach.user, attach.epoch)
             data.released, data.next_pack = False, attach.next_pack
             data.obey(attach.epoch, data.position)
@@ -157,6 +188,7 @@ class Node:
                 line,
                 data,
                 self._cores,
+                orphans,
                 self._address,
                 self._network,
                 self._machine.make_workers,
@@ -170,14 +202,21 @@ class Node:
             session.report(self._room.left_for(session.data.shelf.stored_bytes))
 
     def _admit(self, data: JobData, extent: wire.Extent, size: int) -> None:
-        if self._room.common < self._room.reserve + size:  # The last tick's figure may be too old.
+        """A `size` of 0 stands for a whole extent that a worker has written."""
+        on_disk, size = not size, -(-(size or extent.size) // PAGE_BYTES) * PAGE_BYTES
+        if self._room.common < self._room.reserve + size:  # Others use the disk too, and free it.
             self._measure_room()
-        if not self._room.admits(data.shelf.stored_bytes, size, tiny=extent.size < PAGE_BYTES):
-            raise OSError(errno.ENOSPC, "the last of the disk is kept for smaller jobs")
+        try:
+            tiny = extent.size < PAGE_BYTES
+            self._room.take(data.shelf.stored_bytes, size, tiny=tiny, on_disk=on_disk)
+        except OSError:
+            self._ran_out = True
+            raise
 
     def _measure_room(self) -> None:
-        sizes = [data.shelf.stored_bytes for data in self._jobs.values()]
-        self._room = replace(self._machine.room(sum(sizes)), most_stored=max(sizes, default=0))
+        jobs = self._jobs.values()
+        self._room = self._machine.room(sum(data.disk_bytes for data in jobs))
+        self._room.most_stored = max((data.shelf.stored_bytes for data in jobs), default=0)
 
     def _disconnect(self, data: JobData) -> None:
         lines = [line for line, session in self._sessions.items() if session.data is data]
@@ -189,6 +228,7 @@ class Node:
     def _discard(self, job: str, done: Callable[[], None]) -> None:
         if data := self._jobs.pop(job, None):
             self._finished.add(job)
+            self._orphans.pop(job).stop(sys.maxsize)
             self._disconnect(data)
             self._sent_bytes += data.transfers.sent_bytes
             data.transfers.stop()

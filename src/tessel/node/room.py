@@ -1,22 +1,28 @@
 """Sharing one node's disk between jobs.
 
-A job that is out of room goes on one task at a time, and so eats into the reserve. Two rules keep
-that from stopping the others. The jobs that store most never get the last of the disk. And the
-rest each have a little room of their own, however much those take.
+The *reserve* is for each job's oldest task, for tasks that free space, and for repair. A job that
+is out of room goes on one task at a time, and so eats into it. Two rules keep that from stopping
+the others. The jobs that store most never get the last of the disk. And the rest each have a little
+room of their own, however much those take. A store's limit is like a second, smaller disk.
 """
 
+import errno
 from dataclasses import dataclass
 
+_RESERVE_PARTS = 4  # One of this many parts of the store.
+_MAX_RESERVE_BYTES = 4 * 2**30
 _LAST_PARTS, _OWN_PARTS = 4, 8  # Of the reserve.
+_PLENTY = 2**62
 
 
-@dataclass(frozen=True)
+@dataclass
 class Room:
-    """The disk at one moment."""
+    """The disk when it was last measured, less what has been stored since."""
 
     common: int = 0  #: Bytes that can be stored before the reserve is touched. May be negative.
-    free: int = 0  #: On the file system.
+    free: int = _PLENTY  #: On the file system.
     reserve: int = 0
+    allowed: int = _PLENTY  #: What is left of the store's limit.
     most_stored: int = 0  #: By one job.
 
     def left_for(self, stored_bytes: int) -> int:
@@ -24,12 +30,35 @@ class Room:
         if self._is_large(stored_bytes):
             return self.common
         own = self.reserve // _OWN_PARTS - stored_bytes
-        return max(self.common, min(own, self.free // 2))
+        return max(self.common, min(own, self.free // 2, self.allowed // 2))
 
-    def admits(self, stored_bytes: int, size: int, *, tiny: bool) -> bool:
-        """Tiny outputs get in for longer, since their tasks may free something."""
+    def take(self, stored_bytes: int, size: int, *, tiny: bool, on_disk: bool) -> None:
+        """Give room to a job that stores this much, or raise OSError.
+
+        Tiny outputs get in for longer, since their tasks may free something. A worker's file is
+        `on_disk` already, and only has yet to count against the limit.
+        """
+        free, allowed = self.free - (0 if on_disk else size), self.allowed - size
         last = min(self.reserve, stored_bytes) // (_LAST_PARTS * (2 if tiny else 1))
-        return not last or self.free - size >= last or not self._is_large(stored_bytes)
+        last = last if self._is_large(stored_bytes) else 0
+        if allowed < last:
+            raise OSError(errno.ENOSPC, "the store has reached its --store-size")
+        if last and free < last:
+            raise OSError(errno.ENOSPC, "the last of the disk is kept for smaller jobs")
+        self.common, self.free, self.allowed = self.common - size, free, allowed
 
     def _is_large(self, stored_bytes: int) -> bool:
         return 2 * stored_bytes >= self.most_stored
+
+
+def reserve_of(store_bytes: int) -> int:
+    return min(store_bytes // _RESERVE_PARTS, _MAX_RESERVE_BYTES)
+
+
+def measure_room(total: int, free: int, limit: int, taken: int) -> Room:
+    """From a file system's size and free bytes, and a store's limit, or 0, and the bytes in it."""
+    reserve = reserve_of(total)
+    if not limit:
+        return Room(free - reserve, free, reserve)
+    common = min(free - reserve, limit - limit // _RESERVE_PARTS - taken)
+    return Room(common, free, min(reserve, limit // _RESERVE_PARTS), limit - taken)

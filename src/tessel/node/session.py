@@ -1,28 +1,33 @@
 """One master's use of this node, for as long as their connection lasts.
 
 A unit's inputs are gathered as soon as it arrives, while others run. It then queues for cores, runs
-on a worker, and its outputs go into the open pack. When the connection ends all units are dropped:
-the master assumes nothing of a node that it has lost.
+on a worker, and its outputs go into the open pack. When the connection ends, the master assumes
+nothing of the node any more. What has started and is not known to be done then goes to `orphans`.
 """
 
 from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
+from tessel.node.attempts import Attempt
 from tessel.node.bundles import Bundles
 from tessel.node.cores import Booking, Cores, Tenant
 from tessel.node.feeds import Feeds
 from tessel.node.job import JobData
-from tessel.node.writer import Later, PackWriter
+from tessel.node.orphans import Heir, News, Orphans, Pool, went_well
+from tessel.node.probe import probe
+from tessel.node.writer import Later, OpenPacks, PackWriter
 from tessel.store.parts import remove_files
 from tessel.store.transfer import Network
 from tessel.wire import nodes as wire
 from tessel.wire.framing import Address, Message
 from tessel.wire.nodes import Cause, Extent, Ran, Returned, Usage
-from tessel.wire.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Work
+from tessel.wire.offers import ORPHANS_PIPE, WORTH_KEEPING_SECONDS, Adopt, Decline
+from tessel.wire.work import GIVE_UP, Corrupt, Define, Feed, Finished, Full, Kind, Outcome, Work
 
 _SMALL_PART_BYTES = 256 * 1024
 _QUIET_TICKS = 20
+_CORES_A_SPARE = 8
 
 
 class Line(Protocol):
@@ -32,14 +37,13 @@ class Line(Protocol):
     def close(self) -> None: ...
 
 
-class Workers(Protocol):
+class Workers(Pool, Protocol):
     """The job's worker processes. They report to `Session.on_worker`, never from within a call."""
 
     def define(self, definition: Define) -> None: ...
     def start(self, unit: int, kind: Kind, work: Work) -> None: ...
     def feed(self, unit: int, feed: Feed) -> None: ...
-    def kill(self, unit: int) -> None: ...
-    def close(self) -> None: ...
+    def on_shown(self, pipe: int) -> None: ...
 
 
 class Session:
@@ -49,6 +53,7 @@ class Session:
         line: Line,
         data: JobData,
         cores: Cores,
+        orphans: Orphans,
         address: Address,
         network: Network,
         make_workers: Callable[["Session"], Workers],
@@ -56,18 +61,25 @@ class Session:
     ) -> None:
         self.attach, self.line, self.data = attach, line, data
         self._cores, self._address, self._network = cores, address, network
-        self._later = later
+        self._later, self._orphans, self._has_ended = later, orphans, False
         self._tenant = Tenant(attach.user, self._start)
+        # For the units that run beside the slots.
+        self._spare = Cores(max(2, cores.cores // _CORES_A_SPARE), cores.memory)
+        self._spare.tenants.append(Tenant(attach.user, self._start))
         self._workers = make_workers(self)
         self.feeds = Feeds(attach, address, network, self._workers.feed)
         self._bundles = Bundles(line.send, self._store, later)
         self._kinds: dict[int, Kind] = {}
         self._bookings: dict[int, Booking] = {}
-        self._writer: PackWriter | None = None
+        self._attempts: dict[int, Attempt] = {}  # Of those units.
+        # By first extent: stored outcomes that are worth offering, with when they began.
+        self._unrecorded: dict[Extent, tuple[Attempt, Outcome, list[Extent], float]] = {}
+        self._packs = OpenPacks(data.shelf, self._make_writer)
         self._usage: Usage | None = None
         self._gist: tuple[int, ...] = ()
         self._quiet_ticks = 0
         cores.tenants.append(self._tenant)
+        orphans.on_heir(Heir(attach.epoch, line.send, self._store), self._tenant)
 
     @property
     def is_claimed(self) -> bool:
@@ -76,55 +88,78 @@ class Session:
     def on_message(self, message: wire.FromMaster) -> None:
         match message:
             case wire.Run():
-                for run in self._bundles.unpack(message):
+                whole = Attempt.whole(message, self.attach.epoch, self._kinds)
+                for run, attempt in self._bundles.unpack(whole):
+                    self._attempts[run.unit] = attempt
                     self._book(run)
             case wire.Free():
                 self.data.free(message)
+                for extent in message.extents if self._unrecorded else ():
+                    self._unrecorded.pop(extent, None)
+            case wire.Recorded(extent):
+                self._unrecorded.pop(extent, None)
+            case Adopt():
+                self._orphans.adopt(message)
+            case Decline(offer):
+                self._orphans.decline(offer)
             case wire.Cancel(unit):
                 self._cancel(self._bundles.cancel(unit))
             case wire.Recall(cores, widest):
                 self._give_back(cores, widest)
+            case wire.Inquire(unit) if booking := self._bookings.get(unit):
+                seconds = self._cores.now - booking.since if booking.started else 0.0
+                self.line.send(wire.Running(unit, seconds))
+            case wire.Inquire(unit):
+                self._bundles.dissolve(unit)
             case Define(number, kind):
                 self._kinds[number] = kind
                 self._workers.define(message)
             case wire.Claim(cores):
                 self._gist = ()  # The master has put a guess in place of our last report.
                 self._cores.set_claim(self._tenant, cores)
+            case wire.Seal(side) if side:
+                self._packs.seal(side)
             case wire.Seal():
                 # A piece may be left, if its Split has crossed the Cancel of its bundle.
                 self._cancel(list(self._bookings))
-                self._seal()
+                self._orphans.cancel()
+                self._packs.seal(None)
             case wire.Open():
-                self._seal()
-                self._writer = PackWriter(
-                    self.data.id,
-                    message,
-                    self._address,
-                    self.data.shelf,
-                    self._network,
-                    self.line.send,
-                    self._later,
-                )
+                self._packs.open(message)
+            case wire.Steer():
+                self._packs.steer(message)
             case wire.Vacate():
                 self.data.vacate(self.attach.epoch)
             case wire.Hold():
                 self.data.hold(message, self.line.send, trim=True)
+            case wire.Shown(pipe) if pipe == ORPHANS_PIPE:
+                self._orphans.on_shown()
+            case wire.Shown(pipe):
+                self._workers.on_shown(pipe)
+            case wire.Probe(peers):
+                probe(self._network, self._address, peers, self._on_probed)
 
-    def on_worker(self, unit: int, news: Finished | Corrupt | Full | Returned) -> None:
-        booking = self._bookings[unit]
-        if not (isinstance(news, Finished) and news.outcome.continuing):
+    def on_worker(self, unit: int, news: News) -> None:
+        if self._has_ended:
+            self._orphans.on_worker(self._workers, unit, news)
+            return
+        booking, attempt = self._bookings[unit], self._attempts[unit]
+        if isinstance(news, Finished) and news.outcome.continuing:
+            self._attempts[unit] = attempt.after(news.outcome)
+        else:
             # The worker gets its next unit before anything else is done.
             self._release(unit)
-            self._cores.fill()
+            (self._spare if booking.run.is_beside else self._cores).fill()
         match news:
             case Finished():
                 if not self._bundles.hold(unit, news):
-                    self._store(unit, news, booking.run.urgent)
+                    self._store(unit, news, attempt)
             case Corrupt(index):
                 extent = booking.run.inputs[index].extent
                 self.data.shelf.doubt(extent)
                 self._return(Returned(unit, Cause.NO_INPUT, missing=extent))
             case Full(reason):
+                self.make_room()
                 self._return(Returned(unit, Cause.FULL, reason))
             case Returned():
                 self._return(news)
@@ -133,6 +168,13 @@ class Session:
         crew = self._bookings[unit].run.crew
         assert crew is not None
         self.feeds.send(crew, feed)
+
+    def on_text(self, pipe: int, data: bytes) -> None:
+        """Workers have written this to standard error."""
+        if self._has_ended:
+            self._orphans.on_text(data)
+        else:
+            self.line.send(wire.Stderr(pipe, data))
 
     def report(self, room: int) -> None:
         share = self._cores.share(self._tenant) if self._tenant.claim else 0
@@ -145,12 +187,30 @@ class Session:
             self._usage, self._gist, self._quiet_ticks = usage, gist, 0
             self.line.send(usage)
 
+    def make_room(self) -> None:
+        """Idle workers keep their last inputs mapped or unpacked, even those that were freed."""
+        self._workers.end_idle()
+
     def end(self) -> None:
-        for unit in list(self._bookings):
-            self._release(unit)
-        self._bundles.close()
-        self._workers.close()
+        orphans, self._has_ended = self._orphans, True
+        for unit, booking in list(self._bookings.items()):
+            # A lane is nothing without the others.
+            if booking.started and not (booking.run.crew or booking.run.is_beside):
+                orphans.take_running(self._attempts[unit], self._workers, unit, booking)
+            else:
+                self._end_unit(unit)
+        for attempt, finished in self._bundles.close():
+            orphans.take_finished(attempt, finished, self._began(finished.outcome))
+        for kept in self._unrecorded.values():
+            orphans.take_unrecorded(*kept)
         self._cores.leave(self._tenant)
+        orphans.on_left(self._workers)
+
+    def _began(self, outcome: Outcome) -> float:
+        return self._cores.now - outcome.busy_seconds
+
+    def _on_probed(self, reached: bool) -> None:
+        self.line.send(wire.Probed(reached))
 
     def _book(self, run: wire.Run) -> None:
         kind, cores = self._kinds[run.kind], self._cores
@@ -159,11 +219,14 @@ class Session:
         if run.crew:
             self.feeds.booked(run.unit)
         self._tenant.awaited_cores += booking.cores
-        self.data.transfers.gather(run.inputs, partial(self._gathered, booking))
+        self.data.user_files.gather(run.inputs, partial(self._gathered, booking))
 
     def _gathered(self, booking: Booking, missing: list[Extent]) -> None:
         self._tenant.awaited_cores -= booking.cores
         if booking.withdrawn:
+            return
+        if not missing and booking.run.is_beside:
+            self._spare.enqueue(self._spare.tenants[0], booking)
             return
         if not missing:
             self._cores.enqueue(self._tenant, booking)
@@ -185,32 +248,34 @@ class Session:
             give_up = partial(self.feeds.deliver, [run.unit], Feed([], GIVE_UP, b""))
             self._later(run.crew.patience, give_up)
 
-    def _store(self, unit: int, finished: Finished, urgent: bool) -> None:
-        assert self._writer, "the master opens a pack before it sends work"
-        parts = finished.parts
+    def _store(self, unit: int, finished: Finished, attempt: Attempt) -> None:
+        run, outcome, parts = attempt.run, finished.outcome, finished.parts
         try:
-            extents = self._writer.append(parts)
+            extents = self._packs.write(finished, urgent=run.urgent)
         except OSError as error:
             remove_files(parts)
             self._cancel([unit])
             self._return(Returned(unit, Cause.FULL, str(error)))
             return
         small = parts[0].data if parts[0].size <= _SMALL_PART_BYTES else None
-        self._writer.commit(urgent=urgent)  # First: the partner's sync is the longer path.
-        self.line.send(Ran(unit, finished.outcome, self._writer.pack, extents, small))
+        self.line.send(Ran(unit, outcome, extents, small))
+        is_long = outcome.count and outcome.busy_seconds >= WORTH_KEEPING_SECONDS
+        if is_long and went_well(finished) and not run.crew:
+            self._unrecorded[extents[0]] = attempt, outcome, extents, self._began(outcome)
 
     def _return(self, news: Returned) -> None:
         self._bundles.detach(news.unit)
         self.line.send(news)
 
-    def _seal(self) -> None:
-        if self._writer:
-            self._writer.seal()
-        self._writer = None
+    def _make_writer(self, opening: wire.Open) -> PackWriter:
+        data, send = self.data, self.line.send
+        return PackWriter(
+            data.id, opening, self._address, data.shelf, self._network, send, self._later
+        )
 
     def _give_back(self, cores: int, widest: int) -> None:
         waiting = [b for b in self._bookings.values() if not b.started and b.cores <= widest]
-        for booking in reversed(waiting):
+        for booking in reversed([b for b in waiting if not b.run.is_beside]):
             if cores <= 0:
                 break
             cores -= booking.cores
@@ -220,14 +285,21 @@ class Session:
 
     def _cancel(self, units: list[int]) -> None:
         for unit in filter(self._bookings.__contains__, units):
-            if self._bookings[unit].started:
-                self._workers.kill(unit)
-            self._release(unit)
+            self._end_unit(unit)
+        self._orphans.cancel(units)
         self._cores.fill()
+        self._spare.fill()
+
+    def _end_unit(self, unit: int) -> None:
+        if self._bookings[unit].started:
+            self._workers.kill(unit)
+        self._release(unit)
 
     def _release(self, unit: int) -> None:
         self.feeds.ended(unit)
-        self._cores.release(self._tenant, self._bookings.pop(unit))
+        del self._attempts[unit]
+        booking = self._bookings.pop(unit)
+        (self._spare if booking.run.is_beside else self._cores).release(booking)
 
 
 def _roughly(size: int) -> int:

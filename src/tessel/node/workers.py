@@ -20,13 +20,14 @@ from tessel.launch import templates
 from tessel.node.folders import make_pool_folder
 from tessel.node.memory import private_bytes
 from tessel.node.session import Session
+from tessel.node.stderr import StderrPipe
 from tessel.store.parts import remove_files
 from tessel.wire import template
 from tessel.wire.background import spawn
 from tessel.wire.connection import Connection, adopt
 from tessel.wire.framing import Message
-from tessel.wire.nodes import Cause, Returned, Stderr, Unfit
-from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Work
+from tessel.wire.nodes import Cause, Returned, Unfit
+from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
 
 _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
@@ -46,6 +47,7 @@ class _Worker:
     kind: Kind | None = None
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
+    is_spent: bool = False
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -64,6 +66,7 @@ class WorkerPool:
         self._idle: list[_Worker] = []
         self._by_unit: dict[int, _Worker] = {}
         self._control: socket.socket | None = None
+        self._pipes: list[StderrPipe] = []  # One for each template that there has been.
         # For the template, whose socket holds under 300. A Fork goes with the worker's socket.
         self._orders: deque[tuple[template.Fork | template.Kill, list[socket.socket]]] = deque()
         self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
@@ -96,12 +99,25 @@ class WorkerPool:
     def kill(self, unit: int) -> None:
         self._end(self._by_unit[unit])
 
+    def on_shown(self, pipe: int) -> None:
+        self._pipes[pipe].on_shown()
+
+    def skip_unshown(self) -> None:
+        for pipe in self._pipes:
+            pipe.skip_unshown()
+
+    def end_idle(self) -> None:
+        for worker in list(self._idle):
+            self._end(worker)
+
     def close(self) -> None:
         self._sweep.cancel()
         self._warming.cancel()
         for worker in [*self._workers.values(), *self._by_unit.values()]:
             self._forget(worker)
         self._close_control()
+        for pipe in self._pipes:
+            pipe.abandon()
 
     def _warm(self) -> None:
         """Load the job's imports, which can take seconds, before its work spreads to this node."""
@@ -112,34 +128,39 @@ class WorkerPool:
     def _fork(self) -> _Worker:
         if not self._control:
             self._start_template()
-        worker = _Worker(next(self._numbers))
-        (self._folder / str(worker.number)).mkdir()
+        worker, pipe = _Worker(next(self._numbers)), self._pipes[-1]
+        for name in "files", "scratch":  # Here a full disk is the node's fault, and not a task's.
+            (self._folder / str(worker.number) / name).mkdir(parents=True)
         ours, theirs = socket.socketpair()
         self._order(template.Fork(worker.number), theirs)
 
         def opened(connection: Connection) -> None:
             worker.connection = connection
-            connection.on_message = partial(self._on_news, worker)
+            connection.on_message = lambda news: pipe.then(partial(self._on_news, worker, news))
             for message in worker.unsent:
                 connection.send(message)
             worker.unsent.clear()
             if worker.number not in self._workers:
                 connection.close()
 
-        spawn(adopt(ours, Feed | Finished | Corrupt | Full, opened))
+        spawn(adopt(ours, Feed | Spent | Finished | Corrupt | Full, opened))
         self._workers[worker.number] = worker
         return worker
 
     def _start_template(self) -> None:
         setup = self._session.attach.setup
         assert setup is not None
-        folder = self._folder = make_pool_folder(self._root)
+        folder = self._folder = make_pool_folder(self._root, self._session.attach.job)
         (folder / "setup").write_bytes(msgspec.msgpack.encode(setup))
         process, ours, _ = templates.start(setup.environment)
         with contextlib.suppress(ConnectionError):  # If it has died, reading its socket will tell.
             ours.send(bytes(folder))
         assert process.stderr is not None
-        self._loop.add_reader(process.stderr.fileno(), self._on_stderr, process, folder)
+        send, end = (
+            partial(self._session.on_text, len(self._pipes)),
+            partial(self._reap, process, folder),
+        )
+        self._pipes.append(StderrPipe(process.stderr.fileno(), send, end))
         self._loop.add_reader(ours.fileno(), self._on_template, ours)
         ours.setblocking(False)
         self._control = ours
@@ -175,13 +196,8 @@ class WorkerPool:
             self._control.close()
             self._control = None
 
-    def _on_stderr(self, process: "subprocess.Popen[bytes]", folder: Path) -> None:
+    def _reap(self, process: "subprocess.Popen[bytes]", folder: Path) -> None:
         assert process.stderr is not None
-        if data := os.read(process.stderr.fileno(), 2**16):
-            self._session.line.send(Stderr(data))
-            return
-        # The template and all its workers have gone.
-        self._loop.remove_reader(process.stderr.fileno())
         process.stderr.close()
         self._loop.run_in_executor(None, process.wait)
         self._loop.run_in_executor(None, partial(shutil.rmtree, folder, ignore_errors=True))
@@ -199,10 +215,13 @@ class WorkerPool:
                 self._workers[number].pid = pid
                 self._enforce_limits(self._workers[number])
             case template.Exited(number, status) if number in self._workers:
+                worker = self._workers[number]
+                if worker in self._idle:
+                    self._idle.remove(worker)
                 cause = Cause.KILLED if status in _OUTSIDE_SIGNALS else Cause.CRASHED
-                self._lose(self._workers[number], cause, _describe_exit(status))
+                self._pipes[-1].then(partial(self._lose, worker, cause, _describe_exit(status)))
             case template.Unprepared(reason):
-                self._session.line.send(Unfit(reason))
+                self._pipes[-1].then(partial(self._session.line.send, Unfit(reason)))
             case None:
                 self._close_control()
                 self._idle.clear()
@@ -212,7 +231,10 @@ class WorkerPool:
                             os.killpg(worker.pid, signal.SIGKILL)
                     self._lose(worker, Cause.KILLED, "lost its template process")
 
-    def _on_news(self, worker: _Worker, news: Feed | Finished | Corrupt | Full) -> None:
+    def _on_news(self, worker: _Worker, news: Feed | Spent | Finished | Corrupt | Full) -> None:
+        if isinstance(news, Spent):
+            worker.is_spent = True
+            return
         unit = worker.unit
         if unit is None:
             remove_files(news.parts if isinstance(news, Finished) else [])
@@ -224,17 +246,29 @@ class WorkerPool:
             self._vacate(worker)
             worker.idle_since = self._loop.time()
             self._idle.append(worker)
+            if worker.is_spent:
+                self._end(worker)
         self._session.on_worker(unit, news)
 
     def _enforce_limits(self, worker: _Worker) -> None:
         kind = worker.kind
         if kind and kind.timeout:
-            detail = f"ran past its timeout of {kind.timeout:g} s"
-            worker.timers["time"] = self._loop.call_later(
-                kind.timeout, self._lose, worker, Cause.CRASHED, detail
-            )
+            self._allow_time(worker, kind.timeout, kind.timeout)
         if kind and kind.memory:
             self._watch_memory(worker, kind.memory, None)
+
+    def _allow_time(self, worker: _Worker, seconds: float, timeout: float) -> None:
+        """A task is not charged for the time in which nobody was reading standard error."""
+        pipe = self._pipes[-1]
+        before = pipe.stalled_seconds
+
+        def look() -> None:
+            if (stalled := pipe.stalled_seconds - before) > 0:
+                self._allow_time(worker, stalled, timeout)
+            else:
+                self._lose(worker, Cause.CRASHED, f"ran past its timeout of {timeout:g} s")
+
+        worker.timers["time"] = self._loop.call_later(seconds, look)
 
     def _watch_memory(self, worker: _Worker, limit: int, baseline: int | None) -> None:
         began = time.thread_time()

@@ -7,29 +7,62 @@ import aiohttp
 import msgspec
 
 from tessel.records.store import StoreUnavailable
+from tessel.wire.wording import TO_MEND
 
 REQUEST_SECONDS = 10.0
+_STALE_TOKEN = "invalid auth token", "revision of auth store is old"
+_ADVICE = {
+    "404 page not found": "turn its JSON gateway on, with `enable-grpc-gateway: true`",
+    "CommonName": "use a client certificate with no CommonName, and --etcd-login",
+    "user name is empty": "make the cluster with --etcd-login",
+    "authentication failed": "correct the file that --etcd-login names, and restart the heads",
+    "permission denied": "give its user the keys under `tessel/`",
+    "CERTIFICATE_VERIFY_FAILED": "give its authority, and a name that its certificate has",
+}
+
+
+class _Ticket(msgspec.Struct):
+    token: str
 
 
 class Gateway:
     """Talks to the first of some members, and moves on to the next whenever a call fails."""
 
-    def __init__(self, urls: list[str], tls: ssl.SSLContext) -> None:
-        self._urls = list(urls)
+    def __init__(
+        self, urls: list[str], tls: ssl.SSLContext, login: dict[str, str] | None = None
+    ) -> None:
+        self._urls, self._login = list(urls), login
+        self._token = ""
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls))
 
     async def call(
         self, method: str, request: Any, reply: Any = dict, seconds: float = REQUEST_SECONDS
     ) -> Any:
         """Call a method such as "kv/txn", and decode its reply as the type `reply`."""
+        if self._login is None:
+            return await self._post(method, request, reply, seconds)
+        if self._token:
+            try:
+                return await self._post(method, request, reply, seconds, self._token)
+            except StoreUnavailable as error:
+                # Only a call that was refused for its token is sure to have done nothing.
+                if not any(words in str(error) for words in _STALE_TOKEN):
+                    raise
+        self._token = (await self._post("auth/authenticate", self._login, _Ticket, seconds)).token
+        return await self._post(method, request, reply, seconds, self._token)
+
+    async def _post(
+        self, method: str, request: Any, reply: Any, seconds: float, token: str = ""
+    ) -> Any:
         url = self._urls[0]
+        # A member that is cut off from its leader then refuses at once, rather than hang.
+        headers = {"Grpc-Metadata-hasleader": "true"} | ({"Authorization": token} if token else {})
         try:
             async with self._session.post(
                 f"{url}/v3/{method}",
                 data=msgspec.json.encode(request),
                 timeout=aiohttp.ClientTimeout(seconds),
-                # A member that is cut off from its leader then refuses at once, rather than hang.
-                headers={"Grpc-Metadata-hasleader": "true"},
+                headers=headers,
             ) as response:
                 body = await response.read()
             if response.ok:
@@ -37,6 +70,7 @@ class Gateway:
             problem = body.decode(errors="replace").strip()[:200]
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             problem = str(error) or "no answer"
+        problem += "".join(TO_MEND + fix for words, fix in _ADVICE.items() if words in problem)
         if url == self._urls[0]:
             self._urls.append(self._urls.pop(0))
         raise StoreUnavailable(f"etcd at {url}: {problem}")

@@ -1,8 +1,8 @@
 """Jobs and their ledgers, on any store.
 
     name/HASH       the latest claim on a user's job name; it never takes the same value twice
-    job/ID          an unfinished job
-    owner/ID        the epoch that may write; absent while the job is cancelled
+    job/ID          a job that is unfinished, or kept for `--reuse`
+    owner/ID        the epoch that may write; absent while the job is cancelled or kept
     length/ID       the number of entries in the ledger
     ledger/ID/N     one entry
     ledger/ID/N+    a volume, in place of a run of entries that ends with N
@@ -34,12 +34,14 @@ _OLDER_FORMAT = b"1"  # It differs only in having no volumes.
 _PAGE_KEYS, _LEDGERS_AT_ONCE = 64, 4
 _VOLUME_MARK = "+"
 _FINISHED = "the job has finished"
+_FINISHED_LATER = "a later run took the job over and finished it"
 
 
 class _Claim(Record):
     job_id: str
     epoch: int
     token: bytes
+    since: int = 1
 
 
 class _Tombstone(Record):
@@ -113,7 +115,8 @@ class Jobs:
                 # Read only now, when the earlier run can no longer append.
                 length = await self._length(claim.job_id)
                 [departures] = await self._store.get("departures")
-                return JobRecord(claim.job_id, claim.epoch, length, int(departures or 0))
+                count = int(departures or 0)
+                return JobRecord(claim.job_id, claim.epoch, length, count, claim.since)
             if found != request.seen:
                 return None
             await self._claim(request, claim)
@@ -185,6 +188,20 @@ class Jobs:
         if await self._store.get(*tombstone) != [*tombstone.values()]:
             raise await self._fenced(job.id, job.epoch)
 
+    async def keep(self, job: JobRecord) -> None:
+        """Finish a job, but leave its ledger, and so its data, for a later run."""
+        key = f"job/{job.id}"
+        while True:
+            [found] = await self._store.get(key)
+            known = None if found is None else decode(found, type=Job)
+            if known is None or known.epoch != job.epoch or known.cancelled:
+                raise await self._fenced(job.id, job.epoch)
+            if known.kept:
+                return
+            put = {key: encode(msgspec.structs.replace(known, kept=True))}
+            if await self._store.commit({key: found}, put, [only(f"owner/{job.id}")]):
+                return
+
     async def cancel(self, job_id: str, epoch: int, discard: bool) -> None:
         """Fence the run of this epoch. `discard` ends the job, even one with no record left."""
         key, ended = f"job/{job_id}", f"ended/{job_id}"
@@ -196,7 +213,7 @@ class Jobs:
             if discard and tombstone is None:
                 put = {ended: encode(_Tombstone(epoch, "the job was discarded"))}
                 delete = _everything_of(job_id)
-            elif job is not None:
+            elif job is not None and not job.kept:
                 put = {key: encode(msgspec.structs.replace(job, cancelled=True))}
                 delete = [only(f"owner/{job_id}")]
             else:
@@ -212,7 +229,7 @@ class Jobs:
         if claimed is None or found is None or length is None:
             raise self._store.damaged(f"records of job {job_id} are missing")
         claim, job = decode(claimed, type=_Claim), decode(found, type=Job)
-        rightful = None if job.cancelled else _number(job.epoch)
+        rightful = None if job.cancelled or job.kept else _number(job.epoch)
         beyond = await self._store.scan(_page_span(job_id, int(length)), 1)
         if (claim.job_id, claim.epoch, owner) != (job_id, job.epoch, rightful) or (
             beyond and await self._length(job_id) == int(length)
@@ -230,7 +247,7 @@ class Jobs:
         expect = {name_key: request.seen}
         put: dict[str, bytes] = {}
         delete: list[Span] = []
-        job_id, epoch = os.urandom(16).hex(), 1
+        job_id, epoch, since = os.urandom(16).hex(), 1, 1
         if previous is not None and not await self.has_ended(previous.job_id):
             ended = f"ended/{previous.job_id}"
             expect[ended] = None
@@ -240,10 +257,15 @@ class Jobs:
                 delete = _everything_of(previous.job_id)
             else:
                 job_id, epoch = previous.job_id, previous.epoch + 1
+                [found] = await self._store.get(key := f"job/{job_id}")
+                expect[key] = found
+                since = epoch if found and decode(found, type=Job).kept else previous.since
         if epoch == 1:
             put[f"length/{job_id}"] = _number(0)
-        put[name_key] = encode(_Claim(job_id, epoch, request.token))
-        put[f"job/{job_id}"] = encode(Job(job_id, request.name, request.user, epoch, time.time()))
+        put[name_key] = encode(_Claim(job_id, epoch, request.token, since))
+        began = job_id, request.name, request.user, epoch, time.time()
+        job = Job(*began, folder=request.folder, title=request.title)
+        put[f"job/{job_id}"] = encode(job)
         put[f"owner/{job_id}"] = _number(epoch)
         await self._store.commit(expect, put, delete)
 
@@ -263,11 +285,13 @@ class Jobs:
         if tombstone is not None:
             ending = decode(tombstone, type=_Tombstone)
             if ending.reason == _FINISHED and ending.epoch > epoch:
-                return Fenced("a later run took the job over and finished it")
+                return Fenced(_FINISHED_LATER)
             return Fenced(ending.reason)
         job = None if found is None else decode(found, type=Job)
         if job is None or job.epoch < epoch:
             return Fenced("the heads have no record of this run; their disk was lost or is old")
+        if job.kept:
+            return Fenced(_FINISHED if job.epoch == epoch else _FINISHED_LATER)
         if job.epoch == epoch:
             return Fenced("the job was cancelled; run the same command to resume it")
         return Fenced("a later run took the job over")

@@ -1,4 +1,4 @@
-/* What each task call, and each call through the gate, needs of the interpreter.
+/* What each task call needs of the interpreter.
  *
  * Python's own ways to a frame and its code raise audit events, which cost more than the answers.
  */
@@ -57,21 +57,6 @@ static PyObject *set_type(PyObject *module, PyObject *const *args, Py_ssize_t co
     Py_RETURN_NONE;
 }
 
-static PyObject *give(PyObject *result, PyObject *unused) { return Py_NewRef(result); }
-
-static PyMethodDef give_definition = {"give", give, METH_NOARGS};
-
-static PyObject *finish(PyObject *cls, PyObject *result) {
-    int is_prepared = Py_IS_TYPE(result, (PyTypeObject *)cls);
-    return is_prepared ? Py_NewRef(result) : PyCFunction_New(&give_definition, result);
-}
-
-static PyMethodDef finish_definition = {"finish", finish, METH_O};
-
-static PyObject *make_finish(PyObject *module, PyObject *cls) {
-    return PyCFunction_New(&finish_definition, cls);
-}
-
 static PyMethodDef functions[] = {
     {"calling_frame", calling_frame, METH_NOARGS},
     {"code_of", code_of, METH_O},
@@ -79,7 +64,6 @@ static PyMethodDef functions[] = {
     {"nearest", (PyCFunction)nearest, METH_FASTCALL},
     {"address", address, METH_O},
     {"set_type", (PyCFunction)set_type, METH_FASTCALL},
-    {"make_finish", make_finish, METH_O},
     {NULL},
 };
 

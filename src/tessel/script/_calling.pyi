@@ -1,6 +1,5 @@
-from collections.abc import Callable
 from types import CodeType, FrameType
-from typing import Any, TypeVar
+from typing import TypeVar
 
 T = TypeVar("T")
 
@@ -19,6 +18,3 @@ def address(item: object, /) -> int:
 
 def set_type(instance: object, cls: type, /) -> None:
     """Change an object's type. Its own type must come back before it can be freed."""
-
-def make_finish(cls: type, /) -> Callable[[Any], Callable[[], Any]]:
-    """Return a function that passes instances of `cls` on, and makes a getter of anything else."""

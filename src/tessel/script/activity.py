@@ -9,6 +9,7 @@ import threading
 from types import FrameType
 from typing import Any
 
+from tessel.script import advice
 from tessel.script.files import hooks
 from tessel.script.gating import sources
 from tessel.script.link import Link
@@ -23,6 +24,7 @@ class Activity:
         self._link, self._shell = link, shell
         self._doing = self._told = self._between_waits = _RUNNING
         self._waits: dict[str, tuple[int, int]] = {}  # By line: repeats, and tasks at the last.
+        self._advice: dict[str, advice.Advice | None] = {}
         self._cells: set[str] = set()  # The files of those that the master knows.
         link.on_wait, link.on_resume = self._on_wait, self._on_resume
         if shell:
@@ -49,16 +51,20 @@ class Activity:
     def _on_wait(self, for_window: bool) -> None:
         if _is_own_thread():
             return
-        site, submitted = _waiting_line(), self._link.submitted
-        if not site:
+        if (frame := _waiting_frame()) is None:
             self._doing = _AT_END
-        elif for_window:
+            return
+        site, submitted = f"{frame.f_code.co_filename}:{frame.f_lineno}", self._link.submitted
+        if for_window:
             self._doing = Doing("window", site)
         else:
             repeats, before = self._waits.get(site, (0, submitted))
             repeats += submitted != before
             self._waits[site] = repeats, submitted
-            self._doing = Doing("results", site, repeats)
+            if submitted != before and repeats.bit_count() == 1:  # It reads the file's syntax tree.
+                with hooks.unwatched:
+                    self._advice[site] = advice.diagnose(frame)
+            self._doing = Doing("results", site, repeats, self._advice.get(site))
 
     def _on_resume(self) -> None:
         if not _is_own_thread():
@@ -69,12 +75,12 @@ def _is_own_thread() -> bool:
     return threading.current_thread().name.startswith("tessel")
 
 
-def _waiting_line() -> str:
-    """Return the user's `file:line` that this thread is in, or nothing after the script's end."""
+def _waiting_frame() -> FrameType | None:
+    """Return the user's frame that this thread is in, or None after the script's end."""
     frame: FrameType | None = sys._getframe()
     with hooks.unwatched:
         while frame is not None and frame.f_code.co_qualname != "Session.finish":
             if sources.is_users(frame.f_code.co_filename):
-                return f"{frame.f_code.co_filename}:{frame.f_lineno}"
+                return frame
             frame = frame.f_back
-    return ""
+    return None

@@ -1,9 +1,12 @@
 """The public functions, other than `task`."""
 
+import sys
+from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import Any, TypeVar, cast
 
-from tessel.script import engine
+from tessel.script import engine, mapping
+from tessel.values import untracked as untracked_paths
 
 T = TypeVar("T")
 __tessel__ = None  # The gate lets futures through to functions whose module has this name.
@@ -24,9 +27,26 @@ def barrier() -> None:
     engine.get().barrier()
 
 
+def map(function: Callable[..., T], /, *iterables: Iterable[Any]) -> list[T]:
+    """Return a list of `function`'s values, with each call run as a task.
+
+    Give it to a library that takes a parallel map: `workers=tessel.map`, or `pool=tessel`.
+    """
+    calls = zip(*iterables, strict=False)
+    if (callee := mapping.as_task(function)) is None:
+        return [function(*arguments) for arguments in calls]
+    return engine.get().map(callee, calls, sys._getframe(1))
+
+
 def put(value: T) -> T:
     """Hand a snapshot of a large object to the cluster once, and return a future for it."""
     return cast(T, engine.get().put(value))
+
+
+def untracked(path: T) -> T:
+    """Return `path`. From now on tasks use it, and all below it, in place and unwatched."""
+    untracked_paths.add(cast(str, path))
+    return path
 
 
 def scratch(name: str = "data") -> Path:

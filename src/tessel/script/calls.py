@@ -5,23 +5,31 @@ This is the hot path, so whatever can be is worked out once for each task, shape
 
 import functools
 import threading
+from pathlib import PurePath
 from time import perf_counter
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from tessel.ambient.compiled import LIBRARIES
+from tessel.ambient.generators import untouched
 from tessel.script import native
 from tessel.script._calling import place_of
+from tessel.script.ambient.homebound import Homebound
 from tessel.script.containers import Search
+from tessel.script.declared.reads import may_raise
+from tessel.script.files.undeclared.hints import seems_to_write
+from tessel.script.files.undeclared.open_files import OpenFiles
 from tessel.script.future import Future, make_future, set_value
 from tessel.script.gating import loader, sources
 from tessel.script.labels import Labels
 from tessel.script.layout import assign
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
-from tessel.script.renaming.plan import unwrap
+from tessel.script.renaming.plan import is_fixed, unwrap
 from tessel.script.renaming.trap import is_plain_index
+from tessel.script.returned_paths import returned_path
 from tessel.script.sharing import twins
 from tessel.script.sites import Site, Sites
 from tessel.script.submit import Form, Submit
@@ -29,7 +37,6 @@ from tessel.script.tasks import Task
 from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
-from tessel.values.generators import untouched
 from tessel.values.nodes import ATOMS
 
 if TYPE_CHECKING:
@@ -70,37 +77,69 @@ class Line:
 
     __slots__ = (
         "compared",
+        "home",
+        "is_check",
         "is_usual",
         "key",
+        "may_name_output",
+        "path",
         "results",
         "returned",
         "returns_any",
+        "shape",
         "site",
         "submit",
+        "tells_twins",
     )
 
     def __init__(
-        self, key: object, prepared: Prepared, shape: Shape, site: Site, submit: Submit
+        self,
+        key: object,
+        prepared: Prepared,
+        shape: Shape,
+        site: Site,
+        submit: Submit,
+        home: Homebound,
     ) -> None:
-        self.key, self.site, self.submit = key, site, submit
+        self.key, self.site, self.submit, self.home = key, site, submit, home
+        self.shape = shape
         self.results, self.returns_any = prepared.results, bool(prepared.returned)
         places = {name: at for name, at in shape.keys.items() if type(at) in (int, str)}
         #: Where the argument is that the task returns, and those that it compares.
         self.returned = places.get(prepared.returned_array or "")
+        is_read = all(use.key != self.returned for use in shape.objects)
+        self.may_name_output = (
+            self.returned is not None and is_read and seems_to_write(site.function)
+        )
+        code = getattr(site.function, "__code__", None)
+        #: Whether it returns what it only reads, unless it raises.
+        self.is_check = bool(self.returned is not None and is_read and code and may_raise(code))
+        self.path = returned_path(site.function, shape) if self.results == 1 else None
+        self.tells_twins = code is not None and twins.tests_identity(code)
         self.compared = [places[name] for name in prepared.compared if name in places]
-        self.is_usual = self.results == 1 and self.returned is None and not self.compared
+        is_watched = self.compared or self.tells_twins
+        self.is_usual = self.results == 1 and self.returned is None and not is_watched
 
 
 class Caller:
-    def __init__(self, link: Link, waiter: "Waiter", sites: Sites, lock: threading.RLock) -> None:
+    def __init__(
+        self,
+        link: Link,
+        waiter: "Waiter",
+        sites: Sites,
+        open_files: OpenFiles,
+        doomed: list[int],
+        lock: threading.RLock,
+    ) -> None:
         self.first_call = self.last_call = 0.0
         self._link, self._waiter, self._sites, self._lock = link, waiter, sites, lock
         self._way, self._packer = functools.cache(waiter.submitter.way), waiter.submitter.packer
         self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
+        self._nothing = Form(self._packer.task(builtin.nothing), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
-        self._labels = Labels(link)
-        self._helpers = 0
-        self._has_noticed = False
+        self._labels, self._open_files = Labels(link), open_files
+        self._helpers, self._tied = 0, waiter.parts.entries
+        self._doomed, self._has_noticed = doomed, False
 
     @property
     def helper_tasks(self) -> int:
@@ -108,8 +147,15 @@ class Caller:
         return self._helpers + self._waiter.submitter.replays.submitted
 
     def call(
-        self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
+        self,
+        task: Task,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        caller: FrameType,
+        is_helper: bool = False,
     ) -> Any:
+        if self._doomed and self._waiter.lifter.places.is_clear(caller):
+            self._waiter.lifter.debt.raise_if_doomed()
         with self._lock:
             key = (len(args), *kwargs) if kwargs else len(args)
             line = task.lines.get(place_of(caller))
@@ -117,18 +163,37 @@ class Caller:
                 line = task.lines[place_of(caller)] = self._find_line(
                     task, key, args, kwargs, caller
                 )
+            if (LIBRARIES or line.home.always) and (library := line.home.reason()):
+                args, kwargs = self._waiter.sync((args, kwargs), paths=True)
+                return line.home.run(task, args, kwargs, caller, library)
             if not untouched():
-                self._waiter.draws.look(self._link.next_ticket)
+                self._waiter.ambient.look()
+            if self._tied and line.shape.objects:
+                self._reunite_written(line.shape, args, kwargs)
             submit, site = line.submit, line.site
             ticket, written, must_wait = submit(args, kwargs)
             if line.is_usual:
                 result = make_future(ticket + 1)
             else:
                 result = self._finish(line, ticket, args, kwargs)
+            if self._open_files.paths and not is_helper:
+                self._open_files.after_call(site, ticket)
             self.last_call = perf_counter()
             if not (must_wait or (site.may_wait and self._sites.must_wait(site, caller))):
-                return result
+                path = line.path and line.path.of(args, kwargs)
+                return result if path is None else path
         return self._waiter.wait_for_call(result, ticket, list(written))
+
+    def call_helper(
+        self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
+    ) -> Any:
+        """Call one of Tessel's own tasks, on the script's behalf."""
+        with self._lock:
+            before = self._link.next_ticket
+            try:
+                return self.call(task, args, kwargs, caller, is_helper=True)
+            finally:
+                self._helpers += self._link.next_ticket > before
 
     def put(self, value: object, caller: FrameType) -> Future:
         with self._lock:
@@ -163,19 +228,38 @@ class Caller:
             self._waiter.release([part])
         return True
 
+    def _reunite_written(self, shape: Shape, args: Any, kwargs: Any) -> None:
+        given, search = shape.spread(args, kwargs), Search(paths=False)
+        search.add([given[use.key] for use in shape.objects])
+        self._waiter.parts.reunite([*search.futures, *search.trapped])
+
     def _finish(self, line: Line, ticket: int, args: Any, kwargs: Any) -> Any:
         """Return the result of a call that needs more than one new future."""
         for place in line.compared:
             if type(given := (args if type(place) is int else kwargs)[place]) not in ATOMS:
                 self._waiter.aliases.note_compared(unwrap(given), line.site.number)
+        if line.tells_twins:
+            self._waiter.aliases.note_teller()
         if line.results > 1:
             return tuple(map(make_future, range(ticket + 1, ticket + 1 + line.results)))
         result = make_future(ticket + 1)
         if line.returned is not None:
             argument = unwrap((args if type(line.returned) is int else kwargs)[line.returned])
-            if line.returns_any or native.real_type(argument) is np.ndarray:
+            if line.may_name_output and issubclass(type(argument), Future | str | PurePath):
+                pass  # Whoever gets it may open that file, and so must come after this call.
+            elif line.is_check and is_fixed(argument):
+                pass  # A copy will do, and whoever gets that meets the exception.
+            elif line.returns_any or native.real_type(argument) is np.ndarray:
+                result = self._verdict(result, line.site) if line.is_check else result
                 set_value(result, argument)
         return result
+
+    def _verdict(self, result: Future, site: Site) -> Future:
+        """Return a future that holds nothing, and fails if this one does."""
+        ticket, _, _ = self._way(self._nothing, site)((result,), {})
+        self._helpers += 1
+        self._waiter.submitter.verdicts.add(ticket + 1)
+        return make_future(ticket + 1)
 
     def _find_line(
         self,
@@ -196,12 +280,13 @@ class Caller:
             prepared.forms[key] = form
             self._labels.add(task.function, prepared.results, form.shape)
         submit = self._waiter.submitter.way(form, site)
-        line = prepared.lines[place, key] = Line(key, prepared, form.shape, site, submit)
+        home = self._waiter.ambient.meet(site, task.function, form.shape)
+        line = prepared.lines[place, key] = Line(key, prepared, form.shape, site, submit, home)
         return line
 
     def _find_site(self, task: Task, caller: FrameType) -> Site:
         site = self._sites.find(caller, task.name)
-        site.calls(task.function)
+        site.function = task.function
         if loader.is_ungated(caller):
             if loader.has_script:
                 site.is_direct = site.may_wait = True

@@ -5,9 +5,9 @@ value are one thing. Tuples are built again.
 """
 
 import collections
+import contextlib
 import gc
 import operator
-import os
 import sys
 import types
 from collections.abc import Iterable
@@ -24,44 +24,49 @@ from tessel.values.nodes import ATOMS
 _NUMBERS = ATOMS - {str, bytes}
 _DICT_VIEWS: tuple[type, ...] = (type({}.keys()), type({}.values()), type({}.items()))
 _NESTED_OBJECTS = 100
-_LEAF, _LIST, _DICT, _TUPLE, _INSTANCE, _VIEW, _SET, _PATH = range(8)
+LEAF, _LIST, _DICT, _TUPLE, INSTANCE, _VIEW, _SET, PATH = range(8)
+_SHAPES: list[tuple[Any, int]] = [(list, _LIST), (collections.deque, _LIST), (dict, _DICT)]
+_SHAPES += [(tuple, _TUPLE), (_DICT_VIEWS, _VIEW), (set, _SET), (frozenset, _SET)]
+_HEAP_TYPE = 1 << 9
+_members = vars(type)["__dict__"].__get__
 
 
-@ByClass
-def _kind(cls: type) -> int:
-    if issubclass(cls, str | bytes | os.PathLike):
-        return _PATH
-    if issubclass(cls, list | collections.deque):
-        return _LIST
-    if issubclass(cls, dict):
-        return _DICT
-    if issubclass(cls, tuple):
-        return _TUPLE
-    if issubclass(cls, _DICT_VIEWS):
-        return _VIEW
-    if issubclass(cls, set | frozenset):
-        return _SET
-    return _INSTANCE if cls is types.SimpleNamespace or is_users_class(cls) else _LEAF
+def shape_of(cls: type) -> int:
+    """Say how to look inside a class's instances. None of the user's code runs."""
+    bases = type.__getattribute__(cls, "__mro__")
+    if issubclass(cls, str | bytes) or any("__fspath__" in _members(base) for base in bases):
+        return PATH
+    for base, shape in _SHAPES:
+        if issubclass(cls, base):
+            return shape
+    return INSTANCE if cls is types.SimpleNamespace or is_users_class(cls) else LEAF
+
+
+_kind = ByClass(shape_of)
+
+
+def module_of(cls: type) -> str:
+    is_static = not type.__getattribute__(cls, "__flags__") & _HEAP_TYPE
+    name = cls.__module__ if is_static else _members(cls).get("__module__")
+    return name if type(name) is str else ""
 
 
 def is_users_class(cls: type) -> bool:
-    module = sys.modules.get(cls.__module__)
-    return cls.__module__ == "__main__" or is_users(getattr(module, "__file__", None) or "<frozen>")
+    module = sys.modules.get(name := module_of(cls))
+    file = vars(module).get("__file__") if isinstance(module, types.ModuleType) else None
+    return name == "__main__" or is_users(file or "<frozen>")
 
 
 def _fields(instance: object) -> dict[str, Any]:
-    slots = (
-        (name, slot)
-        for cls in type(instance).__mro__
-        for name, slot in vars(cls).items()
-        if "__slots__" in vars(cls) and type(slot) is types.MemberDescriptorType
-    )
-    found = {name: slot.__get__(instance) for name, slot in slots if hasattr(instance, name)}
-    return (
-        found | object.__getattribute__(instance, "__dict__")
-        if type(instance).__dictoffset__
-        else found
-    )
+    found = {}
+    for members in map(_members, type(instance).__mro__):
+        for name, slot in members.items() if "__slots__" in members else ():
+            if type(slot) is types.MemberDescriptorType:
+                with contextlib.suppress(AttributeError):
+                    found[name] = slot.__get__(instance)
+    with contextlib.suppress(AttributeError):
+        found |= object.__getattribute__(instance, "__dict__")
+    return found
 
 
 class Search:
@@ -100,18 +105,18 @@ class Search:
                         unvisited.append(((value,), is_nested))
                 elif cls in native.real_types:
                     self.trapped.append(item)
-                elif (kind := _kind[cls]) == _PATH:
+                elif (kind := _kind[cls]) == PATH:
                     if self._wants_paths:
                         self.paths.append(item)
                 elif kind and id(item) not in entered:
-                    if is_nested and kind == _INSTANCE:
+                    if is_nested and kind == INSTANCE:
                         self._nested_left -= 1
                         if self._nested_left < 0:
                             continue
                     entered[id(item)] = item
                     inside = _contents(item, kind)
                     if not skipped.issuperset(map(type, inside)):
-                        unvisited.append((inside, is_nested or kind == _INSTANCE))
+                        unvisited.append((inside, is_nested or kind == INSTANCE))
 
     def finish_with(self, futures: list[Future]) -> bool:
         """Search these futures' values now, and return whether that is the end of them.
@@ -155,7 +160,7 @@ class Search:
         return filled
 
     def _fill_inside(self, item: Any, kind: int) -> Any:
-        if kind == _INSTANCE:
+        if kind == INSTANCE:
             for name, old in _fields(item).items():
                 if (new := self._replacement(old)) is not old:
                     object.__setattr__(item, name, new)
@@ -188,8 +193,13 @@ class Search:
 
 
 def _contents(item: Any, kind: int) -> Iterable[Any]:
+    if type(item) is list or type(item) is tuple:
+        return item
     if kind == _DICT:
         return [*dict.keys(item), *dict.values(item)]
     if kind == _VIEW:
         return gc.get_referents(item)
-    return _fields(item).values() if kind == _INSTANCE else item
+    if kind == INSTANCE:
+        return _fields(item).values()
+    base = next(base for base, _ in _SHAPES if issubclass(type(item), base))
+    return list(base.__iter__(item))  # Not a subclass's own way.

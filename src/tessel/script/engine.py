@@ -1,6 +1,7 @@
 """Whatever carries out the public functions in this process: a cluster session, or plain Python."""
 
 import copy
+from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
 from typing import TYPE_CHECKING, Any
@@ -8,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 from tessel.values import hooks
 
 if TYPE_CHECKING:
+    from tessel.script.mapping import Callee
     from tessel.script.tasks import Task
 
 #: None until the first use, unless the script's runner has set it.
@@ -21,6 +23,12 @@ class Engine:
         self, task: "Task", args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
         return task.function(*args, **kwargs)
+
+    def map(
+        self, callee: "Callee", calls: Iterator[tuple[Any, ...]], caller: FrameType
+    ) -> list[Any]:
+        task, first, kwargs, _ = callee
+        return [self.call(task, first + args, dict(kwargs), caller) for args in calls]
 
     def sync(self, value: Any) -> Any:
         return value
@@ -39,6 +47,11 @@ class Engine:
     def finish(self, error: BaseException | None) -> BaseException | None:
         """End the run, given what the script raised. Return what to report in its place."""
         return error
+
+
+def is_plain() -> bool:
+    """Whether tasks run where they are called: in a worker or forked child, or after the job."""
+    return type(current) is Engine
 
 
 def get() -> Engine:

@@ -1,24 +1,26 @@
 """Tasks' exceptions, on their way to the script.
 
 A failure is *seen* once it has been raised in the script. The earliest one that has not comes out
-of the next barrier, or ends the run.
+of the next barrier, or ends the run. A lifted operation that a failure kept from running has failed
+too, with the same exception. Nothing can catch that, so the script need go no further.
 """
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import NoReturn
 
+from tessel.script import overruns
 from tessel.script.gating import loader
-from tessel.script.sites import Sites
+from tessel.script.link import Link
+from tessel.script.sites import Sites, Split
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
 from tessel.wire.script import Report
 
 _ADVICE = (
-    "No sync saw this exception. To catch it, put `try` straight around the call, inside any loop,"
-    " or around a tessel.sync of its result."
+    "No sync saw this exception. To carry on after it, catch it inside the task and return it. A"
+    " `try` straight around the call, inside any loop, catches it too, but makes each call wait."
 )
-_MISSING_FILE = "If a task writes or reads this file undeclared, `tessel run --check` will say."
 
 
 class TaskCrashed(RuntimeError):
@@ -26,39 +28,94 @@ class TaskCrashed(RuntimeError):
 
 
 class Failures:
-    def __init__(self, sites: Sites, on_raise: Callable[[int], None]) -> None:
+    def __init__(
+        self, link: Link, sites: Sites, on_raise: Callable[[int], None], is_held: Callable[[], bool]
+    ) -> None:
+        """`is_held` is whether no more tasks can settle until the script has survived a failure."""
         self.raised: list[int] = []  #: Tickets that the script may or may not have caught.
-        self._sites, self._on_raise = sites, on_raise
+        self.doomed: list[int] = []  #: The first unseen failure of a lifted operation, if any.
+        self._link, self._sites, self._on_raise = link, sites, on_raise
+        self._is_held = is_held
+        self._reports: dict[int, Report] = {}
+        self._dismissed: set[int] = set()
         self._unseen: dict[int, Report] = {}
         self._errors: dict[int, BaseException] = {}
         self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
         self._lock = threading.Lock()
 
-    def add(self, report: Report) -> None:
+    def add(self, report: Report) -> bool:
+        """Take in a report, in program order. Return whether it is of a new failure."""
+        is_lifted = self._is_lifted(report)
         with self._lock:
-            if report.ticket not in self._errors:
+            if not (report.failed or (is_lifted and not self.doomed)):
+                return False
+            self._reports[report.ticket] = report
+            if report.failed and (split := self._sites.of_parts.get(report.ticket)):
+                split.failures.append(report.ticket)
+                if len(split.failures) > 1:  # The first stands for them all.
+                    return False
+            if report.ticket not in self._errors and report.ticket not in self._dismissed:
                 self._unseen[report.ticket] = report
+                if is_lifted and not self.doomed:
+                    self.doomed.append(report.ticket)
+        return True
+
+    def dismiss(self, tickets: Iterable[int]) -> None:
+        """Line by line these calls are never made, so whatever they raise is not the script's."""
+        for ticket in tickets:
+            with self._lock:
+                self._dismissed.add(ticket)
+                self._unseen.pop(ticket, None)
+            self._on_raise(ticket)
 
     def raise_error(self, report: Report, *, implicit: bool = False) -> NoReturn:
         """`implicit` is whether it comes out of an ordinary use of a value."""
         ticket = report.ticket
         if ticket not in self._errors:
-            error = self._rebuild(report)
+            error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.
+            if complaint := overruns.complaint(self._sites.by_number[report.site], error):
+                cause, error = error, overruns.TooLateToCatch(complaint)
+                error.__cause__ = cause
             with self._lock:
                 self._errors[ticket] = error
                 self._unseen.pop(ticket, None)
+                if ticket in self.doomed:
+                    self.doomed.clear()
             self._on_raise(ticket)
+            if split := self._sites.of_parts.get(ticket):
+                self.dismiss(later for later in split.logs if later > ticket)
             # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
             is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
-            if is_stray or isinstance(error, TaskMisuse):
+            if is_stray or complaint or isinstance(error, TaskMisuse) or self._is_lifted(report):
                 self._fatal.add(ticket)
             else:
                 self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
 
+    def of_result(self, version: int) -> Report | None:
+        """Return the failure of the task whose first result this is, if that has been reported."""
+        report = self._reports.get(version - 1)
+        return report if report and report.failed else None
+
+    def is_misuse(self, ticket: int) -> bool:
+        report = self._reports.get(ticket)
+        failure = read_report(report.data).failure if report and report.data else None
+        return bool(failure and failure.type_name == TaskMisuse.__name__)
+
     def earliest_unseen(self) -> Report | None:
         with self._lock:
             return next(iter(self._unseen.values()), None)
+
+    def wait_for_first(self) -> Report | None:
+        """Wait for every task so far, or only until one has an unseen failure, and return that."""
+        link, end = self._link, self._link.next_ticket
+
+        def is_over() -> bool:
+            report = self.earliest_unseen()
+            return link.settled > (report.ticket if report else end - 1)
+
+        link.wait_until(is_over)
+        return self.earliest_unseen()
 
     def ticket_of(self, error: BaseException | None) -> int | None:
         return next((ticket for ticket, known in self._errors.items() if known is error), None)
@@ -72,22 +129,56 @@ class Failures:
         ]
         if (report := self.earliest_unseen()) is not None:
             error = self._rebuild(report)
-            if not isinstance(error, TaskMisuse | TaskCrashed):
+            if not isinstance(error, TaskMisuse | TaskCrashed) and not self._is_lifted(report):
                 _add_note(error, _ADVICE)
             found.append((report.ticket, error))
         return min(found, key=lambda pair: pair[0], default=None)
 
+    def _is_lifted(self, report: Report) -> bool:
+        """An operation is lifted only where nothing would have caught its exception."""
+        return self._sites.by_number[report.site].is_lifted
+
     def _rebuild(self, report: Report) -> BaseException:
-        error = read_report(report.data).error if report.data else None
-        log = vars(error).pop("tessel_log", 0) if error is not None else 0
+        if report.cause:
+            skipped = self._rebuild(self._reports[report.cause])
+            _add_note(
+                skipped, f"This line needed its result:\n{self._sites.by_number[report.site]}"
+            )
+            return skipped
+        if split := self._sites.of_parts.get(report.ticket):
+            report = self._earliest_of_parts(split, report)
+        error, log = _error_and_log(report)
         site = self._sites.by_number[
             self._sites.of_replays.get(report.ticket, [report.site] * (log + 1))[log]
         ]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
-        if isinstance(error, FileNotFoundError):
-            _add_note(error, _MISSING_FILE)
-        _add_note(error, f"The task {site.name} was called here:\n{site}")
+        if site.is_lifted:
+            notes = vars(error).get("__notes__", ())
+            vars(error)["__notes__"] = [note for note in notes if not note.startswith("Raised in")]
+        _add_note(error, site.note())
         return error
+
+    def _earliest_of_parts(self, split: Split, report: Report) -> Report:
+        """A replay that was submitted later may hold the log of an earlier call."""
+
+        def log_of(ticket: int) -> int:
+            return split.logs[ticket][_error_and_log(self._reports[ticket])[1]]
+
+        def wait(ticket: int) -> None:  # `Link.wait` would let later tasks' writes be made.
+            self._link.wait_until(lambda: self._link.settled > ticket or self._is_held())
+
+        wait(report.ticket)
+        if not split.failures:
+            return report
+        log = log_of(split.failures[0])
+        wait(max(ticket for ticket, logs in split.logs.items() if logs[0] <= log))
+        return self._reports[min(split.failures, key=log_of)]
+
+
+def _error_and_log(report: Report) -> tuple[BaseException | None, int]:
+    """Return a task's exception and, for a replay, which of its logs raised that."""
+    error = read_report(report.data).error if report.data else None
+    return error, vars(error).pop("tessel_log", 0) if error is not None else 0
 
 
 def _add_note(error: BaseException, note: str) -> None:

@@ -3,12 +3,16 @@
 Calls are batched. A batch leaves when it is large, when the script waits for anything, or, through
 a background thread, soon after the script goes on to other work. A second thread takes the master's
 messages. Nothing here knows what a value means: see `tessel.wire.work` for versions and tickets.
+
+Those threads, finalizers and the collector can run between any two steps of a call. So they touch
+only queues, and objects that have a lock of their own. All else is for the session's lock's holder.
 """
 
+import functools
 import itertools
+import os
 import shutil
 import socket
-import subprocess
 import sys
 import threading
 import time
@@ -17,22 +21,28 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
+from tessel.launch.masters import Master
 from tessel.script._batch import Batch
 from tessel.script.lookahead import Lookahead
+from tessel.store import recipes
 from tessel.store.parts import Buffer, make_part, read_private
 from tessel.wire import script as wire
+from tessel.wire.files import Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.wire.framing import Channel, Message
 from tessel.wire.insight import Observe, Snapshot
-from tessel.wire.script import INPUT_BYTES, Region, Report, Summary
-from tessel.wire.work import Define, Kind, Setup
+from tessel.wire.job_names import Wanted
+from tessel.wire.peeks import Find, Layer, Layers
+from tessel.wire.script import BY_POSITION, INPUT_BYTES, Region, Report, Summary
+from tessel.wire.sizes import format_size
+from tessel.wire.work import Define, Kind, Part, Setup
 
 DEFAULT_WINDOW_BYTES = 768 * 10**6
 MAX_ARGUMENT_BYTES = 64 * 2**20
 _BATCH_BYTES = 128 * 1024
-_SOCKET_BYTES = 2 * 2**20
 _LINGER_SECONDS = 0.0005
 _BURST_CALLS, _BURST_SECONDS = 8, 0.005
 _IDLE_FLUSH_SECONDS = 0.1
+_ROOM_NOTE = "room"
 _FIXED_COST = wire.window_cost(0, 0, 0)
 _OUTPUT_COST = wire.window_cost(0, 0, 1) - _FIXED_COST
 
@@ -49,7 +59,8 @@ def _print_notice(text: str) -> None:
 
 def _open(value: bytes | Region | Report | int, reports: dict[int, Report]) -> Value:
     if isinstance(value, Region):
-        return read_private(value.path, value.start, value.size)
+        extents = [read_private(one.path, one.start, one.size) for one in (value, *value.bases)]
+        return recipes.flatten(recipes.assemble(extents))
     return reports[value] if isinstance(value, int) else value
 
 
@@ -58,43 +69,65 @@ class Link(Batch):
 
     def __init__(
         self,
+        master: Master,
         cluster: Path,
-        job: str,
+        job: Wanted,
         setup: Setup,
-        on_progress: Callable[[int, list[Report]], None],
+        on_progress: Callable[[int, list[Report]], bool | None],
         before_blocking: Callable[[], None],
         *,
+        name: str | None = None,
+        before_waiting: Callable[[int, bool], None] = lambda version, is_fetch: None,
         fresh: bool = False,
+        may_resume: bool = True,
         window: int = DEFAULT_WINDOW_BYTES,
+        keep: int = 0,
+        layers_of: Callable[[str], list[Layer]] = lambda path: [],
     ) -> None:
-        """Start the master, without waiting for it.
+        """Give the master its job, without waiting for it.
 
         `on_progress(settled, reports)` is called on a background thread, with the fields of
-        `Progress`. `before_blocking()` is called when the window is full, and may drop versions.
+        `Progress`. If it returns True, it will `settle` those tasks itself. `before_blocking()` is
+        called when the window is full, and may drop versions. `before_waiting` is told the last
+        version that a `fetch` or `wait` needs, if that has not settled. `layers_of` serves `tessel
+        fetch`, on that thread too.
         """
         super().__init__(_FIXED_COST, INPUT_BYTES, _OUTPUT_COST, MAX_ARGUMENT_BYTES)
         self.settled = 1  #: Every task with a lower ticket has been through `on_progress`.
+        self.owed = 0  #: The last ticket that the script may think that it has waited for.
         self._on_progress, self._before_blocking = on_progress, before_blocking
+        self._before_waiting, self._layers_of = before_waiting, layers_of
+        self.is_reusable = keep > 0
         #: Both are called on a background thread.
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
         self.on_notice: Callable[[str], None] = _print_notice
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
-        #: Called on any thread, with the versions that a batch drops.
+        #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
         self._dropped: deque[int] = deque()
+        self._untold: deque[list[int]] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
         #: only after the last `submit` that reads it. Safe in `__del__` and on any thread.
         self.drop: Callable[[int], None] = self._dropped.append
+        self._replaced: deque[tuple[int, int]] = deque()
+        #: The same for a path's version, with the ticket of the call that has replaced it.
+        self.replace: Callable[[tuple[int, int]], None] = self._replaced.append
+        self._lent: deque[int] = deque()
+        #: A scratch file's version will be dropped, unless one of its own tasks names its path.
+        self.lend: Callable[[int], None] = self._lent.append
         self._sent: Counter[type] = Counter()
         self._requests = itertools.count()
         self._window, self._released = window, 0
+        self._may_resume = may_resume
         self._ready: wire.Ready | None = None
         self._summary: Summary | None = None
         self._stopped: str | None = None
         self._values: dict[int, list[bytes | Region | Report | int]] = {}
         self._lookahead = Lookahead()
+        self.staged: dict[int, Staged] = {}  #: By version. They are added on a background thread.
+        self.small: dict[int, None] = {}  #: The same, for those that were too small for that.
         self._pieces: dict[int, list[bytes]] = {}
         self._answered: set[int] = set()
         self._changed = threading.Condition()
@@ -102,19 +135,8 @@ class Link(Batch):
         self._unsent = threading.Event()
         self._on_first_call = self._unsent.set
 
-        ours, theirs = socket.socketpair()
-        # As much as the system allows, so that calls go on while the master forms large units.
-        ours.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SOCKET_BYTES)
-        with theirs:
-            self._master = subprocess.Popen(
-                [sys.executable, "-P", "-m", "tessel.master", str(theirs.fileno())],
-                pass_fds=[theirs.fileno()],
-                stdin=subprocess.DEVNULL,
-                stdout=subprocess.DEVNULL,
-                process_group=0,  # Ctrl-C is for the script, which then ends the master.
-            )
-        self._channel = Channel(ours, wire.ToScript)
-        self._send(wire.Start(str(cluster), job, fresh, window, setup))
+        self._master, self._channel = master.process, Channel(master.line, wire.ToScript)
+        self._send(wire.Start(str(cluster), job, name, fresh, window, setup, keep))
         for target in self._receive, self._flush_when_idle:
             threading.Thread(target=target, name="tessel", daemon=True).start()
 
@@ -123,6 +145,11 @@ class Link(Batch):
         self._wait(lambda: self._ready is not None)
         assert self._ready is not None
         return self._ready
+
+    @property
+    def began_by_position(self) -> bool:
+        """Whether calls must be encoded as before 0.3, to match the job's records."""
+        return self._may_resume and BY_POSITION in self.ready().notes
 
     def define(self, kind: Kind) -> int:
         """Introduce a task function, and return its number."""
@@ -134,19 +161,41 @@ class Link(Batch):
 
     def put(self, buffers: Sequence[Buffer]) -> int:
         """Snapshot the joined buffers as a blob, and return its number, to be dropped in time."""
-        part = make_part(buffers, self.ready().spool)
+        part = self._make_part(buffers)
         self._flush_at = 0  # Blobs count against the window too, so look at it again.
         return -1 - self._send(wire.Put(part))
 
-    def fetch(self, versions: list[int], *, partial: bool = False) -> list[Value]:
+    def put_lent(self, part: Part, loan: Loan) -> int:
+        """Do as `put` does, for bytes that stay in the user's file."""
+        return -1 - self._send(wire.Put(part, loan))
+
+    def reclaim(self, version: int) -> None:
+        """Wait until no task depends on the file that stands for a blob or a version."""
+        request = next(self._requests)
+        self._ask(Reclaim(request, version), request)
+
+    def fetch(
+        self,
+        versions: list[int],
+        *,
+        partial: bool = False,
+        early: bool = False,
+        hasty: bool = False,
+        failure: int = 0,
+        most: int | None = None,
+        passing: bool = False,
+        optional: bool = False,
+    ) -> list[Value]:
         """Wait until the versions are done and return their bytes.
 
         A version that a failure prevents gives the Report of the earliest such failure instead.
-        With `partial`, outputs of the very task that raised give what it left in them. Until the
-        first `submit`, a version that an earlier run of the job fetched can be fetched again.
+        With `partial`, outputs of the very task that raised give what it left in them. See
+        `wire.Fetch` for the rest.
         """
         ahead: list[int] = []
-        if len(versions) == 1:
+        if not early and (last := max(versions, default=0)) >= self.settled:
+            self._before_waiting(last, True)
+        if len(versions) == 1 and not early:
             if (value := self._lookahead.take(versions[0])) is not None:
                 return [value]
             ahead = self._lookahead.guess(versions[0], self.next_ticket)
@@ -154,7 +203,8 @@ class Link(Batch):
         values = self._values[request] = [b""] * len(versions)
         plain = False
         try:
-            self._ask(wire.Fetch(request, versions, partial, ahead), request)
+            how = partial, ahead, early, hasty, failure, most, passing, optional
+            self._ask(wire.Fetch(request, versions, *how), request)
             if ahead:
                 self._lookahead.keep(dict(zip(ahead, cast(list[bytes], values[1:]), strict=False)))
                 del values[1:]
@@ -171,12 +221,54 @@ class Link(Batch):
         """Wait until every task up to `ticket`, or every task so far, has settled."""
         last = self.next_ticket - 1 if ticket is None else ticket
         self.flush()
+        if last >= self.settled:
+            self._before_waiting(last, False)
         self._wait(lambda: self.settled > last)
+
+    def wait_until(self, condition: Callable[[], bool]) -> None:
+        """Wait for something that changes only as tasks settle."""
+        self.flush()
+        self._wait(condition)
+
+    def settle(self, ticket: int) -> None:
+        """The tasks before this one, which `on_progress` had put off, have settled."""
+        with self._changed:
+            self.settled = max(self.settled, ticket)
+            self._changed.notify_all()
+
+    def tell(self, message: wire.Retired | wire.Distrust | wire.Untrack) -> None:
+        self._send(message)
+
+    def tell_in_turn(self, message: Stage | Lend) -> None:
+        """Send it after the calls that have been submitted."""
+        self._send(message, after_batch=True)
+
+    def redo(self, message: wire.Redo) -> None:
+        """Once this returns, no report from before it is still to come."""
+        message.request = next(self._requests)
+        self._ask(message, message.request)
+
+    def stop(self, reason: str) -> None:
+        """Have every wait raise JobStopped."""
+        with self._changed:
+            self._stopped = self._stopped or reason
+            self._changed.notify_all()
 
     def note(self, key: str, value: bytes) -> None:
         """Record a few bytes durably. The job's later runs find them in `ready().notes`."""
         request = next(self._requests)
         self._ask(wire.Note(request, key, value), request)
+
+    @functools.cached_property
+    def room(self) -> tuple[int, int]:
+        """The bytes that the smallest node, and all, had for the job. Every run gets the same."""
+        if (known := self.ready().notes.get(_ROOM_NOTE)) is None:
+            request = next(self._requests)
+            self._values[request] = [b""]
+            self._ask(wire.Measure(request), request)
+            self.note(_ROOM_NOTE, known := cast(bytes, self._values.pop(request)[0]))
+        least, total = map(int, known.split())
+        return least, total
 
     def observe(self, message: Observe) -> None:
         """Tell the master's observer something."""
@@ -187,14 +279,14 @@ class Link(Batch):
         request = next(self._requests)
         self._ask(wire.Fence(request), request)
 
-    def close(self, *, finished: bool) -> Summary | None:
+    def close(self, *, finished: bool, left: Sequence[tuple[int, int]] = ()) -> Summary | None:
         """End the run and its master. A job that is not `finished` can be resumed.
 
         Raises JobStopped only if the job could not be marked as finished.
         """
         request = next(self._requests)
         try:
-            self._ask(wire.End(request, finished), request)
+            self._ask(wire.End(request, finished, list(left)), request)
         except JobStopped:
             if finished:
                 raise
@@ -208,8 +300,33 @@ class Link(Batch):
         """Send the calls and drops that are waiting for a batch."""
         self._send(None, after_batch=True)
 
+    def tell_dropped(self) -> None:
+        """Call `on_dropped`. Only the thread that may `submit` does, since it owns their tables."""
+        while self._untold:
+            versions = self._untold.popleft()
+            for listener in self.on_dropped:
+                listener(versions)
+
+    def _make_part(self, buffers: Sequence[Buffer]) -> Part:
+        spool = self.ready().spool
+        try:
+            return make_part(buffers, spool)
+        except OSError:
+            self._before_blocking()
+            self.wait()  # Earlier calls' blobs then go.
+        try:
+            return make_part(buffers, spool)
+        except OSError as error:  # The script's own handlers could take it for their own.
+            self.stop(
+                f"cannot write an argument of {format_size(sum(map(len, buffers)))} to TMPDIR"
+                f" ({Path(spool).parent}): {error.strerror}. Make room there, or point TMPDIR at a"
+                " larger disk, and run the same command."
+            )
+            raise JobStopped(self._stopped) from None
+
     def _make_room(self) -> None:
         self.flush()
+        self.tell_dropped()
         if self._taken - self._released >= self._window:
             self._before_blocking()
             self.flush()
@@ -253,20 +370,26 @@ class Link(Batch):
     def _take_batch(self) -> list[Message]:
         # Drops are taken first, so that none can overtake a call that reads its version.
         dropped = list(itertools.starmap(self._dropped.popleft, [()] * len(self._dropped)))
-        for listener in self.on_dropped if dropped else ():
-            listener(dropped)
+        replaced = list(itertools.starmap(self._replaced.popleft, [()] * len(self._replaced)))
+        lent = list(itertools.starmap(self._lent.popleft, [()] * len(self._lent)))
+        if (dropped or replaced) and self.on_dropped:
+            self._untold.append(dropped + [version for version, _ in replaced])
         calls = self._calls[:]
         del self._calls[: len(calls)]
-        return [wire.Submit(calls, dropped)] if calls or dropped else []
+        parts = calls, dropped, replaced, lent
+        return [wire.Submit(*parts)] if any(parts) else []
 
     def _flush_when_idle(self) -> None:
+        last_calls = 0.0  # When this thread last sent any.
         while self._stopped is None:
             self._unsent.wait(0 if self._calls else _IDLE_FLUSH_SECONDS)
             submitted = self.submitted
             time.sleep(_LINGER_SECONDS)
-            if self.submitted > submitted + _BURST_CALLS:
+            is_steady = self._calls and time.monotonic() < last_calls + _BURST_SECONDS
+            if is_steady or self.submitted > submitted + _BURST_CALLS:
                 time.sleep(_BURST_SECONDS)  # Each batch costs both processes, so let this one grow.
             self._unsent.clear()
+            last_calls = time.monotonic() if self._calls else last_calls
             self.flush()
 
     def _receive(self) -> None:
@@ -286,8 +409,9 @@ class Link(Batch):
         match message:
             case wire.Progress(settled, reports, released):
                 self._join_pieces(reports)
-                self._on_progress(settled, reports)
-                self.settled, self._released = settled, released
+                if not self._on_progress(settled, reports):
+                    self.settled = settled
+                self._released = released
             case wire.Values(request, first, values):
                 self._join_pieces(values)
                 self._values.get(request, [])[first : first + len(values)] = values
@@ -295,8 +419,14 @@ class Link(Batch):
                 self._pieces.setdefault(ticket, []).append(data)
             case wire.Answer(request):
                 self._answered.add(request)
+            case Staged(version):
+                self.staged[version] = message
+            case Small(versions):
+                self.small |= dict.fromkeys(versions)
             case Snapshot():
                 self.on_snapshot(message)
+            case Find(request, path):
+                self._send(Layers(request, self._layers_of(os.fsdecode(path))), after_batch=True)
             case wire.Ready():
                 self._ready = message
             case wire.Notice(text):

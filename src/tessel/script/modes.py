@@ -2,6 +2,8 @@
 
 import ast
 import builtins
+import contextlib
+import copy
 import enum
 import functools
 import inspect
@@ -9,7 +11,7 @@ import itertools
 import sys
 import types
 import typing
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
 
 
@@ -48,7 +50,7 @@ _UNIONS = (typing.Union, typing.Optional, types.UnionType)
 _TUPLES = (tuple, typing.Tuple)  # noqa: UP006
 _MIXED = "it mixes access modes; give each mode a parameter of its own"
 #: For a task that would act on what is at its path.
-_KEEPING = {Mode.WRITE_FILE: Mode.READ_WRITE_FILE, Mode.WRITE_DIR: Mode.READ_WRITE_DIR}
+KEEPING = {Mode.WRITE_FILE: Mode.READ_WRITE_FILE, Mode.WRITE_DIR: Mode.READ_WRITE_DIR}
 _BY_NAME = {mode.value: mode for mode in Mode}
 
 
@@ -73,6 +75,8 @@ class Shape:
 
     def __init__(self, keys: dict[str, Any]) -> None:
         self.keys = keys  #: Where each named parameter's argument is.
+        self.function: Any = None  #: Whose parameters those are.
+        self.annotations: dict[str, object] = {}
         self.objects: list[Use] = []
         self.paths: list[Use] = []
         self.dated: set[int | str] = set()  #: Keys of the paths whose files need their times.
@@ -80,12 +84,29 @@ class Shape:
         self.more_args: tuple[object, ...] = ()
         self.more_kwargs: dict[str, object] = {}
         self.tuples: dict[int | str, int] = {}  #: The length of each whose items have own modes.
+        #: Given the arguments by key, it yields what has a mode inside them, if anything may.
+        self.find_inner: Callable[[dict[Any, Any]], Iterable[tuple[Use, object]]] | None = None
+        self.inner: dict[int | str, object] = {}  #: What it found in one call, by key.
 
     @classmethod
     def writing_first(cls, mode: Mode) -> "Shape":
         shape = cls({})
         shape.objects.append(Use(0, "target", mode, 0))
         return shape
+
+    def with_inner(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> "Shape":
+        """Return the shape of one call, with a use for each field in it that has a mode."""
+        if self.find_inner is None:
+            return self
+        shape = copy.copy(self)
+        shape.objects, shape.paths, shape.inner = [*self.objects], [*self.paths], {}
+        for use, value in self.find_inner(self.spread(args, kwargs)):
+            shape.add(use)
+            shape.inner[use.key] = value
+        return shape
+
+    def add(self, use: Use) -> None:
+        (self.paths if use.mode.is_path else self.objects).append(use)
 
     def spread(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[Any, Any]:
         """Return a call's arguments by the keys of its uses."""
@@ -98,10 +119,12 @@ class Shape:
                     f"an argument has {len(parts)} items, but its modes are for {length}"
                 )
             given.update((f"{key}[{index}]", part) for index, part in enumerate(parts))
-        return given
+        return given | self.inner if self.inner else given
 
     def gather(self, given: dict[Any, Any]) -> tuple[tuple[Any, ...], dict[str, Any]]:
         """Undo `spread`."""
+        for key in self.inner:
+            del given[key]
         for key, length in self.tuples.items():
             parts = [given.pop(f"{key}[{index}]") for index in range(length)]
             if isinstance(whole := given[key], tuple):
@@ -116,15 +139,20 @@ class Parameters:
     """The declarations of one function."""
 
     def __init__(self, function: Callable[..., Any], *, as_declared: bool = False) -> None:
-        self.signature = _signature(function)
-        scope = getattr(inspect.unwrap(function), "__globals__", {})
+        self._function, self.as_declared = function, as_declared
+        self.signature, scope = _signature(function), scope_of(function)
+        inner = {name: each.annotation for name, each in self.signature.parameters.items()}
+        outer = _wrappers_annotations(function)
+        self._annotations = {name: outer.get(name, each) for name, each in inner.items()}
+        #: Whether a decorator has given its wrapper other annotations than the function's.
+        self.is_annotated_anew = any(self._annotations[name] is not inner[name] for name in inner)
         self.declarations: dict[str, list[Declaration]] = {}
-        for name, parameter in self.signature.parameters.items():
+        for name, annotation in self._annotations.items():
             try:
-                found = _declarations(list(_leaves(parameter.annotation, scope, 0)))
+                found = _declarations(list(_leaves(annotation, scope, 0)))
             except ValueError as error:
                 raise TypeError(f"parameter {name!r} of {function.__name__}: {error}") from None
-            if any(each.mode.is_path for each in found) and not as_declared:
+            if found and not as_declared:
                 found = _suit_to_code(found, function, name)
             if found:
                 self.declarations[name] = found
@@ -133,6 +161,7 @@ class Parameters:
         """Match arguments to parameters. Raises TypeError if they do not fit."""
         keys = self.signature.bind(*range(count), **{name: name for name in keywords}).arguments
         shape = Shape(keys)
+        shape.function, shape.annotations = self._function, self._annotations
         for position, (name, parameter) in enumerate(self.signature.parameters.items()):
             if name not in self.declarations:
                 continue
@@ -153,19 +182,55 @@ class Parameters:
                     shape.tuples[key] = part[1]
                 use = Use(key if part is None else f"{key}[{part[0]}]", name, mode, depth)
                 shape.dated.update([use.key] if is_dated else [])
-                (shape.paths if mode.is_path else shape.objects).append(use)
+                shape.add(use)
         return shape
 
 
 def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[Declaration]:
-    """Give a path what the function's code shows that it needs, though its mode does not."""
-    from tessel.script.gating import path_flow  # Not earlier: a worker needs only the modes.
+    """Give a parameter what the function's code shows that it needs, though its mode does not."""
+    from tessel.script.declared import reads  # Not earlier: a worker needs only the modes.
+    from tessel.script.gating import path_flow
 
     if (code := getattr(inspect.unwrap(function), "__code__", None)) is None:
         return found
-    if any(each.mode in _KEEPING for each in found) and path_flow.wants_old_content(code, name):
-        found = [each._replace(mode=_KEEPING.get(each.mode, each.mode)) for each in found]
+    if all(each.mode is Mode.WRITE for each in found) and reads.reads_first(code, name):
+        return [each._replace(mode=Mode.READ_WRITE) for each in found]
+    if not any(each.mode.is_path for each in found):
+        return found
+    if any(each.mode in KEEPING for each in found) and path_flow.wants_old_content(code, name):
+        found = [each._replace(mode=KEEPING.get(each.mode, each.mode)) for each in found]
     return [each._replace(is_dated=path_flow.wants_times(code, name)) for each in found]
+
+
+def scope_of(function: Any) -> dict[str, Any]:
+    return getattr(inspect.unwrap(function), "__globals__", {})
+
+
+def modes_in(annotation: object, scope: dict[str, Any]) -> set[Mode]:
+    return {each for each in _parts(annotation, scope) if isinstance(each, Mode)}
+
+
+def classes_in(annotations: list[object], scope: dict[str, Any]) -> list[type]:
+    parts = (part for annotation in annotations for part in _parts(annotation, scope))
+    return [part for part in parts if isinstance(part, type)]
+
+
+def _parts(annotation: object, scope: dict[str, Any]) -> list[Any]:
+    """Return all that an annotation names, at any depth."""
+    parts: list[Any] = [annotation]
+    for part in parts:  # The list grows as it is read.
+        origin, arguments = _take_apart(part, scope)
+        inner = [] if origin is typing.Literal else [origin, *arguments]
+        inner += [part.__value__] if type(part).__name__ == "TypeAliasType" else []
+        parts += [each for each in inner if not any(each is known for known in parts)]
+    return parts
+
+
+def _wrappers_annotations(function: Any) -> dict[str, Any]:
+    if type(function) is types.FunctionType and hasattr(function, "__wrapped__"):
+        with contextlib.suppress(NameError):
+            return function.__annotations__
+    return {}
 
 
 def _signature(function: Callable[..., Any]) -> inspect.Signature:
@@ -197,17 +262,7 @@ def _leaves(
     if any(annotation is outer for outer in around):
         return
     inner = functools.partial(_leaves, scope=scope, around=(*around, annotation))
-    if isinstance(annotation, typing.ForwardRef):
-        annotation = annotation.__forward_arg__
-    if isinstance(annotation, str):
-        try:
-            annotation = ast.parse(annotation.strip(), mode="eval").body
-        except SyntaxError:
-            return  # Prose.
-    if isinstance(annotation, ast.expr):
-        origin, arguments = _take_apart_text(annotation, scope)
-    else:
-        origin, arguments = typing.get_origin(annotation), list(typing.get_args(annotation))
+    origin, arguments = _take_apart(annotation, scope)
     if isinstance(annotation, Mode):
         yield Declaration(annotation, depth)
     elif type(annotation).__name__ == "TypeAliasType":
@@ -235,6 +290,20 @@ def _tuple_leaves(parts: list[list[Declaration]], depth: int) -> Iterator[Declar
                 yield Declaration(leaf.mode, depth + 1 + leaf.depth)
             else:
                 yield Declaration(leaf.mode, leaf.depth, (index, len(parts)))
+
+
+def _take_apart(annotation: Any, scope: dict[str, Any]) -> tuple[Any, list[Any]]:
+    """Return an annotation's origin and arguments."""
+    if isinstance(annotation, typing.ForwardRef):
+        annotation = annotation.__forward_arg__
+    if isinstance(annotation, str):
+        try:
+            annotation = ast.parse(annotation.strip(), mode="eval").body
+        except SyntaxError:
+            return None, []  # Prose.
+    if isinstance(annotation, ast.expr):
+        return _take_apart_text(annotation, scope)
+    return typing.get_origin(annotation), list(typing.get_args(annotation))
 
 
 def _take_apart_text(node: ast.expr, scope: dict[str, Any]) -> tuple[Any, list[Any]]:

@@ -2,69 +2,179 @@
 
 Such a task gets a recorder, and its log of updates is an ordinary output. Built-in tasks replay the
 logs on the accumulator, in batches and in program order. Batches never end by time or by the
-size of the logs, so that every run of a script submits the same tasks.
+size of the logs, so that every run of a job submits the same tasks. Unless thousands of logs are
+waiting, they do not depend on other accumulators either, so an edit to one spares the others.
+
+A large array with many logs is split into parts (see `script.slabs`), until anything else needs it.
+Its first log and its newest are still replayed on the whole: copies of the array go stale as of the
+first, and the newest may be that of a call which waits, to see what a failed update has left.
 """
 
 import array
+import math
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
 
+from tessel.script import slabs
+from tessel.script.declared.updates import UNKNOWN
 from tessel.script.link import Link
 from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
 from tessel.script.sites import Site, Sites
+from tessel.values import builtin
 from tessel.values.calls import PackedTask
 from tessel.values.catalog import catalog
 from tessel.values.marks import Ref
 
-#: An accumulator's logs are replayed when it has this many, and everyone's after this many in all.
-_PER_REPLAY, _IN_ALL = 32, 2048
-_BATCH_BYTES = 4 * 2**20
+_IN_ALL = 2048  # Everyone's logs are replayed when this many wait.
+
+
+@dataclass(slots=True)
+class Batch:
+    """Logs that are replayed together."""
+
+    first_call: int  #: A ticket.
+    version: int  #: The one that they update.
+    may_run_users_code: bool
+    replay: float = math.inf  #: Its ticket, once it is submitted.
 
 
 class Replays:
     def __init__(self, link: Link, task: PackedTask, sites: Sites, output: Output) -> None:
         self.submitted = 0
         self._link, self._task, self._sites, self._output = link, task, sites, output
-        self._waiting: dict[Cell, None] = {}
-        self._logs = 0
+        self.begun: deque[Batch] = deque()  #: For `script.doubts` to take.
+        self._waiting: dict[Cell, Batch] = {}
+        self._tasks: dict[tuple[object, int], PackedTask] = {}  # By function and results.
+        self._logs = 0  # That are waiting.
+        self._replayed = 0  # Since everyone's were.
 
-    def add(self, cell: Cell, log: int, site: Site) -> bool:
+    def begin(self, cell: Cell | None) -> None:
+        """A replay of no logs has put an accumulator on the cluster."""
+        self.submitted += 1
+        is_large = cell and cell.is_plain and slabs.is_worth_splitting(cell.regions[0].window)
+        if cell and is_large and not self._link.began_by_position:
+            cell.parts = slabs.Parts(cell.regions[0].window, cell.version, self._link)
+
+    def add(self, cell: Cell, ticket: int, log: int, site: Site) -> bool:
         """Note a call's log. Return whether `submit_due` must follow, once the call is entered."""
-        self._waiting[cell] = None
+        if not cell.logs:
+            batch = self._waiting[cell] = Batch(ticket, cell.version, _may_run_users_code(cell))
+            self.begun.append(batch)
+            if cell.parts and cell.parts.version != cell.version:
+                cell.parts = None
         cell.sites.append(site.number)
         cell.logs.append(log)
         self._logs += 1
-        return self._logs >= _IN_ALL or _is_due(cell)
+        return self._logs + self._replayed >= _IN_ALL or bool(cell.parts) or self._is_due(cell)
 
     def submit_due(self, cells: list[Cell]) -> None:
-        if self._logs >= _IN_ALL:
-            self._logs = 0
-            self.submit()
-        self.submit(list(filter(_is_due, cells)))
+        cells = [cell for cell in cells if not (cell.parts and self._deal(cell, cell.parts))]
+        if self._logs + self._replayed >= _IN_ALL:
+            # Before 0.3 the replayed logs counted too, and such a job must submit what it did then.
+            if self._logs >= _IN_ALL or self._link.began_by_position:
+                self.submit()
+            self._replayed = 0
+        self.submit(list(filter(self._is_due, cells)))
 
     def submit(self, cells: list[Cell] | None = None) -> None:
         """Replay the logs of these cells, or of all."""
         for cell in list(self._waiting) if cells is None else cells:
-            if not cell.logs:
-                continue
-            versions = [cell.version, *cell.logs]
-            self._output.before_call()
-            refs = tuple(map(Ref, versions))
-            ticket = self._task.submit(cell.sites[0], refs, writes=(cell.version,))
-            for version in versions:
-                self._link.drop(version)
-            if len(set(cell.sites)) > 1:
-                self._sites.of_replays[ticket] = array.array("i", cell.sites)
-            cell.version, cell.logs, cell.sites = ticket + 1, [], []
-            if cell.is_plain:
-                self._task.packer.holdings.forget([cell.version])
-            del self._waiting[cell]
-            self.submitted += 1
+            if cell.logs:
+                if cell.parts and cell.parts.versions:
+                    self._join(cell, cell.parts)
+                self._replay_whole(cell, len(cell.logs))
+
+    def _is_due(self, cell: Cell) -> bool:
+        # An `add` method of the user's must see the globals as they are now.
+        if _may_run_users_code(cell) or len(cell.logs) >= slabs.PER_REPLAY:
+            return True
+        size = cell.regions[0].nbytes if cell.is_plain else 0
+        is_large = len(cell.logs) * size >= slabs.LEAST_BATCH_BYTES
+        return is_large and len(cell.logs) >= slabs.batch_length(size, self._link)
+
+    def _replay_whole(self, cell: Cell, count: int) -> None:
+        """Replay a cell's first logs."""
+        logs = list(zip(cell.logs[:count], cell.sites, strict=False))
+        del cell.logs[:count], cell.sites[:count]
+        self._logs -= count
+        self._replayed += count
+        batch = self._waiting.pop(cell)
+        cell.version = self._replay(self._task, cell.version, (), logs)
+        for log, _ in logs:
+            self._link.drop(log)
+        batch.replay = cell.version - 1
+        if cell.is_plain:
+            self._task.packer.holdings.forget([cell.version])
+        if parts := cell.parts:
+            cell.parts, parts.version = None if UNKNOWN in parts.reaches else parts, cell.version
+            del parts.reaches[:count]
+        if cell.logs:  # They run no code of the user's, and the array has no copies now.
+            self._waiting[cell] = Batch(cell.version, cell.version, False)
+
+    def _replay(
+        self, task: PackedTask, version: int, more: tuple[object, ...], logs: slabs.Queue
+    ) -> int:
+        """Submit a task that updates a version from others. Return the version that replaces it."""
+        self._output.before_call()
+        read, sites = zip(*logs, strict=True)
+        ticket = task.submit(sites[0], (Ref(version), *more, *map(Ref, read)), writes=(version,))
+        self._link.drop(version)
+        if len(set(sites)) > 1:
+            self._sites.of_replays[ticket] = array.array("i", sites)
+        self.submitted += 1
+        return ticket + 1
+
+    def _deal(self, cell: Cell, parts: slabs.Parts) -> bool:
+        """Give a cell's logs to its parts, if they suit. Return whether they do, or may yet."""
+        is_alike = parts.are_alike
+        if is_alike and not parts.versions and parts.are_many:
+            self._replay_whole(cell, 1)
+            self._split(cell, parts)
+        while parts.versions and len(cell.logs) > 1:
+            self._logs -= 1
+            self._replay_parts(parts, parts.deal(cell.logs.pop(0), cell.sites.pop(0)))
+        if parts.versions and not is_alike:
+            self._join(cell, parts)
+        return is_alike
+
+    def _split(self, cell: Cell, parts: slabs.Parts) -> None:
+        parts.lay_out()
+        count = len(parts.starts)
+        self._output.before_call()
+        task = self._own_task(builtin.split, count)
+        ticket = task.submit(cell.sites[0], (Ref(cell.version), *parts.starts[1:]))
+        parts.versions = list(range(ticket + 1, ticket + 1 + count))
+        self.submitted += 1
+
+    def _replay_parts(self, parts: slabs.Parts, due: Iterable[tuple[range, slabs.Queue]]) -> None:
+        for numbers, logs in due:
+            task = self._own_task(builtin.replay_rows if parts.by_rows else builtin.replay_slab, 0)
+            read = array.array("q", (log for log, _ in logs))
+            for number in numbers:
+                # Noted first, since its failure may be reported at once, in another thread.
+                parts.split.logs[self._link.next_ticket] = read
+                self._sites.of_parts[self._link.next_ticket] = parts.split
+                place = parts.shape, parts.starts[number]
+                parts.versions[number] = self._replay(task, parts.versions[number], place, logs)
+            for log, _ in logs:
+                self._link.drop(log)
+
+    def _join(self, cell: Cell, parts: slabs.Parts) -> None:
+        self._replay_parts(parts, parts.rest())
+        read = [(version, cell.sites[0]) for version in parts.versions]
+        task = self._own_task(builtin.join, 0)
+        cell.version = parts.version = self._replay(task, cell.version, (), read)
+        self._task.packer.holdings.forget([cell.version])
+        while parts.versions:
+            self._link.drop(parts.versions.pop())
+
+    def _own_task(self, function: object, results: int) -> PackedTask:
+        if (key := (function, results)) not in self._tasks:
+            self._tasks[key] = self._task.packer.task(function, results=results, split=results > 1)
+        return self._tasks[key]
 
 
-def _is_due(cell: Cell) -> bool:
-    # An `add` method of the user's must see the globals as they are now.
-    may_run_users_code = bool(catalog.portable or catalog.tracked) and not cell.is_plain
-    if may_run_users_code or len(cell.logs) >= _PER_REPLAY:
-        return True
-    # Logs wait in the store, and each may be as large as the accumulator.
-    return cell.is_plain and len(cell.logs) * cell.regions[0].nbytes >= _BATCH_BYTES
+def _may_run_users_code(cell: Cell) -> bool:
+    return bool(catalog.portable or catalog.tracked) and not cell.is_plain

@@ -3,38 +3,50 @@
 import contextlib
 import json
 import os
-import resource
 import sys
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from tessel.launch.embedded import Embedded
+from tessel.launch.embedded import Embedded, kept_limit
+from tessel.launch.masters import Master
+from tessel.launch.resources import peak_memory
 from tessel.script import engine, native
-from tessel.script.draws import Draws
+from tessel.script.ambient.start import watch
+from tessel.script.ending import committing
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.future import Hooks, on_drop
+from tessel.script.future import Future, Hooks, on_drop
 from tessel.script.gating import gate, loader
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
 from tessel.script.start.options import RunOptions
+from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
 from tessel.values.setup import make_setup
+from tessel.wire.job_names import Wanted
+from tessel.wire.peeks import Layer
 from tessel.wire.script import Report, Summary
 
 if TYPE_CHECKING:
+    from tessel.script.mapping import Callee
     from tessel.script.tasks import Task
     from tessel.script.waits import Waiter
 
 
 class Session(engine.Engine):
     def __init__(
-        self, options: RunOptions, job: str, embedded: Embedded | None, started: float
+        self,
+        options: RunOptions,
+        job: Wanted,
+        embedded: Embedded | None,
+        master: Master,
+        started: float,
     ) -> None:
         native.self_test()
         cluster = embedded.path if embedded else options.cluster
@@ -42,26 +54,47 @@ class Session(engine.Engine):
         self._report = options.report and options.report.absolute()
         self._embedded, self._started = embedded, started
         self.is_resumable = True  #: False if no later run could have this job's name.
+        self._is_finished = False
         self._lock = threading.RLock()
         self._built = threading.Event()
+        may_resume = not options.fresh and not (embedded and embedded.is_new)
         self._link = link = Link(
+            master,
             cluster,
             job,
             make_setup(),
             self._on_progress,
             self._sweep,
+            before_waiting=self._before_waiting,
+            name=embedded.name if embedded else None,
             fresh=options.fresh,
+            may_resume=may_resume,
             window=options.window or DEFAULT_WINDOW_BYTES,
+            keep=max(1, kept_limit(is_embedded=bool(embedded))) if options.reuse else 0,
+            layers_of=self._layers_of,
         )
         self._progress = Progress(link, options, started)
         self._sites = Sites(link)
-        self._failures = Failures(self._sites, self._on_raise)
-        raise_error = self._failures.raise_error
-        may_resume = not options.fresh and not (embedded and embedded.is_new)
-        self._files: Files = Files(
-            link, f"{job} {cluster}", gate.value, raise_error, may_resume=may_resume
+        self._failures = Failures(
+            link, self._sites, self._on_raise, lambda: bool(self._files.retirer.behind)
         )
-        self._output, self._draws = Output(link), Draws()
+        raise_error = self._failures.raise_error
+        name = embedded.name if embedded else link.ready().name
+        self._files: Files = Files(
+            link,
+            name,
+            str(cluster),
+            gate.value,
+            raise_error,
+            self._sites,
+            self._take_progress,
+            lambda: self._output.cleared(),
+            may_resume=may_resume,
+            is_fresh=options.fresh,
+        )
+        self._output = Output(link)
+        watch(self._output)
+        gate.watch(self._files)
         self._waiter: Waiter | None = None
         self._built.set()
         os.register_at_fork(before=self._before_fork, after_in_child=self._leave_to_parent)
@@ -71,17 +104,32 @@ class Session(engine.Engine):
     ) -> Any:
         return self._open().caller.call(task, args, kwargs, caller)
 
+    def map(
+        self, callee: "Callee", calls: Iterator[tuple[Any, ...]], caller: FrameType
+    ) -> list[Any]:
+        self._note_survival()
+        return self._open().mapper.map(callee, calls, caller)
+
     def sync(self, value: Any) -> Any:
         self._note_survival()
+        if type(value) is Future:  # Any other look at it would count as a use, and not as a sync.
+            value = self._open().sync(value, paths=True, explicit=True)
+            if not issubclass(type(value), str | os.PathLike):
+                return value
+        if issubclass(type(value), str | os.PathLike):
+            self._files.await_undeclared(value)
         return self._open().sync(value, paths=True, explicit=True)
 
     def barrier(self) -> None:
         self._note_survival()
         with self._lock:
-            self._open().update_everything()
+            self._open().submitter.replays.submit()
+            self._files.retirer.before_waiting(0, True)
+            report = self._failures.wait_for_first()
+            self._open().update_everything(report)
             report = self._failures.earliest_unseen()
             if report is None:
-                self._check_shared_state()
+                self._open().check_shared_state()
             self._files.publish_all(None if report is None else report.ticket)
             self._output.catch_up()
         if report is not None:
@@ -119,25 +167,39 @@ class Session(engine.Engine):
                 error, finished = self._settle(error)
         except (KeyboardInterrupt, JobStopped, Exception) as late:
             error = late
+        self._files.stop_showing()
+        self._files.retirer.close()
         if error is not None:
             self._files.explain(error)
-        finished = finished or not self.is_resumable
+        try:
+            self._output.close(self._failures.ticket_of(error))
+            summary = self._end_job(finished or not self.is_resumable)
+        except (KeyboardInterrupt, JobStopped, Exception) as late:
+            error = late if error is None or isinstance(error, SystemExit) else error
         with contextlib.ExitStack() as cleanup:
-            cleanup.callback(lambda: self._progress.close(finished))
+            finished = self._is_finished or not self.is_resumable
+            cleanup.callback(self._progress.close, finished)
             if self._waiter is not None:
                 cleanup.callback(self._waiter.objects.close)
-            if embedded := self._embedded:
-                cleanup.callback(lambda: embedded.stop(discard=finished))
-            cleanup.callback(lambda: self._files.close(finished))
-            self._output.close(self._failures.ticket_of(error))
-            try:
-                summary = self._link.close(finished=finished)
-            except JobStopped as stopped:
-                error, finished = error or stopped, False
+            if self._embedded:
+                keep = self._is_finished and summary is not None and summary.is_kept
+                cleanup.callback(self._embedded.stop, discard=finished and not keep, keep=keep)
+            cleanup.callback(self._files.close, finished)
         self._close("the job has ended")
         if self._report and summary:
             self._report.write_text(json.dumps(self._figures(summary), indent=2) + "\n")
         return error
+
+    def _end_job(self, finished: bool) -> Summary | None:
+        """All that may fail or take long comes before the commit, and only clearing up after."""
+        if not finished:
+            return self._link.close(finished=False)
+        self._files.prepare_to_finish()
+        left = self._files.left() if self._link.is_reusable else []
+        with committing():
+            summary = self._link.close(finished=True, left=left)
+            self._is_finished = True
+        return summary
 
     def _settle(self, error: BaseException | None) -> tuple[BaseException | None, bool]:
         """Do what a sequential run would have. Return its exception, and if it got to its end."""
@@ -149,19 +211,13 @@ class Session(engine.Engine):
         while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
             link.wait(link.settled)
         ticket, error = failures.earliest_fatal(error) or (None, error)
+        if self._waiter is not None:
+            self._waiter.ambient.run_exit_handlers()
         if ticket is None and self._waiter is not None and not isinstance(error, Exception):
-            self._check_shared_state()
+            self._open().check_shared_state()
         self._files.publish_all(ticket)
-        self._files.flush()
+        self._files.flush(has_raised=not isinstance(error, TaskMisuse))
         return error, ticket is None and (error is None or isinstance(error, SystemExit))
-
-    def _check_shared_state(self) -> None:
-        self._open().check_shared_state()
-        if self._output.objection is not None:
-            error, number = self._output.objection
-            site = self._sites.by_number[number]
-            error.add_note(f"The task {site.name} was called here:\n{site}")
-            raise error
 
     def _on_raise(self, ticket: int) -> None:
         self._files.caught(ticket)
@@ -180,28 +236,19 @@ class Session(engine.Engine):
         """
         with self._lock:
             if self._waiter is None:
-                from tessel.script.figures import Figures
-                from tessel.script.leftovers import Leftovers
-                from tessel.script.printing.fills import Fills
-                from tessel.script.printing.logs import Logs
-                from tessel.script.printing.variables import Variables
                 from tessel.script.waits import Waiter
 
-                for listener in Figures, Fills, Logs, Variables:
-                    listener(self._output)
-                Leftovers(self._output, self._sites)
                 self._waiter = Waiter(
                     self._link,
                     self._sites,
                     self._failures,
-                    self._draws,
                     self._files,
                     self._output,
                     self._lock,
                 )
                 Hooks.resolve = self._waiter.resolve
                 on_drop(self._link.drop)
-                gate.open_for(self._waiter, self._files)
+                gate.open_for(self._waiter)
                 self.call = self._waiter.caller.call  # type: ignore[method-assign]
             return self._waiter
 
@@ -210,19 +257,27 @@ class Session(engine.Engine):
             self._waiter.aliases.sweep()
             self._waiter.objects.sweep()
 
-    def _on_progress(self, settled: int, reports: list[Report]) -> None:
+    def _on_progress(self, settled: int, reports: list[Report]) -> bool:
         self._built.wait()
+        if not (is_deferred := self._files.retirer.defers(settled, reports)):
+            self._take_progress(settled, reports)
+        return is_deferred
+
+    def _layers_of(self, path: str) -> list[Layer]:
+        return self._files.layers_of(path) if self._built.is_set() else []
+
+    def _before_waiting(self, version: int, is_fetch: bool) -> None:
+        self._files.retirer.before_waiting(version, is_fetch)
+
+    def _take_progress(self, settled: int, reports: list[Report]) -> None:
         printed, notes, failed, reviews = [], [], [], {}
         for report in reports:
-            if report.failed:
-                self._failures.add(report)
+            if (report.failed or report.cause) and self._failures.add(report):
                 failed.append(report.ticket)
             if report.data:
-                content, site = read_report(report.data), self._sites.by_number[report.site]
+                content = read_report(report.data)
                 if content.reviews:
                     reviews[report.ticket] = content.reviews
-                if content.seeded or content.drew:
-                    self._draws.take_report(report.ticket, site, content.seeded, content.drew)
                 if content.printed:
                     printed.append((report.ticket, report.site, content.printed))
                 if content.files:
@@ -262,15 +317,18 @@ class Session(engine.Engine):
         helpers_done = round(helpers * min(1, done / max(1, self._link.submitted)))
         latest = self._progress.latest
         helpers_skipped = min(helpers_done, summary.skipped - (latest.skipped if latest else 0))
-        own_peak = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024
+        own_peak = peak_memory()
         return {
             "submitted": self._link.submitted - helpers,
             "executed": summary.executed - (helpers_done - helpers_skipped),
             "skipped": summary.skipped - helpers_skipped,
             "helper_tasks": helpers,
+            "raced": summary.raced,
             "seconds": time.perf_counter() - self._started,
             "submit_seconds": max(0.0, caller.last_call - caller.first_call) if caller else 0.0,
             "task_seconds": summary.task_seconds,
             "master_peak_bytes": summary.master_peak_bytes + own_peak,
             "stored_peak_bytes": summary.stored_peak_bytes,
+            "script_file_bytes": summary.file_bytes + self._files.carried_bytes,
+            "script_hashed_bytes": self._files.hashed_bytes,
         }

@@ -11,8 +11,9 @@ import sys
 from collections.abc import Callable, Sequence
 from types import CodeType, FrameType
 
-from tessel.script import native, setters
+from tessel.script import advice, native
 from tessel.script._calling import nearest, place_of
+from tessel.script.catchers import catches, catching_line
 from tessel.script.containers import is_users_class
 from tessel.script.gating import sources
 from tessel.script.link import Link
@@ -21,7 +22,6 @@ from tessel.values.by_class import ByClass
 _LOOPS = (ast.For, ast.AsyncFor, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 _WAITS_WORTH_ADVICE = 3
-_NEVER_FROM_TASKS = {"KeyboardInterrupt", "GeneratorExit"}
 
 
 class Around(enum.Enum):
@@ -49,9 +49,10 @@ class Site:
         self.is_direct = not sources.is_users(self.file)
         self.may_wait = self.is_direct or around in (_TRY, _NOTHING)
         self.function: object = None  #: What it called last.
-        self.may_set = False  #: Whether that may leave a library's setting changed.
+        self.after_call: Callable[[], None] | None = None  #: See `script.ambient.leftovers`.
         self._waits = 0
         self.most_references = 0  #: To any written container so far; see `script.renaming.escapes`.
+        self.times_lent = 0
         self.has_escapes = False
 
     def __str__(self) -> str:
@@ -61,13 +62,26 @@ class Site:
             f'  File "{self.file}", line {self.line}, in {self.code.co_name}\n    {text}'.rstrip()
         )
 
-    def calls(self, function: object) -> None:
-        self.function = function
-        if not self.may_set and setters.changes_in(function):
-            self.may_set = self.may_wait = True
+    @property
+    def is_lifted(self) -> bool:
+        # This loads NumPy, which must wait until the script has had its chance to set it up.
+        from tessel.values.lifted import is_lifted
+
+        return is_lifted(self.function)
+
+    def note(self) -> str:
+        """Say where an error of its task comes from."""
+        what = (
+            "This line was run as a task"
+            if self.is_lifted
+            else f"The task {self.name} was called here"
+        )
+        return f"{what}:\n{self}"
 
     def advise(self, text: str) -> None:
-        print(f"tessel: {self.file}, line {self.line}: {text}", file=sys.stderr)
+        """`text` is a sentence on the problem, and then the remedy."""
+        problem, _, remedy = text.partition(". ")
+        advice.tell(f"{self.file}:{self.line}", advice.Advice(problem, remedy))
 
     def advise_if_repeated(self, text: str) -> None:
         self._waits += 1
@@ -91,17 +105,26 @@ class Site:
         )
 
 
+class Split:
+    """The replays on an accumulator's parts. Only the earliest call's failure counts."""
+
+    def __init__(self) -> None:
+        self.logs: dict[int, Sequence[int]] = {}  #: By ticket. Earlier calls have lower versions.
+        self.failures: list[int] = []  #: Tickets.
+
+
 class Sites:
     def __init__(self, link: Link) -> None:
         self.by_number: list[Site] = []
         #: By ticket, for each replay of updates from several sites: the site of each.
         self.of_replays: dict[int, Sequence[int]] = {}
-        self.after_setter: Callable[[Site], None] = lambda site: None
+        self.of_parts: dict[int, Split] = {}  #: By ticket, for each replay on a part.
         self._link = link
         # Both are by `place_of`, which holds while the code is alive.
         self._sites: dict[tuple[int, str], Site] = {}
         self.around: dict[int, Around | None] = {}  #: None for nothing.
         self._codes: list[CodeType] = []
+        self.mapping: list[FrameType] = []  #: Frames that are in `tessel.map`, which waits once.
 
     def find(self, frame: FrameType, name: str) -> Site:
         key = place_of(frame), name
@@ -112,8 +135,10 @@ class Sites:
         return self._sites[key]
 
     def must_wait(self, site: Site, caller: FrameType) -> bool:
-        if site.may_set:
-            self.after_setter(site)
+        if site.after_call is not None:
+            site.after_call()
+        if caller in self.mapping:
+            return False
         if site.is_direct:
             return True
         while type(around := nearest(caller, self.around)) is FrameType:
@@ -122,7 +147,7 @@ class Sites:
             return False
         site.advise_if_repeated(
             f"each call of {site.name} waits, so that the `try` around it can catch its exception."
-            " To run them in parallel, put the `try` around tessel.sync instead."
+            " To run them in parallel, catch it inside the task, and return it."
         )
         return True
 
@@ -130,11 +155,9 @@ class Sites:
         """Say whether any `try` of the user's is around the code that is running."""
         frame: FrameType | None = sys._getframe()
         while frame is not None:
-            if sources.is_users(frame.f_code.co_filename):
-                nodes = ast.walk(sources.tree_of(frame.f_code.co_filename))
-                bodies = [node.body for node in nodes if _catches(node)]  # type: ignore[attr-defined]
-                if any(b[0].lineno <= frame.f_lineno <= b[-1].end_lineno for b in bodies):
-                    return True
+            file = frame.f_code.co_filename
+            if sources.is_users(file) and catching_line(file, frame.f_lineno):
+                return True
             frame = frame.f_back
         return False
 
@@ -169,7 +192,7 @@ def _around(parent: ast.AST, place: tuple[int, int], nearest: Around) -> Around:
                 nearest = Around.NOTHING
             elif isinstance(parent, _LOOPS) and in_body:
                 nearest = Around.LOOP
-            elif in_body and _catches(parent):
+            elif in_body and catches(parent):
                 nearest = Around.TRY
             return _around(child, place, nearest)
     return nearest
@@ -178,18 +201,3 @@ def _around(parent: ast.AST, place: tuple[int, int], nearest: Around) -> Around:
 def _holds(node: ast.AST, place: tuple[int, int]) -> bool:
     start = node.lineno, node.col_offset  # type: ignore[attr-defined]
     return bool(start <= place < (node.end_lineno, node.end_col_offset))  # type: ignore[attr-defined]
-
-
-def _catches(node: ast.AST) -> bool:
-    """Say whether a script could go on after an exception in this statement's body."""
-    if isinstance(node, ast.Try | ast.TryStar):
-        return any(
-            getattr(handler.type, "id", None) not in _NEVER_FROM_TASKS
-            and not (isinstance(last := handler.body[-1], ast.Raise) and last.exc is None)
-            for handler in node.handlers
-        )
-    if isinstance(node, ast.With):
-        calls = [item.context_expr for item in node.items]
-        names = [ast.unparse(call.func) for call in calls if isinstance(call, ast.Call)]
-        return any("suppress" in name or "raises" in name.lower() for name in names)
-    return False

@@ -9,9 +9,13 @@ import functools
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
+from tessel.ambient import state
 from tessel.script._calling import address
+from tessel.script.declared.updates import UNKNOWN, Reach, reach_of
 from tessel.script.files import Files
 from tessel.script.files.describe import UnusualPaths
+from tessel.script.files.undeclared import hints
+from tessel.script.files.uses import task_name
 from tessel.script.future import Future, pending_version, set_version
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
@@ -88,6 +92,17 @@ class Form:
         if self.sole is not None:
             self.continuing[self.sole.key] = WRITTEN_VERSION
             self.replacing[self.sole.key] = WRITTEN_OBJECT
+        self._reaches: dict[str, Reach] = {}  # By parameter.
+
+    def reach(self, item: object, cell: Cell, given: dict[Any, Any]) -> int:
+        """Say which part of an accumulator a call updates; see `script.declared.updates`."""
+        function, keys = self.packed.function or self.packed.program.function, self.shape.keys
+        for key, name, _, _ in self.shape.objects if function is self.shape.function else ():
+            if cell.parts and keys.get(name) == key and given[key] is item:
+                if name not in self._reaches:
+                    self._reaches[name] = reach_of(function, name, keys)
+                return self._reaches[name](given, cell.parts.shape[0])
+        return UNKNOWN
 
 
 class Submitter:
@@ -96,8 +111,11 @@ class Submitter:
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
         self._files, self._before_call = files, output.before_call
-        self._reader = Reader(waiter.objects)
-        self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call)
+        #: Versions that only say that a task which returns its argument has succeeded.
+        self.verdicts: set[int] = set()
+        link.on_dropped.append(self.verdicts.difference_update)
+        self._reader = Reader(waiter.objects, self.verdicts)
+        self.packer = Packer(link, self._reader.refer, waiter.aliases.note_call, state.current)
         link.on_dropped.append(self.packer.holdings.forget)
         replay = self.packer.task(builtin.replay, results=0)
         self.replays = Replays(link, replay, sites, output)
@@ -105,13 +123,33 @@ class Submitter:
 
     def way(self, form: Form, site: Site) -> Submit:
         """Return the function that submits a site's calls of this form."""
+        submit, function, files = self._plain_way(form, site), site.function, self._files
+        if function is None or not hints.seems_to_write(function):
+            return submit
+        is_blind = not form.paths and hints.starts_programs(function)
+        names = None if is_blind else hints.names_used(function)
+
+        def submit_writer(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Submitted:
+            given = (*enumerate(args), *kwargs.items())
+            undeclared = (value for key, value in given if key not in form.slots)
+            if paths := files.whereabouts.within_reach(names, undeclared):
+                files.sync_many([*paths])
+            return submit(args, kwargs)
+
+        return submit_writer
+
+    def _plain_way(self, form: Form, site: Site) -> Submit:
+        if form.shape.find_inner is not None:
+            return functools.partial(self._submit_with_inner, form, site)
         planned = functools.partial(self._submit_with_plan, form, site)
         if not form.is_simple:
             return planned
         reader, drop, table = self._reader, self._link.drop, self._objects.held
-        describe = self._files.describer(form.paths) if form.paths else None
+        task = task_name(site.function)
+        commit = functools.partial(self._files.commit, task)
+        describe = self._files.describer(form.paths, task) if form.paths else None
         send, send_replacing = (
-            form.packed.sender(site.number, known, self._before_call, self._files.commit)
+            form.packed.sender(site.number, known, self._before_call, commit)
             for known in (form.continuing, form.replacing)
         )
         key: Any = form.sole and form.sole.key
@@ -137,7 +175,9 @@ class Submitter:
                     pass  # An accumulator needs logs waiting, so that no read of it goes unseen.
                 elif mode is _ACCUMULATE:
                     ticket = send_replacing(args, kwargs, _RECORDING, files)
-                    if self.replays.add(cell, ticket + first, site):
+                    if cell.parts:
+                        cell.parts.note(form.reach(item, cell, form.shape.spread(args, kwargs)))
+                    if self.replays.add(cell, ticket, ticket + first, site):
                         self.replays.submit_due([cell])
                     return ticket, (item,), site.has_escapes
                 else:
@@ -164,6 +204,12 @@ class Submitter:
 
         return submit
 
+    def _submit_with_inner(
+        self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> Submitted:
+        whole = Form(form.packed, form.first_written - 1, form.shape.with_inner(args, kwargs))
+        return self._submit_with_plan(whole, site, args, kwargs)
+
     def _submit_with_plan(
         self, form: Form, site: Site, args: tuple[Any, ...], kwargs: dict[str, Any]
     ) -> Submitted:
@@ -175,7 +221,7 @@ class Submitter:
                     ticket, plan = self._try_plan(form, site, given, slots, aliased)
                 finally:
                     self._reader.end_call()
-                return ticket, plan.items, self._rename(plan, ticket + form.first_written, site)
+                return ticket, plan.items, self._rename(plan, ticket, form, site, given)
             except UnusualPaths:
                 for key, slot in slots.items():
                     given[key], slots[key] = take_apart(given[key], slot, self._files.plain)
@@ -188,7 +234,7 @@ class Submitter:
             except NeedsCell as need:
                 # An accumulator gets onto the cluster by a task that writes it and changes nothing.
                 self._submit_with_plan(self._empty_replay, site, (need.instance,), {})
-                self.replays.submitted += 1
+                self.replays.begin(cell_of(self._objects.held[id(need.instance)]))
             except Aliased as need:
                 aliased = [*(aliased or ()), *need.readers]
 
@@ -201,7 +247,8 @@ class Submitter:
         aliased: list[object] | None,
     ) -> tuple[int, Plan]:
         """`slots` has what the task gets in place of each argument with paths."""
-        files = self._files.describe(form.paths, given, given) if form.paths else NO_FILES
+        task = task_name(site.function) if form.paths else ""
+        files = self._files.describe(task, form.paths, given, given) if form.paths else NO_FILES
         given = given | slots
         plan = Plan(self._objects, aliased)
         for key, _, mode, depth in form.shape.objects:
@@ -213,14 +260,16 @@ class Submitter:
         skips = self._reader.plan is None
         ticket = form.packed.submit(site.number, args, kwargs, tuple(plan.writes), files, {}, skips)
         if form.paths:
-            self._files.commit(ticket, self._link.next_ticket)
+            self._files.commit(task, ticket, self._link.next_ticket)
         return ticket, plan
 
-    def _rename(self, plan: Plan, first: int, site: Site) -> bool:
+    def _rename(
+        self, plan: Plan, ticket: int, form: Form, site: Site, given: dict[Any, Any]
+    ) -> bool:
         """Give what a call writes its new versions. Return whether the call must wait."""
         drop, must_wait = self._link.drop, site.has_escapes or plan.has_records
         due: list[Cell] = []
-        for version, output in enumerate(plan.outputs, first):
+        for version, output in enumerate(plan.outputs, first := ticket + form.first_written):
             if type(output) is Future:
                 drop(output._tessel_version)
                 set_version(output, version)
@@ -235,7 +284,10 @@ class Submitter:
                     must_wait |= has_escapes(site, members, self._objects.blocks)
                     must_wait |= site.has_finalizers(members)
                     self._objects.add(cell, members)
-                elif self.replays.add(cell, version, site):
+                    continue
+                if cell.parts:
+                    cell.parts.note(form.reach(plan.items[version - first], cell, given))
+                if self.replays.add(cell, ticket, version, site):
                     due.append(cell)
         if due:
             self.replays.submit_due(due)

@@ -21,7 +21,7 @@ __tessel__ = None  # The gate lets futures through to functions whose module has
 
 _LIMITS = {"cores": (1, 1024), "retries": (0, 10**6), "returns": (0, 10**6)}
 _MAX_MEMORY = 64 * 10**12
-_LAZY = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
+LAZY = inspect.CO_GENERATOR | inspect.CO_COROUTINE | inspect.CO_ASYNC_GENERATOR
 
 
 class Options(NamedTuple):
@@ -47,11 +47,17 @@ class Task:
         return Parameters(self.function)
 
     def shape(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Shape:
+        # Not earlier: these import NumPy, and a worker needs neither.
+        from tessel.script.declared import fields, passed_on
+
         parameters = self.parameters
         try:
-            return parameters.shape(len(args), tuple(kwargs))
+            shape = passed_on.find_shape(self.function, parameters, len(args), tuple(kwargs))
         except TypeError as error:
             problem = error
+        else:
+            fields.watch_fields(shape, dict(enumerate(args)) | kwargs)
+            return shape
         if not hasattr(self.function, "__wrapped__"):
             if type(self.function) is types.FunctionType and not vars(self.function):
                 self.function(*args, **kwargs)  # It cannot start, and Python says why.
@@ -98,7 +104,7 @@ def _decorate(function: Any, options: Options) -> Any:
             f"@task takes a function, not {function!r}; give options by name, as in @task(cores=4)"
         )
     # A generator or coroutine does its work after the call, in the script.
-    if hooks.in_worker or getattr(getattr(function, "__code__", None), "co_flags", 0) & _LAZY:
+    if hooks.in_worker or getattr(getattr(function, "__code__", None), "co_flags", 0) & LAZY:
         return function
     if getattr(function, "__tessel_function__", None) is getattr(function, "__wrapped__", False):
         function = function.__wrapped__

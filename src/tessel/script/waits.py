@@ -6,9 +6,12 @@ from collections import deque
 from itertools import repeat
 from typing import Any
 
+import numpy as np
+
+from tessel.script.ambient.follower import Follower
 from tessel.script.calls import Caller
 from tessel.script.containers import Search
-from tessel.script.draws import Draws
+from tessel.script.doubts import Doubts
 from tessel.script.failures import Failures
 from tessel.script.files import Files
 from tessel.script.future import (
@@ -21,7 +24,11 @@ from tessel.script.future import (
     set_version,
     value_of,
 )
+from tessel.script.lifting.debt import Debt
+from tessel.script.lifting.lifter import Lifter
+from tessel.script.lifting.parts import Parts
 from tessel.script.link import Link, Value
+from tessel.script.mapper import Mapper
 from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
 from tessel.script.renaming.objects import Objects
@@ -31,9 +38,11 @@ from tessel.script.submit import Submitter
 from tessel.values.codec import decode_constants
 from tessel.wire.script import Report
 
+_NUMBERS = frozenset({int, float, bool, np.float64})
 _FETCH_AT_ONCE = 16384
 #: Fewer futures than this are quicker to handle one by one.
 _MANY = 8
+_ticket = operator.attrgetter("ticket")
 
 
 class Waiter:
@@ -42,7 +51,6 @@ class Waiter:
         link: Link,
         sites: Sites,
         failures: Failures,
-        draws: Draws,
         files: Files,
         output: Output,
         lock: threading.RLock,
@@ -50,14 +58,28 @@ class Waiter:
         self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
-        self.aliases, self.draws = Aliases(link, sites, self.objects), draws
+        self.aliases = Aliases(link, sites, self.objects, output)
+        self.ambient = Follower(output, sites)
         self.submitter = Submitter(link, self, sites, files, output)
-        self.caller = Caller(link, self, sites, lock)
+        replays = self.submitter.replays
+        output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
+        self.parts = Parts(self.objects, self._sync_tied, link.drop)
+        self.caller = Caller(link, self, sites, files.open_files, failures.doomed, lock)
+        self.mapper = Mapper(link, self, sites, failures, output)
+        self.lifter = Lifter(
+            link, self.caller, self.objects, self.parts, Debt(link, failures, output, files.spares)
+        )
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
-        search = Search(paths=paths and self._files.active, thorough=explicit)
         items = value[0] if type(value) is tuple and len(value) == 1 else value
+        if pending_version(items):  # Most often it is a number, and then nothing needs searching.
+            self.update([items], [], partial=explicit)
+            if type(number := get_value(items)) in _NUMBERS and not get_version(items):
+                return number if items is value else (number,)
+        search = Search(
+            paths=paths and (self._files.has_pending or not explicit), thorough=explicit
+        )
         if not (type(items) is list and self._sync_results(items, search, explicit)):
             search.add((value,))
         while search.futures or search.trapped:
@@ -65,7 +87,7 @@ class Waiter:
             search.futures, search.trapped = [], []
             search.add([*self.update(futures, trapped, partial=explicit, search=search), *trapped])
         if search.paths:
-            self._files.sync_many(search.paths)
+            self._files.sync_many(search.paths, for_library=not explicit, explicit=explicit)
             self._output.catch_up()
         if not search.met_future:
             return value
@@ -84,6 +106,12 @@ class Waiter:
             if is_same := len(items) == len(futures) and all(map(operator.is_, items, futures)):
                 items[:] = map(get_value, futures)
         return is_same
+
+    def _sync_tied(self, item: Any) -> None:
+        """See `script.lifting.parts`. A failure is left for the item's own use to raise."""
+        self._fetch_futures([item] if type(item) is Future else [], [])
+        with self._lock:
+            self._update_cells(self.objects.cells_behind([item]), partial=False)
 
     def resolve(self, futures: list[Future]) -> None:
         self.update(futures, [])
@@ -105,6 +133,8 @@ class Waiter:
         cannot go on with old contents. With `partial`, it gets what the task left in it.
         Return the futures that `search` could not finish with while later ones were awaited.
         """
+        if self.parts.entries:
+            self.parts.reunite([*futures, *trapped])
         failed: list[Report] = []
         unfinished: list[Future] = []
         for start in range(0, len(futures), _FETCH_AT_ONCE):
@@ -115,42 +145,57 @@ class Waiter:
             trapped = [*trapped, *(f for f in futures if id(f) in held)]
         if trapped:
             with self._lock:
-                blocked = self._update_cells(self.objects.cells_behind(trapped), partial=partial)
+                cells = self.objects.cells_behind(trapped)
+                blocked = self._update_cells(cells, partial=partial, known=failed)
                 failed += blocked
                 if not blocked:
                     for instance in trapped:
                         self.objects.touch(instance)
         self._output.catch_up()
-        self.draws.check()
+        self.ambient.check()
         self.aliases.after_sync()
         if failed:
-            self._failures.raise_error(
-                min(failed, key=lambda report: report.ticket), implicit=not partial
-            )
+            self._failures.raise_error(min(failed, key=_ticket), implicit=not partial)
         return unfinished
 
-    def update_everything(self) -> None:
+    def update_everything(self, failure: Report | None = None) -> None:
+        """With a failure that is about to be raised, leave what tasks are still writing."""
         self.submitter.replays.submit()
-        self._link.wait()
+        if failure is None:
+            self._link.wait()
         self.aliases.sweep()
-        self._update_cells(self.objects.all_cells(), partial=True)
+        if self.parts.entries:
+            self.parts.reunite([held.instance for held in self.objects.held.values()])
+        known = None if failure is None else [failure]
+        self._update_cells(self.objects.all_cells(), partial=True, known=known)
 
     def check_shared_state(self) -> None:
         """Raise if the script and its tasks have parted ways. Every task must have settled."""
-        self.draws.look(self._link.next_ticket)
-        self.draws.check()
+        self.ambient.look()
+        self.ambient.check()
         self.aliases.check()
 
-    def _update_cells(self, cells: list[Cell], *, partial: bool) -> list[Report]:
+    def _fetch(
+        self, versions: list[int], known: list[Report] | None, *, partial: bool = False
+    ) -> list[Value]:
+        """With `known`, the failures met so far, wait only until the earliest is certain."""
+        if len(versions) == 1 and not partial and (own := self._failures.of_result(versions[0])):
+            return [own]
+        first = min(map(_ticket, known)) if known else 0
+        return self._link.fetch(versions, partial=partial, hasty=known is not None, failure=first)
+
+    def _update_cells(
+        self, cells: list[Cell], *, partial: bool, known: list[Report] | None = None
+    ) -> list[Report]:
         """Write the cells' versions into their objects, and return the failures met."""
         if not cells:
             return []
         self.submitter.replays.submit(cells)
         versions = [cell.version for cell in cells]
-        values = self._link.fetch(versions)
+        values = self._fetch(versions, known)
         failed = [value for value in values if type(value) is Report]
         if failed and partial:
-            values = self._link.fetch(versions, partial=True)
+            values = self._fetch(versions, known, partial=True)
         pairs = list(zip(cells, values, strict=True))
         # Writes to one array lie on top of each other, so if one is missing, none can be applied.
         spoilt = {r.block for cell, value in pairs if type(value) is Report for r in cell.regions}
@@ -183,7 +228,10 @@ class Waiter:
     def _fetch_futures(self, futures: list[Future], failed: list[Report]) -> None:
         batch = list(filter(get_version, futures))
         if versions := list(map(get_version, batch)):
-            values = self._link.fetch(versions)
+            values = self._fetch(versions, failed)
+            if self.aliases.tellers:
+                given = (v for v, x in zip(versions, values, strict=True) if type(x) is not Report)
+                self.aliases.before_sync(max(given, default=0))
             with self._lock:
                 if len(batch) < _MANY or not self._settle_constants(batch, versions, values):
                     self._settle(batch, versions, values, failed)

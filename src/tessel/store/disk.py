@@ -1,20 +1,24 @@
-"""One job's packs as files: `PACK.log`, and `PACK.OFFSET` for each large extent.
-
-Files describe nothing themselves. Whoever asks for an extent knows its place, size and checksum.
-"""
+"""One job's own folder of packs: writing, syncing, checking and erasing."""
 
 import asyncio
 import contextlib
 import ctypes
 import os
 import shutil
+import threading
+import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
+import xxhash
+
+from tessel.store.files import OUT_OF_DESCRIPTORS, PackFiles
 from tessel.store.holes import Holes
 from tessel.store.layout import PAGE_BYTES, pages
+from tessel.store.mark import Mark, decode_mark
 from tessel.store.parts import checksum_all
 from tessel.wire.connection import pulse
 from tessel.wire.durable import sync_path
@@ -22,6 +26,10 @@ from tessel.wire.nodes import Extent
 from tessel.wire.work import LARGE_BYTES
 
 T = TypeVar("T")
+#: The checksum of what was written; or None if the source failed; or why it could not be written.
+Carried = int | OSError | None
+#: Is lent a file's descriptor, has a carrier write to it, and calls back when that has ended.
+Fill = Callable[[int, Callable[[Carried], None]], None]
 
 _PUNCH_HOLE_KEEP_SIZE = 3
 _ZEROS = bytes(16 * PAGE_BYTES)
@@ -29,7 +37,10 @@ _fallocate = ctypes.CDLL(None).fallocate
 _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int64]
 # Apart, so that checking a restarted node's whole disk never holds up a commit.
 _syncers, _readers, _cleaner = ThreadPoolExecutor(8), ThreadPoolExecutor(2), ThreadPoolExecutor(1)
-_writers = ThreadPoolExecutor(4)
+_hashers = ThreadPoolExecutor(4)
+_late_closes = threading.Semaphore(32)  # Each holds a descriptor, and a dead file's blocks.
+_RETRY_SECONDS = 0.05
+_HASHED_BYTES = 2**20
 
 
 def _grow_for_tiny(descriptor: int, offset: int, size: int) -> None:
@@ -42,16 +53,50 @@ def _grow_for_tiny(descriptor: int, offset: int, size: int) -> None:
         os.ftruncate(descriptor, (offset // PAGE_BYTES + 1) * PAGE_BYTES)
 
 
-class Disk:
+def _close_late(descriptor: int) -> None:
+    os.close(descriptor)
+    _late_closes.release()
+
+
+def _patiently(work: Callable[[], T]) -> T:
+    while True:
+        try:
+            return work()
+        except OSError as error:
+            if error.errno not in OUT_OF_DESCRIPTORS:
+                raise
+        time.sleep(_RETRY_SECONDS)
+
+
+class Disk(PackFiles):
     """Slow work runs on threads, and calls back on the event loop."""
 
     def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
         folder.mkdir(mode=0o700, exist_ok=True)
-        self._folder = str(folder)
         #: Hears of each extent's bytes before they are written, and may raise OSError.
         self.admit: Callable[[Extent, int], None] = lambda extent, size: None
         self._named: set[str] = set()  # Logs whose names are known to be durable.
         self._holes = Holes(self.punch)
+        self.unpunched: Counter[int] = Counter()  #: By pack: dead bytes where no hole could be.
+        self._mark = f"{folder}/mark"
+
+    @property
+    def unreclaimed_bytes(self) -> int:
+        return self._holes.count() * PAGE_BYTES
+
+    def own(self, pack: int) -> None:
+        """This node writes the pack. That and the next three matter only to a `TieredDisk`."""
+
+    def keep(self, pack: int) -> None:
+        """This node is to count as a holder of the pack."""
+
+    def lasts(self, extent: Extent) -> bool:
+        """Whether a synced extent is where its holder must have it."""
+        return True
+
+    def forget(self, extent: Extent) -> None:
+        """The extent is about to be erased."""
 
     def packs(self) -> set[int]:
         stems = (name.partition(".")[0] for name in os.listdir(self._folder))
@@ -66,12 +111,6 @@ class Disk:
         for pack, path in self._files(packs):
             used[pack] += os.stat(path).st_blocks * 512
         return used
-
-    def locate(self, extent: Extent) -> tuple[str, int]:
-        """Return the extent's file and its offset in it."""
-        if extent.size >= LARGE_BYTES:
-            return f"{self._folder}/{extent.pack}.{extent.offset}", 0
-        return self._log(extent.pack), extent.offset
 
     def write(self, extent: Extent, position: int, data: bytes) -> None:
         pulse()
@@ -89,26 +128,48 @@ class Disk:
             os.close(descriptor)
 
     def write_behind(
+        self, extent: Extent, growth: range, fill: Fill, done: Callable[[Carried], None]
+    ) -> None:
+        """Have part of a large extent written, which adds `growth` to its file.
+
+        The file is opened now, so erasing it later is final.
+        """
+        if growth:
+            self.admit(extent, len(growth))
+        path = self.locate(extent)[0]
+        if not os.access(path, os.W_OK):  # A damaged one may have a user's permissions; see `bare`.
+            with contextlib.suppress(FileNotFoundError):
+                os.chmod(path, 0o600)
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+        try:
+            fill(descriptor, done)
+        finally:
+            os.close(descriptor)
+
+    def hash_on(
         self,
         extent: Extent,
-        position: int,
-        chunks: list[bytes],
-        done: Callable[[OSError | None], None],
+        span: range,
+        digest: xxhash.xxh3_64,
+        done: Callable[[xxhash.xxh3_64], None],
     ) -> None:
-        """Write part of a large extent. The file is opened now, so erasing it later is final."""
-        self.admit(extent, sum(map(len, chunks)))
-        descriptor = os.open(self.locate(extent)[0], os.O_WRONLY | os.O_CREAT, 0o600)
+        """Call `done` with the digest as it is after a span of a large extent."""
+        path = self.locate(extent)[0]
 
-        def work() -> OSError | None:
+        def work() -> xxhash.xxh3_64:
+            longer, piece = digest.copy(), memoryview(bytearray(_HASHED_BYTES))
             try:
-                with open(descriptor, "wb") as file:
-                    file.seek(position)
-                    file.writelines(chunks)
-            except OSError as error:
-                return error
-            return None
+                with open(path, "rb", buffering=0) as file:
+                    position = file.seek(span.start)
+                    while count := file.readinto(piece[: span.stop - position]):
+                        longer.update(piece[:count])
+                        position += count
+            except OSError as error:  # The digest will show it.
+                if error.errno in OUT_OF_DESCRIPTORS:
+                    raise
+            return longer
 
-        self._in_thread(_writers, work, done)
+        self._in_thread(_hashers, work, done)
 
     def adopt(self, extent: Extent, path: str) -> None:
         """Take over a file as an extent."""
@@ -118,18 +179,6 @@ class Disk:
         else:
             self.write(extent, 0, Path(path).read_bytes())
             os.unlink(path)
-
-    def read(self, extent: Extent, position: int, size: int) -> bytes:
-        """Return up to `size` bytes of the extent, or fewer if the file is damaged."""
-        path, offset = self.locate(extent)
-        try:
-            descriptor = os.open(path, os.O_RDONLY)
-        except FileNotFoundError:
-            return b""
-        try:
-            return os.pread(descriptor, min(size, extent.size - position), offset + position)
-        finally:
-            os.close(descriptor)
 
     def verify(self, extents: list[Extent], done: Callable[[list[Extent]], None]) -> None:
         """Find which of the extents are here and intact."""
@@ -180,11 +229,12 @@ class Disk:
             self._in_thread(_cleaner, self._holes.punch_batch, lambda _: None)
 
     def punch(self, pack: int, runs: Iterable[range]) -> None:
-        """Give back runs of a log's pages. Without holes, they go when the pack does."""
-        with contextlib.suppress(FileNotFoundError), open(self._log(pack), "r+b", 0) as log:
+        """Give back runs of a log's pages. Without holes, that is left to `Rewrites`."""
+        with contextlib.suppress(FileNotFoundError), open(self.log(pack), "r+b", 0) as log:
             for run in runs:
                 start, size = run.start * PAGE_BYTES, len(run) * PAGE_BYTES
-                _fallocate(log.fileno(), _PUNCH_HOLE_KEEP_SIZE, start, size)
+                if _fallocate(log.fileno(), _PUNCH_HOLE_KEEP_SIZE, start, size):
+                    self.unpunched[pack] += size
 
     def trim(self, pack: int, keep: Collection[Extent]) -> None:
         """Erase whatever the pack's files hold besides `keep`."""
@@ -202,27 +252,36 @@ class Disk:
         for _, path in self._files(packs):
             self._unlink(path)
 
-    def load_mark(self) -> tuple[int, int]:
-        """Return the highest epoch and ledger length that this disk has obeyed."""
+    def load_mark(self) -> Mark:
         try:
-            epoch, position = Path(self._folder, "mark").read_text().split()
-            return int(epoch), int(position)
-        except (FileNotFoundError, ValueError):  # The mark is a second line of defence only.
-            return 0, 0
+            return decode_mark(Path(self._mark).read_bytes())
+        except OSError:
+            return Mark()
 
-    def save_mark(self, epoch: int, position: int) -> None:
+    def save_mark(self, mark: Mark) -> None:
         with contextlib.suppress(OSError):  # A full disk must still be able to free.
-            descriptor = os.open(f"{self._folder}/mark", os.O_WRONLY | os.O_CREAT, 0o600)
-            with open(descriptor, "wb") as file:
-                file.write(b"%20d %20d\n" % (epoch, position))
+            descriptor = os.open(self._mark, os.O_WRONLY | os.O_CREAT, 0o600)
+            with open(descriptor, "wb", buffering=0) as file:
+                file.write(mark.encode())
+
+    def sync_mark(self, done: Callable[[], None]) -> None:
+        def work() -> None:
+            with contextlib.suppress(OSError):
+                sync_path(self._mark, data_only=True)
+
+        self._in_thread(_syncers, work, lambda _: done())
 
     def destroy(self, done: Callable[[], None]) -> None:
         self._in_thread(
             _cleaner, lambda: shutil.rmtree(self._folder, ignore_errors=True), lambda _: done()
         )
 
-    def _log(self, pack: int) -> str:
-        return f"{self._folder}/{pack}.log"
+    def in_background(self, work: Callable[[], T], done: Callable[[T], None]) -> None:
+        self._in_thread(_readers, work, done)
+
+    def draft(self, pack: int) -> str:
+        """Return a new path. A file that is left there goes when the pack is trimmed or dropped."""
+        return f"{self._folder}/{pack}.draft-{os.urandom(8).hex()}"
 
     def _files(self, packs: Collection[int]) -> list[tuple[int, str]]:
         stems = {str(pack): pack for pack in packs}
@@ -233,17 +292,27 @@ class Disk:
         ]
 
     def _unlink(self, path: str) -> None:
-        """Remove the name now. Freeing the blocks is slow, and waits for the last close."""
+        """Remove the name now. Freeing the blocks is slow, and waits for the last close.
+
+        That is left to a thread, unless it is far behind. Then the caller does it, and is slowed.
+        """
         pulse()
         self._named.discard(path)
+        descriptor = None
+        if _late_closes.acquire(blocking=False):
+            try:
+                descriptor = os.open(path, os.O_RDONLY)
+            except OSError:
+                _late_closes.release()
         with contextlib.suppress(FileNotFoundError):
-            descriptor = os.open(path, os.O_RDONLY)
             os.unlink(path)
-            _cleaner.submit(os.close, descriptor)
+        if descriptor is not None:
+            _cleaner.submit(_close_late, descriptor)
 
     def _in_thread(
         self, pool: ThreadPoolExecutor, work: Callable[[], T], done: Callable[[T], None]
     ) -> None:
         # An error, such as a failed fsync, reaches the loop's handler and ends the process.
         call = asyncio.get_running_loop().call_soon_threadsafe
-        pool.submit(work).add_done_callback(lambda ended: call(lambda: done(ended.result())))
+        future = pool.submit(_patiently, work)
+        future.add_done_callback(lambda ended: call(lambda: done(ended.result())))

@@ -18,6 +18,10 @@ class Holes:
         self._batch: dict[int, set[int]] = {}
         self._punching = threading.Lock()
 
+    def count(self) -> int:
+        """Return how many pages have yet to be given back."""
+        return sum(map(len, [*self._dead.values(), *self._batch.values()]))
+
     def add(self, pack: int, pages: range) -> None:
         self._dead[pack].update(pages)
 

@@ -16,6 +16,7 @@ from tessel.wire.work import LARGE_BYTES, Part
 
 Buffer = bytes | bytearray | memoryview  #: Flat, with one byte an item.
 
+_MAP_LIMIT = 65_530  # Linux's usual `vm.max_map_count`, for all of a process's mappings.
 _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
 
 checksum = xxhash.xxh3_64_intdigest
@@ -34,14 +35,22 @@ def make_part(buffers: Sequence[Buffer], folder: str, *, to_file: bool = False) 
     if size < LARGE_BYTES and not to_file:
         data = b"".join(buffers)
         return Part(size, checksum(data), data)
+    return spool_part(buffers, folder)
+
+
+def spool_part(buffers: Iterable[Buffer], folder: str) -> Part:
+    """Write the buffers to a new file in `folder`, going through them once."""
     descriptor, path = tempfile.mkstemp(dir=folder)
+    digest, size = xxhash.xxh3_64(), 0
     try:
         with open(descriptor, "wb") as file:
-            file.writelines(buffers)
-    except OSError:
+            for buffer in buffers:
+                size += file.write(buffer)
+                digest.update(buffer)
+    except BaseException:
         os.unlink(path)
         raise
-    return Part(size, checksum_all(buffers), path=path)
+    return Part(size, digest.intdigest(), path=path)
 
 
 def move_to_part(path: str, folder: str) -> Part:
@@ -86,4 +95,4 @@ def read_private_from(descriptor: int, start: int, size: int) -> memoryview:
 
 def _may_map() -> bool:
     """Each mapping keeps a descriptor open, and a process is often allowed only 1,024."""
-    return len(_mappings) < resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
+    return len(_mappings) < min(resource.getrlimit(resource.RLIMIT_NOFILE)[0], _MAP_LIMIT) // 4

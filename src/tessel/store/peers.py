@@ -2,28 +2,34 @@
 
 import asyncio
 import itertools
+import socket
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from tessel.store.carriers import Carriers
+from tessel.store.disk import Carried
 from tessel.store.transfer import Answer
 from tessel.wire.background import spawn
-from tessel.wire.connection import Connection, Credentials, connect
+from tessel.wire.carrying import Stretch
+from tessel.wire.connection import Connection, Credentials
+from tessel.wire.dials import Dials
 from tessel.wire.framing import Address, ProtocolError
-from tessel.wire.nodes import Keep, Read, Relay, Reply
+from tessel.wire.nodes import Keep, Relay, Reply, Request
 
 _IDLE_SECONDS = 30.0
 _RETRY_SECONDS = 1.0
+_DIALS_AT_ONCE = 4
 
 
 @dataclass
 class _Peer:
     connection: Connection | None = None
-    unsent: list[Read | Keep | Relay] = field(default_factory=list)
+    unsent: list[Request | Relay] = field(default_factory=list)
     answers: dict[int, Answer] = field(default_factory=dict)
     used: bool = True
     failed: bool = False
 
-    def send(self, message: Read | Keep | Relay) -> None:
+    def send(self, message: Request | Relay) -> None:
         self.used = True
         if self.connection:
             self.connection.send(message)
@@ -35,11 +41,13 @@ class Peers:
     def __init__(
         self, credentials: Credentials, on_answer: Callable[[], None] = lambda: None
     ) -> None:
-        self._credentials, self._on_answer = credentials, on_answer
+        self._on_answer = on_answer
         self._peers: dict[Address, _Peer] = {}
         self._requests = itertools.count()
+        self._carriers = Carriers(credentials)
+        self._dials = Dials(credentials, _DIALS_AT_ONCE)
 
-    def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
+    def ask(self, address: Address, message: Request, answer: Answer) -> None:
         peer = self._peer(address)
         if peer.failed:
             asyncio.get_running_loop().call_soon(answer, None)
@@ -53,6 +61,21 @@ class Peers:
     def tell(self, address: Address, message: Relay) -> None:
         if not (peer := self._peer(address)).failed:
             peer.send(message)
+
+    def offer(self, stretch: Stretch) -> bytes:
+        return self._carriers.offer(stretch)
+
+    def give(self, connection: socket.socket) -> None:
+        self._carriers.give(connection)
+
+    def take(
+        self, source: Address, offer: bytes, span: range, file: int, done: Callable[[Carried], None]
+    ) -> None:
+        def carried(outcome: Carried) -> None:
+            done(outcome)
+            self._on_answer()
+
+        self._carriers.take(source, offer, span, file, carried)
 
     def _peer(self, address: Address) -> _Peer:
         peer = self._peers.get(address)
@@ -77,7 +100,7 @@ class Peers:
             peer.unsent.clear()
 
         try:
-            connection = await connect(address, self._credentials, Reply, opened)
+            connection = await self._dials.connect(address, Reply, opened)
             while not closed.is_set():
                 if not peer.used and not peer.answers:
                     del self._peers[address]

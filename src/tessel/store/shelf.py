@@ -8,7 +8,8 @@ one as somebody who knows their checksums asks for them.
 from collections import Counter, defaultdict
 
 from tessel.store.disk import Disk
-from tessel.store.layout import PAGE_BYTES
+from tessel.store.layout import PAGE_BYTES, pages
+from tessel.store.rewrites import Rewrites
 from tessel.wire.nodes import Extent
 from tessel.wire.work import LARGE_BYTES, Part
 
@@ -18,9 +19,10 @@ class Shelf:
         self.disk = disk
         #: Packs with files that nobody has accounted for, and the size of those.
         self.inherited = disk.usage(disk.packs())
-        self._bytes = 0
+        self._bytes = self._pages = 0
         self._extents: defaultdict[int, set[Extent]] = defaultdict(set)
         self._sharers: defaultdict[int, Counter[int]] = defaultdict(Counter)  # By pack and page.
+        self._rewrites = Rewrites(disk, self._contents)
 
     def __contains__(self, extent: Extent) -> bool:
         return extent in self._extents.get(extent.pack, ())
@@ -28,6 +30,12 @@ class Shelf:
     @property
     def stored_bytes(self) -> int:
         return self._bytes + sum(self.inherited.values())
+
+    @property
+    def disk_bytes(self) -> int:
+        """What the files take: whole pages, and dead ones until they have been given back."""
+        unused = sum(self.inherited.values()) + self.disk.unreclaimed_bytes
+        return self._pages * PAGE_BYTES + unused
 
     def packs(self) -> set[int]:
         return {*self._extents, *self.inherited}
@@ -50,16 +58,22 @@ class Shelf:
         self._extents[extent.pack].add(extent)
         self._bytes += extent.size
         if extent.size < PAGE_BYTES:
-            self._sharers[extent.pack][extent.offset // PAGE_BYTES] += 1
+            sharers, page = self._sharers[extent.pack], extent.offset // PAGE_BYTES
+            self._pages += page not in sharers
+            sharers[page] += 1
+        else:
+            self._pages += len(pages(extent))
         self.disk.spare(extent)
 
     def doubt(self, extent: Extent) -> None:
         """Take an extent off the shelf, but leave its bytes to be checked again."""
         if self._forget(extent):
             self.inherited.setdefault(extent.pack, 0)
+            self._rewrites.abandon(extent.pack)
 
     def erase(self, extent: Extent) -> None:
         self._forget(extent)
+        self.disk.forget(extent)
         if extent.size >= LARGE_BYTES:
             self.disk.erase_large(extent)
         elif extent.size >= PAGE_BYTES or not (
@@ -76,14 +90,20 @@ class Shelf:
 
     def drop(self, packs: list[int]) -> None:
         for pack in packs:
-            self._bytes -= sum(extent.size for extent in self._extents.pop(pack, ()))
-            for table in self.inherited, self._sharers:
+            for extent in list(self.extents(pack)):
+                self._forget(extent)
+            for table in self._extents, self.inherited, self._sharers, self.disk.unpunched:
                 table.pop(pack, None)
+            self._rewrites.abandon(pack)
         self.disk.drop(packs)
 
     def reclaim(self) -> None:
         """Give dead pages back to the file system. Batched, since neighbours tend to die too."""
         self.disk.reclaim()
+        self._rewrites.review()
+
+    def _contents(self, pack: int) -> set[Extent] | None:
+        return None if pack in self.inherited else self.extents(pack)
 
     def _forget(self, extent: Extent) -> bool:
         if extent not in self:
@@ -95,4 +115,7 @@ class Shelf:
             sharers[page] -= 1
             if not sharers[page]:
                 del sharers[page]
+                self._pages -= 1
+        else:
+            self._pages -= len(pages(extent))
         return True

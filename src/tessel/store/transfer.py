@@ -1,13 +1,14 @@
 """Getting extents from other members, and serving them.
 
-The receiver drives: it asks for a few chunks at a time, so nothing is ever pushed at a slow node,
-and if a source fails it carries on from the same byte with the next. A member that is still
-receiving an extent serves the chunks that it has. The master gives readers routes through one
-another (see `master/relays.py`), so a hot version flows through all of them at once. An extent is
-fetched once, however many want it.
+The receiver drives, so nothing is ever pushed at a slow node. It asks for a few *spans* of an
+extent at a time, and if a source fails it asks the next for the same ones. A small extent comes in
+the reply. For a large one the reply is an offer, and the carriers move the bytes from file to file.
+
+A member that is still receiving an extent serves the chunks that it has. The master gives readers
+routes through one another (see `core/relays.py`), so a hot version flows through all of them at
+once. An extent is fetched once, however many want it.
 """
 
-import itertools
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -16,17 +17,20 @@ from typing import NamedTuple, Protocol
 
 import xxhash
 
-from tessel.store.disk import Disk
-from tessel.store.pacing import Answer as Answer
+from tessel.store.disk import Carried, Fill
+from tessel.store.files import PackFiles
 from tessel.store.pacing import Pacer
 from tessel.store.parts import checksum
 from tessel.store.shelf import Shelf
+from tessel.wire.carrying import Stretch
 from tessel.wire.framing import Address
-from tessel.wire.nodes import Extent, Keep, Read, Relay, Want
+from tessel.wire.nodes import Extent, Read, Relay, Request, Want
 from tessel.wire.work import LARGE_BYTES
 
 CHUNK_BYTES = LARGE_BYTES  # So an extent of the log is one chunk, checked before it is written.
-_CHUNKS_AHEAD, _CHUNKS_AHEAD_IN_ALL = 8, 128  # They wait in memory if the disk is slow.
+_SPANS_AHEAD, _SPANS_AHEAD_IN_ALL = 8, 128
+_CHUNKS_A_SPAN = 16  # Or one, for a reader with routes, since others may wait for each chunk.
+_CHUNKS_A_HASH = 8
 _PULLS_AT_ONCE = 32
 _PATIENCE_SECONDS = 3.0
 # A relay that stalls has usually lost its own source, and needs several seconds to find that out.
@@ -34,13 +38,26 @@ _PATIENCE_SECONDS = 3.0
 _RELAY_PATIENCE_SECONDS = 20.0
 _PASSES_BY_RELAY = 3
 
+Answer = Callable[[bytes | None], None]
+
 
 class Network(Protocol):
-    def ask(self, address: Address, message: Read | Keep, answer: Answer) -> None:
+    def ask(self, address: Address, message: Request, answer: Answer) -> None:
         """Send a request. `answer` is called once and later, with None if the peer fails."""
 
     def tell(self, address: Address, message: Relay) -> None:
         """Send a message that may get lost."""
+
+    def offer(self, stretch: Stretch) -> bytes:
+        """Return what lets a peer `take` part of one of our files."""
+
+    def take(
+        self, source: Address, offer: bytes, span: range, file: int, done: Callable[[Carried], None]
+    ) -> None:
+        """Write what was offered to `span` of a file, whose descriptor may then be closed at once.
+
+        `done` is called once and later, when no more will be written.
+        """
 
 
 @dataclass(eq=False)
@@ -52,11 +69,24 @@ class _Pull:
     failed: set[Address] = field(default_factory=set)
     spoilt_passes: int = 0
     requested: int = 0
-    written: int = 0
-    writing: bool = False
+    unanswered: int = 0  # Spans that have been asked for, and are not here.
+    streams: int = 0  # Those of them that a carrier has.
+    file_bytes: int = 0  # Once those have ended.
     moved_at: float = 0.0
+    chunks: set[int] = field(default_factory=set)  # The positions of those that are in the file.
+    hashed: int = 0
+    hashing: bool = False
     digest: xxhash.xxh3_64 = field(default_factory=xxhash.xxh3_64)
-    chunks: dict[int, bytes] = field(default_factory=dict)  # Here, but not yet written.
+
+    def next_span(self) -> range:
+        size, chunks = self.want.extent.size, 1 if self.want.routes else _CHUNKS_A_SPAN
+        span = range(self.requested, min(self.requested + chunks * CHUNK_BYTES, size))
+        self.requested += len(span) or 1
+        return span
+
+    def has(self, read: Read) -> bool:
+        end = read.position + (read.size or 1)
+        return self.chunks.issuperset(range(read.position, end, CHUNK_BYTES))
 
     def source(self, chunk: int) -> Address | None:
         """Return whom to ask for a chunk, if anybody is left."""
@@ -69,7 +99,8 @@ class _Pull:
     def start_over(self) -> None:
         """The whole did not have its checksum, and nothing says which chunk was wrong."""
         want = self.want
-        self.requested = self.written = 0
+        self.requested = self.hashed = 0
+        self.chunks.clear()
         self.spoilt_passes += 1
         self.digest.reset()
         # Relays have most likely passed on what they were given, and are starting over too.
@@ -81,7 +112,7 @@ class _Pull:
 
 
 class _Waiting(NamedTuple):
-    """A request for a chunk that has not arrived here yet."""
+    """A request for a span that has not arrived here yet."""
 
     read: Read
     answer: Answer
@@ -91,10 +122,11 @@ class _Waiting(NamedTuple):
 class Transfers:
     def __init__(self, job: str, shelf: Shelf, network: Network) -> None:
         self.sent_bytes = 0
+        self.partial_bytes = 0  #: On the disk, of extents that are not yet on the shelf.
         self.write_error: OSError | None = None  #: The latest, until somebody clears it.
         self._job, self._shelf, self._network = job, shelf, network
-        self._pacer = Pacer(network.ask)
-        self._lent: dict[int, Disk] = {}
+        self._pacer = Pacer()
+        self._lent: dict[int, PackFiles] = {}
         self._received_bytes = 0
         self._now = 0.0
         self._pulls: dict[Extent, _Pull] = {}
@@ -103,9 +135,9 @@ class Transfers:
         self._waiting: dict[Extent, list[_Waiting]] = {}
         self._checking: list[set[Extent]] = []  # Freeing an extent takes it out of these.
 
-    def borrow(self, pack: int, disk: Disk) -> None:
+    def borrow(self, pack: int, files: PackFiles) -> None:
         """Read a pack where it lies, on the disk of another member on this machine."""
-        self._lent = {pack: disk}
+        self._lent = {pack: files}
 
     def locate(self, extent: Extent) -> tuple[str, int]:
         """Return the file of an extent that has been gathered, and its offset in it."""
@@ -139,12 +171,8 @@ class Transfers:
     def serve(self, read: Read, answer: Answer) -> None:
         extent = read.extent
         pull = self._pulls.get(extent)
-        data = pull.chunks.get(read.position) if pull else None
-        if self._has(extent) or (pull and read.position < pull.written):
-            data = self._disk(extent).read(extent, read.position, CHUNK_BYTES)
-        if data is not None:
-            self.sent_bytes += len(data)
-            answer(data)
+        if self._has(extent) or (pull and pull.has(read)):
+            answer(self._hand_out(read))
         elif pull or read.patient:
             self._waiting.setdefault(extent, []).append(_Waiting(read, answer, self._now))
         else:
@@ -184,16 +212,29 @@ class Transfers:
     def tick(self, now: float) -> None:
         self._now = now
         for extent in list(self._waiting):
-            self._answer_waiting(extent, self._is_overdue, None)
+            for waiting in self._stop_waiting(extent, self._is_overdue):
+                waiting.answer(None)
 
     def _has(self, extent: Extent) -> bool:
         return extent in self._shelf or extent.pack in self._lent
 
-    def _disk(self, extent: Extent) -> Disk:
+    def _disk(self, extent: Extent) -> PackFiles:
         return self._lent.get(extent.pack, self._shelf.disk)
+
+    def _hand_out(self, read: Read) -> bytes | None:
+        extent, disk = read.extent, self._disk(read.extent)
+        self.sent_bytes += read.size
+        if extent.size >= LARGE_BYTES:
+            return self._network.offer(disk.stretch(extent, read.position, read.size))
+        try:
+            return disk.read(extent, 0, extent.size)
+        except OSError:
+            return None
 
     def _is_overdue(self, waiting: _Waiting) -> bool:
         pull = self._pulls.get(waiting.read.extent)
+        if pull and pull.streams:  # A carrier notices silence by itself.
+            return False
         stalled = self._now - max(waiting.since, pull.moved_at if pull else 0.0)
         relaying = pull and pull.started and waiting.read.patient
         return stalled > (_RELAY_PATIENCE_SECONDS if relaying else _PATIENCE_SECONDS)
@@ -233,7 +274,7 @@ class Transfers:
     def _start_queued(self) -> None:
         while self._queued and self._active < _PULLS_AT_ONCE:
             pull = self._queued.popleft()
-            if not pull.started and self._pulls.get(pull.want.extent) is pull:
+            if not pull.started and self._is_under_way(pull):
                 self._start(pull)
 
     def _start(self, pull: _Pull) -> None:
@@ -243,103 +284,138 @@ class Transfers:
             self._shelf.disk.erase_large(pull.want.extent)  # A damaged copy may be mapped.
         self._request_more(pull)
 
-    def _request_more(self, pull: _Pull) -> None:
-        ahead = min(_CHUNKS_AHEAD, _CHUNKS_AHEAD_IN_ALL // self._active)
-        limit = min(pull.want.extent.size or 1, pull.written + ahead * CHUNK_BYTES)
-        while pull.requested < limit and self._request(pull, pull.requested):
-            pull.requested += CHUNK_BYTES
+    def _is_under_way(self, pull: _Pull) -> bool:
+        return self._pulls.get(pull.want.extent) is pull
 
-    def _request(self, pull: _Pull, position: int) -> bool:
-        """Ask for a chunk. If nobody is left to ask, end the pull and return False."""
-        source = pull.source(position // CHUNK_BYTES)
+    def _request_more(self, pull: _Pull) -> None:
+        while (
+            self._is_under_way(pull)
+            and pull.requested < (pull.want.extent.size or 1)
+            and pull.unanswered < min(_SPANS_AHEAD, _SPANS_AHEAD_IN_ALL // self._active)
+        ):
+            pull.unanswered += 1
+            self._request(pull, pull.next_span())
+
+    def _request(self, pull: _Pull, span: range) -> None:
+        """Ask for a span. If nobody is left to ask, end the pull."""
+        extent, source = pull.want.extent, pull.source(span.start // CHUNK_BYTES)
         if source is None:
             self._finish(pull, False)
-            return False
-        read = Read(0, self._job, pull.want.extent, position, source not in pull.want.sources)
-        answer = partial(self._take, pull, source, position)
+            return
+        read = Read(0, self._job, extent, span.start, len(span), source not in pull.want.sources)
         # A relay may sit on a request, which must not use up the room of those that it can answer.
-        if read.extent.size < LARGE_BYTES or read.patient:
-            self._network.ask(source, read, answer)
+        is_paced = extent.size >= LARGE_BYTES and not read.patient
+
+        def start() -> bool:
+            if is_wanted := self._is_under_way(pull):
+                self._network.ask(source, read, answered)
+            return is_wanted
+
+        def answered(data: bytes | None) -> None:
+            if data is None or not self._is_under_way(pull):
+                ended(None)
+            elif extent.size < LARGE_BYTES:
+                ended(self._write(extent, data))
+            else:
+                self._carry(pull, span, partial(self._network.take, source, data, span), ended)
+
+        def ended(outcome: Carried) -> None:
+            if self._is_under_way(pull):  # First, since its next request may be the most pressing.
+                self._on_span(pull, source, span, outcome)
+            if is_paced:
+                self._pacer.ended(source, failed=outcome is None and source in pull.failed)
+
+        if is_paced:
+            self._pacer.enqueue(source, pull.rank, start)
         else:
-            self._pacer.ask(source, read, answer, pull.rank)
-        return True
+            start()
 
-    def _take(self, pull: _Pull, source: Address, position: int, data: bytes | None) -> None:
-        extent = pull.want.extent
-        if self._pulls.get(extent) is not pull:
-            return
-        small = extent.size < LARGE_BYTES
-        if (
-            data is None
-            or len(data) != min(CHUNK_BYTES, extent.size - position)
-            or (small and checksum(data) != extent.checksum)
-        ):
-            pull.failed.add(source)
-            self._request(pull, position)
-            return
-        pull.chunks[position], pull.moved_at = data, self._now
-        self._received_bytes += len(data)
-        self._answer_waiting(extent, lambda waiting: waiting.read.position == position, data)
-        self._write(pull)
-
-    def _write(self, pull: _Pull) -> None:
-        """Write the chunks that come next. Large extents go on a thread, since a disk can stall."""
-        extent, disk = pull.want.extent, self._shelf.disk
-        positions = itertools.count(pull.written, CHUNK_BYTES)
-        chunks = [
-            pull.chunks[at] for at in itertools.takewhile(pull.chunks.__contains__, positions)
-        ]
-        if pull.writing or not chunks or self._pulls.get(extent) is not pull:
-            return
-        pull.writing = True
+    def _write(self, extent: Extent, data: bytes) -> Carried:
+        if len(data) != extent.size or checksum(data) != extent.checksum:
+            return None
         try:
-            if extent.size >= LARGE_BYTES:
-                disk.write_behind(extent, pull.written, chunks, partial(self._wrote, pull, chunks))
-                return
-            disk.write(extent, 0, chunks[0])
+            self._shelf.disk.write(extent, 0, data)
         except OSError as error:
-            self._wrote(pull, chunks, error)
-        else:
-            self._finish(pull, True)
+            return error
+        return extent.checksum
 
-    def _wrote(self, pull: _Pull, chunks: list[bytes], error: OSError | None) -> None:
-        extent, pull.writing = pull.want.extent, False
-        if self._pulls.get(extent) is not pull:
+    def _carry(self, pull: _Pull, span: range, fill: Fill, done: Callable[[Carried], None]) -> None:
+        def carried(outcome: Carried) -> None:
+            pull.streams, pull.moved_at = pull.streams - 1, self._now
+            done(outcome)
+
+        growth = range(pull.file_bytes, max(pull.file_bytes, span.stop))
+        try:
+            self._shelf.disk.write_behind(pull.want.extent, growth, fill, carried)
+        except OSError as error:
+            done(error)
             return
-        if error:
-            self.write_error = error
+        pull.streams, pull.file_bytes = pull.streams + 1, growth.stop
+        self.partial_bytes += len(growth)
+
+    def _on_span(self, pull: _Pull, source: Address, span: range, outcome: Carried) -> None:
+        extent = pull.want.extent
+        if isinstance(outcome, OSError):
+            self.write_error = outcome
             self._finish(pull, False)
-            return
-        for chunk in chunks:
-            pull.digest.update(pull.chunks.pop(pull.written))
-            pull.written += len(chunk)
-        if pull.written == extent.size:
-            if pull.digest.intdigest() == extent.checksum:
-                self._finish(pull, True)
-                return
-            pull.start_over()
-        self._request_more(pull)
-        self._write(pull)
+        elif outcome is None or (len(span) == extent.size and outcome != extent.checksum):
+            pull.failed.add(source)
+            self._request(pull, span)
+        elif len(span) == extent.size:
+            self._received_bytes += len(span)
+            self._finish(pull, True)
+        else:
+            self._received_bytes += len(span)
+            pull.unanswered -= 1
+            pull.chunks.update(span[::CHUNK_BYTES])
+            for waiting in self._stop_waiting(extent, lambda waiting: pull.has(waiting.read)):
+                waiting.answer(self._hand_out(waiting.read))
+            self._request_more(pull)
+            self._hash(pull)
 
-    def _answer_waiting(
-        self, extent: Extent, chosen: Callable[[_Waiting], bool], chunk: bytes | None
-    ) -> None:
+    def _hash(self, pull: _Pull) -> None:
+        """Spans arrive in any order, so an extent of several is hashed from its file."""
+        extent, end = pull.want.extent, pull.hashed
+        if pull.hashing or not self._is_under_way(pull):
+            return
+        while end in pull.chunks:
+            end = min(end + CHUNK_BYTES, extent.size)
+
+        def hashed(digest: xxhash.xxh3_64) -> None:
+            pull.digest, pull.hashed, pull.hashing = digest, end, False
+            if end < extent.size or not self._is_under_way(pull):
+                self._hash(pull)
+            elif digest.intdigest() == extent.checksum:
+                self._finish(pull, True)
+            else:
+                pull.start_over()
+                self._request_more(pull)
+
+        if end == extent.size or end - pull.hashed >= _CHUNKS_A_HASH * CHUNK_BYTES:
+            pull.hashing = True
+            self._shelf.disk.hash_on(extent, range(pull.hashed, end), pull.digest, hashed)
+
+    def _stop_waiting(self, extent: Extent, chosen: Callable[[_Waiting], bool]) -> list[_Waiting]:
+        """Return the chosen requests, which must be answered."""
+        stopped = []
         for waiting in self._waiting.pop(extent, ()):
             if chosen(waiting):
-                self.sent_bytes += len(chunk or b"")
-                waiting.answer(chunk)
+                stopped.append(waiting)
             else:
                 self._waiting.setdefault(extent, []).append(waiting)
+        return stopped
 
     def _finish(self, pull: _Pull, found: bool) -> None:
         extent = pull.want.extent
         del self._pulls[extent]
         self._active -= pull.started
+        self.partial_bytes -= pull.file_bytes
         if found:
             self._shelf.enter(extent)
         elif extent.size >= LARGE_BYTES and extent not in self._shelf:
             self._shelf.disk.erase_large(extent)
-        self._answer_waiting(extent, lambda _: True, None)
+        for waiting in self._waiting.pop(extent, ()):
+            waiting.answer(self._hand_out(waiting.read) if found else None)
         for waiter in pull.waiters:
             waiter(extent, found)
         self._start_queued()

@@ -115,7 +115,7 @@ static int mix_other(PyObject *item, uint64_t *hash) {
 static int mix_item(PyObject *item, void *hash) {
     uint64_t word;
     if (PyUnicode_CheckExact(item) || PyBytes_CheckExact(item)) {
-        word = PyObject_Hash(item);
+        word = PyObject_Hash(item) ^ PyObject_Length(item); /* "ab" hashes as "\u6261" does. */
     } else if (PyFloat_CheckExact(item)) {
         memcpy(&word, &((PyFloatObject *)item)->ob_fval, sizeof word);
     } else if (PyLong_CheckExact(item)) {

@@ -18,6 +18,7 @@ from numpy.lib.array_utils import byte_bounds
 #: Smaller blocks are written into the tree.
 INLINE_BYTES = 1024
 _MAX_EXACT_OVERLAP_TESTS = 12
+_X87_BYTES, _PADDED = 10, "gG" if np.finfo(np.longdouble).nmant == 63 else ""
 
 Block = bytes | np.ndarray  #: An array of them is flat, with one byte an item.
 Strides = tuple[int, ...]
@@ -36,11 +37,21 @@ def is_simple(value: Any) -> bool:
     return value.flags.carray and dtype.kind in "biufc" and dtype.isnative and not dtype.metadata
 
 
+def without_junk(array: np.ndarray) -> np.ndarray:
+    """Return a C-ordered array, or a copy with zeros in its numbers' unused bytes.
+
+    Those hold whatever was in memory, which must not show in a fingerprint.
+    """
+    if array.dtype.char in _PADDED and array.dtype.isnative and _padding(array).any():
+        _padding(array := array.copy())[...] = 0
+    return array
+
+
 def pack(array: np.ndarray) -> tuple[Geometry, Block]:
     """Describe one array. The block is a view of it, if it has no gaps and is not small."""
     flags, shape = array.flags, array.shape
     if (flags.c_contiguous and flags.aligned) or not array.nbytes:
-        return (shape, flags.writeable, 0, None, None), _flatten(array)
+        return (shape, flags.writeable, 0, None, None), _flatten(without_junk(array))
     strides, size = array.strides, array.itemsize
     index = [slice(None, None, -1) if s < 0 else slice(None if s else 1) for s in strides]
     core = array[(*index, ...)].transpose(_slowest_first(strides))
@@ -49,7 +60,8 @@ def pack(array: np.ndarray) -> tuple[Geometry, Block]:
     if not (core.flags.c_contiguous and flags.aligned):
         offset, gapped = _lay_out(shape, strides, size, gaps=True)
         spread = (offset + (not flags.aligned), gapped)
-    return (shape, flags.writeable, *dense, spread), _flatten(np.ascontiguousarray(core))
+    block = _flatten(without_junk(np.ascontiguousarray(core)))
+    return (shape, flags.writeable, *dense, spread), block
 
 
 def pack_together(arrays: Sequence[np.ndarray]) -> tuple[list[Geometry], Block]:
@@ -134,6 +146,10 @@ def _split_interleaved(run: list[int], arrays: Sequence[np.ndarray]) -> list[lis
             old, new = label[second], label[first]
             label = {position: new if mark == old else mark for position, mark in label.items()}
     return [[p for p in run if label[p] == mark] for mark in set(label.values())]
+
+
+def _padding(array: np.ndarray) -> np.ndarray:
+    return array.reshape(-1).view(np.uint8).reshape(-1, np.longdouble().itemsize)[:, _X87_BYTES:]
 
 
 def _flatten(array: np.ndarray) -> Block:

@@ -5,8 +5,9 @@ from typing import Any
 
 from tessel.values import bytecode
 from tessel.values.recorder import replay
+from tessel.values.slabs import join, replay_rows, replay_slab, split
 
-__all__ = ["identity", "replay"]
+__all__ = ["identity", "join", "nothing", "replay", "replay_rows", "replay_slab", "split"]
 
 # Stored jobs know replays by these numbers, which were once the digests of its bytecode.
 _REPLAY_DIGESTS = {
@@ -20,3 +21,11 @@ bytecode.pinned[replay.__code__] = _REPLAY_DIGESTS.get(sys.version_info[:2], 1)
 
 def identity(value: Any) -> Any:
     return value
+
+
+def nothing(value: Any) -> None:
+    return None
+
+
+#: Those whose names say that they are Tessel's. Equal calls of them give equal results.
+PURE = identity, replay, split, replay_rows, replay_slab, join

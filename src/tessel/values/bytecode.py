@@ -38,9 +38,14 @@ class Summary(NamedTuple):
     inner_functions: list[CodeType]
 
 
+#: The attributes that any code which has been summarized, as each task's is, assigns to.
+assigned: set[str] = set()
+
+
 @functools.cache
 def summarize(code: CodeType) -> Summary:
     steps = list(_meaningful(code))
+    assigned.update(step.argval for step in steps if step.opname == "STORE_ATTR")
     inner = [constant for constant in code.co_consts if isinstance(constant, CodeType)]
     parts = [summarize(constant) for constant in inner]
     used = [step.argval for step in steps if step.opname in _GLOBAL_USES]

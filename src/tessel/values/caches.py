@@ -7,6 +7,7 @@ print and checks that they agree (see `script.printing.fills`).
 """
 
 import contextlib
+import ctypes
 import datetime
 import enum
 import functools
@@ -18,6 +19,7 @@ import random
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePath
+from types import CodeType
 from typing import Any
 
 from xxhash import xxh3_64_intdigest as hash64
@@ -66,6 +68,17 @@ def _parts(cache: Any) -> tuple[dict[Any, Any], dict[Any, Any]]:
 _KEYWORDS = _make_probe()
 
 
+def _may_call_itself(code: CodeType) -> bool:
+    """A plain function named `load` that calls `np.load` does not."""
+    summary, is_plain = summarize(code), code.co_qualname == code.co_name
+    return code.co_name in (summary.globals if is_plain else summary.words)
+
+
+def _files_opened() -> int:
+    """Return a count that the library which workers preload keeps."""
+    return int(ctypes.pythonapi.tessel_view_opens()) if hooks.in_worker else 0
+
+
 class _Watched:
     """A cache whose function is a `partial`, which can be aimed elsewhere. That adds no frame."""
 
@@ -74,7 +87,8 @@ class _Watched:
         self.cache, self._inner, self._function = cache, inner, cache.__wrapped__
         # With a frame at each level, a recursion would overflow sooner than it does line by line.
         code = getattr(self._function, "__code__", None)
-        can_watch = code is not None and code.co_name not in summarize(code).words
+        self._code = code = code and hooks.original_code(code)
+        can_watch = code is not None and not _may_call_itself(code)
         is_task = hasattr(self._function, "__tessel_function__")
         self._is_watched = can_watch and not is_task
         self._usual = self._fill if self._is_watched else self._function
@@ -92,11 +106,13 @@ class _Watched:
         is_large = not self._may_print and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
         if key is None or is_large or not _is_constant(arguments):
             return self._function(*args, **kwargs)
-        digests = None
+        digests, opens = None, _files_opened()
         hooks.tell("filling", key, repr(arguments))
         try:
             result = self._function(*args, **kwargs)
-            digests = _digest(result), _digest(tuple(self._settings()))
+            made = _digest(result)
+            # What a file held is known only by what came of it.
+            digests = made, made if _files_opened() != opens else _digest(tuple(self._settings()))
         finally:
             hooks.tell("filled", key, repr(arguments), digests)
         if hooks.in_worker:
@@ -105,7 +121,7 @@ class _Watched:
 
     def _settings(self) -> Iterator[Any]:
         """Yield the values that the function names, in its own module or in one that it names."""
-        summary, names = summarize(self._function.__code__), self._function.__globals__
+        summary, names = summarize(self._code), self._function.__globals__
         for value in map(names.get, summary.globals):
             if type(value) is type(gc):
                 inside = map(vars(value).get, sorted(summary.words))
@@ -170,6 +186,7 @@ class _Missing(Exception):
 class _Copy(_Watched):
     """A cache in a worker."""
 
+    has_set_up = False  #: Whether filling it has changed a compiled library.
     _spare: Any = None  # The checksum and bytes of the running task's spare entries.
     _opened: tuple[int, Any] = 0, None  # The last such checksum that was needed, and its cache.
 
@@ -190,7 +207,13 @@ class _Copy(_Watched):
         if self._spare is not None:
             with contextlib.suppress(_Missing):
                 return self._spare_cache()(*args, **kwargs)
-        return super()._fill(*args, **kwargs)
+        if self.cache.cache_info().currsize >= _MAX_FILLS_TOLD:
+            return super()._fill(*args, **kwargs)
+        before = hooks.compiled_state()
+        try:
+            return super()._fill(*args, **kwargs)
+        finally:
+            self.has_set_up |= hooks.compiled_state() != before
 
     def _spare_cache(self) -> Any:
         checksum, data = self._spare
@@ -240,6 +263,15 @@ def empty_storage(definitions: list[Any]) -> list[dict[Any, Any]]:
 def load(cache: Any, entries: Any) -> None:
     """Give a worker's cache these entries and no others."""
     _known[id(cache)].load(entries)
+
+
+def may_hold_compiled_state() -> bool:
+    """Say whether an entry in a worker may stand for state in a compiled library."""
+    return any(
+        each.has_set_up or (not each._is_watched and each.cache.cache_info().currsize)
+        for each in _known.values()
+        if type(each) is _Copy
+    )
 
 
 def end_task() -> None:

@@ -11,6 +11,7 @@ are those of its files, then those that it writes, then those that it reads, the
 large goes into a blob, which is sent only once for as long as its contents recur.
 """
 
+import functools
 from collections.abc import Callable, Sequence
 from itertools import starmap
 from types import FunctionType
@@ -25,13 +26,16 @@ from tessel.values.encoder import Encoder, Refer
 from tessel.values.errors import CannotTravel
 from tessel.values.holdings import Holdings
 from tessel.values.kinds import parameter_name
+from tessel.values.lifted import is_lifted
 from tessel.values.marks import Blob, Unchanged
 from tessel.values.nodes import Node
 from tessel.values.program import Options, Program, never
+from tessel.values.tables import TableEncoder, stands_alone
 from tessel.wire.work import Kind
 
 MAX_INLINE_BYTES = 4096
 _HEAVY_RUN = 16
+_PURE = {f"tessel.{function.__name__}" for function in builtin.PURE}
 _LARGE_ARRAY_BYTES = 64 * 1024
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
 #: A call's first write, if that is a version, or else the first object in it.
@@ -51,6 +55,8 @@ _TABLE, _BLOCKS, _STATE = 5, 6, 10  # Positions in a call.
 class Link(Protocol):
     @property
     def drop(self) -> Callable[[int], None]: ...
+    @property
+    def began_by_position(self) -> bool: ...
     def define(self, kind: Kind) -> int: ...
     def put(self, buffers: Sequence[codec.Buffer]) -> int: ...
     def submit(
@@ -66,15 +72,17 @@ class Note(Protocol):
         """Told of each call just after it is submitted, unless it is all atoms with one result.
 
         `first` is the output of the first of `writes`. `encoder` has the objects that the call
-        carries. `checksums` are of the large arrays among them, by number.
+        carries. `checksums` are of the large arrays among them, and of the encodings of frames and
+        datasets, by number.
         """
 
 
 class Packer:
     """One job's calls."""
 
-    def __init__(self, link: Link, refer: Refer, note: Note) -> None:
+    def __init__(self, link: Link, refer: Refer, note: Note, capture: process.Capture) -> None:
         self.link, self.refer, self.note = link, refer, note
+        self._program = functools.partial(Program, self.define, refer, capture)
         self.holdings = Holdings()
         self._programs: dict[tuple[Any, ...], Program | None] = {}
         self._kinds: dict[tuple[int, Options], int] = {}
@@ -85,18 +93,16 @@ class Packer:
         """Prepare calls of a function. `options` are the fields of `Options`."""
         chosen = Options(**options)
         name = getattr(function, "__qualname__", type(function).__qualname__)
-        if function is builtin.identity or function is builtin.replay:
+        if any(function is own for own in builtin.PURE) or is_lifted(function):
             name = f"tessel.{name}"
         identity = getattr(function, "__code__", type(function)), name, chosen
         if definitions.is_wrapper(type(function)) or (
             type(function) is FunctionType and identity not in self._programs
         ):
             self._programs[identity] = None
-            return PackedTask(self, Program(self.define, self.refer, name, chosen, function), None)
+            return PackedTask(self, self._program(name, chosen, function), None)
         # Closures made in a loop share one program, and each call brings its own closure.
-        program = self._programs.get(identity) or Program(
-            self.define, self.refer, name, chosen, None
-        )
+        program = self._programs.get(identity) or self._program(name, chosen, None)
         self._programs[identity] = program
         return PackedTask(self, program, function)
 
@@ -104,7 +110,8 @@ class Packer:
         key = codec.checksum(codec.dumps((name, digest, code))), options
         if key not in self._kinds:
             limits = options.cores, options.memory, options.timeout, options.retries
-            self._kinds[key] = self.link.define(Kind(name, digest, code, *limits))
+            kind = Kind(name, digest, code, *limits, is_pure=name in _PURE)
+            self._kinds[key] = self.link.define(kind)
         return self._kinds[key]
 
     def blob(self, data: codec.Buffer, *, recurring: bool = True) -> Blob:
@@ -152,10 +159,13 @@ class PackedTask:
             before()
             is_current = program.is_current
             if may_be_bare and not kwargs and is_flat(args):
+                # A first call must look like any other, or it would be new wherever it moved.
+                if not (is_ready := is_current()) and not self.packer.link.began_by_position:
+                    is_ready = program.select(program.refresh()) is None
                 if (
-                    program.is_static
+                    is_ready
+                    and program.is_static
                     and not (catalog.is_tracking and program.tracked())
-                    and is_current()
                     and (data := dumps_within(args, MAX_INLINE_BYTES))
                 ):
                     return enter(program.kind, site, data, [], 1)
@@ -200,7 +210,7 @@ class PackedTask:
         program = self.program
         state = None if program.is_current() else program.refresh()
         while True:
-            encoder, found = Encoder(self.packer.refer, skips_containers), program.reach
+            encoder, found = TableEncoder(self.packer.refer, skips_containers), program.reach
             bound = starmap(definitions.read, found.dynamic.values()) if found.dynamic else ()
             try:
                 call = encoder.call(writes, bound, self.function, args, kwargs, known, files)
@@ -219,14 +229,16 @@ class PackedTask:
             if not (may_be_stale and program.widen(encoder)):
                 break
         if program.is_current is never:
-            call[_STATE] = program.select(state or process.current())
+            call[_STATE] = program.select(state or program.capture())
         inputs, checksums = encoder.inputs, _EMPTY
         blobs: list[Blob] = []  # Held until the call is in.
         if encoder.arrays:
             call[_TABLE], call[_BLOCKS] = table, blocks = encoder.tabulate(encoder.written_objects)
             checksums = self._move_blocks(encoder, table, blocks, blobs, len(inputs))
-        if (data := _dumps_if_inline(call)) is None:
-            self._spill(call, blobs, len(inputs))
+        if encoder.outermost:
+            checksums = checksums | _sealed_checksums(encoder, call, blobs)
+        if encoder.tables or (data := _dumps_if_inline(call)) is None:
+            self._spill(call, encoder, blobs, len(inputs))
             data = codec.dumps(call)
         if blobs:
             inputs += [blob.version for blob in blobs]
@@ -290,11 +302,11 @@ class PackedTask:
                     hooks.large_array(array, Unchanged(blobs[-1], array.dtype, geometry))
         return checksums
 
-    def _spill(self, call: list[Any], blobs: list[Blob], first: int) -> None:
+    def _spill(self, call: list[Any], encoder: TableEncoder, blobs: list[Blob], first: int) -> None:
         """Move each large argument into a blob of its own, where it can recur."""
 
         def spill(node: Node) -> Node:
-            data = codec.dumps(node)
+            data = encoder.splice(codec.dumps(node))
             if len(data) < INLINE_BYTES:
                 return node
             blobs.append(self.packer.blob(data))
@@ -315,6 +327,20 @@ def _dumps_if_inline(call: list[Any]) -> bytes | None:
         return dumps_within(call, MAX_INLINE_BYTES)
     except ValueError:
         return codec.dumps(call)  # It says why.
+
+
+def _sealed_checksums(encoder: TableEncoder, call: list[Any], blobs: list[Blob]) -> dict[int, int]:
+    """Return a checksum of all that a call carries of each frame or dataset that it only reads."""
+    checksums, first = {}, len(encoder.inputs)
+    for number, node, arrays in encoder.outermost:
+        if number >= encoder.written_objects and stands_alone(data := codec.dumps(node), number):
+            parts: list[Any] = [codec.checksum(data)]
+            for _, index, geometry in (call[_TABLE][at] for at in arrays):
+                block = call[_BLOCKS][index]
+                parts += geometry, block if type(block) is bytes else blobs[block - first].checksum
+            if 0 not in parts:  # That is of memory which the call writes too.
+                checksums[number] = codec.checksum(codec.dumps(parts))
+    return checksums
 
 
 def _is_sealed(encoder: Encoder, number: int) -> bool:

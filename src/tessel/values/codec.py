@@ -2,7 +2,8 @@
 
 One byte says which form follows. A group of one atom is that atom, marshalled. A group of one
 simple array is its dtype and shape, and then its items. Any other is a marshalled tree and then its
-large blocks. Blocks are aligned, so that arrays can use them where they lie.
+large blocks. Blocks are aligned, so that arrays can use them where they lie. A large log of updates
+has a form of its own; see `sheaves`.
 """
 
 import marshal
@@ -14,7 +15,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from tessel.values import _marshal, arrays, hooks, nodes
+from tessel.values import _marshal, arrays, hooks, literals, nodes, sheaves
 from tessel.values.catalog import catalog
 from tessel.values.decoder import Decoder, overwrite
 from tessel.values.encoder import Encoder, Refer
@@ -44,10 +45,15 @@ class Encoding:
     __slots__ = ("buffers", "encoder", "tree")
 
     def __init__(
-        self, group: Sequence[Any], refer: Refer | None = None, *, views: bool = True
+        self,
+        group: Sequence[Any],
+        refer: Refer | None = None,
+        *,
+        views: bool = True,
+        encoder: Encoder | None = None,
     ) -> None:
-        """Without `views`, arrays that share memory come apart."""
-        self.encoder = encoder = Encoder(refer)
+        """Without `views`, arrays that share memory come apart. An `encoder` has its own refer."""
+        self.encoder = encoder = encoder or Encoder(refer)
         self.buffers: list[np.ndarray] = []
         try:
             members = encoder.each(group, lambda _: "")
@@ -69,19 +75,6 @@ class Encoding:
             pieces += bytes(-size % _ALIGNMENT), buffer.data
             size = len(buffer)
         return pieces
-
-    def map_text(self, text: Callable[[str], str], data: Callable[[bytes], bytes]) -> None:
-        """Rewrite every string in the group, apart from those in arrays."""
-
-        def rewrite(node: Any) -> Any:
-            if isinstance(node, list | tuple):
-                return type(node)(map(rewrite, node))
-            if isinstance(node, dict):
-                return {rewrite(key): rewrite(item) for key, item in node.items()}
-            return text(node) if type(node) is str else data(node) if type(node) is bytes else node
-
-        members, *rest = marshal.loads(self.tree)
-        self.tree = dumps((rewrite(members), *rest))
 
 
 def _last_blocks(view: memoryview, sizes: list[int]) -> list[memoryview]:
@@ -111,7 +104,7 @@ class GroupDecoder(Decoder):
                 n: target for n, target in pairs if n is not None and target is not None
             }
             self._adopt_memory()
-        self.group = self.each(members)
+        self.group = self.each(literals.shared(members))
 
     def buffer(self, index: int) -> np.ndarray:
         view = self._buffers[index]
@@ -162,17 +155,22 @@ def encode_simple(group: Sequence[Any]) -> list[Buffer] | None:
     if type(value) in ATOMS:
         return [ATOM_FORM + dumps(value)]
     if not arrays.is_simple(value):
-        return None
+        return value.pieces() if type(value) is sheaves.Sheaf else None
+    value = arrays.without_junk(value)
     head = ARRAY_FORM + dumps((value.dtype.char, value.shape))
     if value.nbytes < _MAPPED_BYTES:
         return [head + value.tobytes()]
     return [head + bytes(-len(head) % _ALIGNMENT), value.data.cast("B")]
 
 
-def _decode_array(data: Buffer) -> np.ndarray:
-    view = memoryview(data)
-    code, shape = marshal.loads(view[1:])
-    dtype = arrays.dtype_of(code)
+def array_head(data: Buffer) -> tuple[np.dtype, tuple[int, ...]]:
+    """Return the dtype and shape from the start of an array's form."""
+    code, shape = marshal.loads(data[1 : sheaves.HEAD_BYTES])  # An audit hook gets a copy of this.
+    return arrays.dtype_of(code), shape
+
+
+def decode_array(data: Buffer) -> np.ndarray:
+    dtype, shape = array_head(view := memoryview(data))
     array = np.ndarray(shape, dtype, view, len(view) - dtype.itemsize * math.prod(shape))
     return array.copy() if view.readonly or len(view) < _MAPPED_BYTES else array
 
@@ -194,10 +192,10 @@ def decode(data: Buffer, into: Sequence[Any] = ()) -> list[Any]:
     Large arrays use the memory of `data` if it is writable.
     """
     if data[0] == ATOM_FORM[0]:
-        return [marshal.loads(data[1:])]
+        return [literals.shared(marshal.loads(data[1:]))]
     if data[0] != ARRAY_FORM[0]:
         return GroupDecoder(data, into).group
-    array = _decode_array(data)
+    array = decode_array(data)
     return [array if not into or into[0] is None else overwrite(into[0], array)]
 
 
@@ -239,6 +237,7 @@ def decode_constants(groups: list[Any]) -> list[Any] | None:
     ):
         return None
     loaded: list[Any] = marshal.loads(nodes.marshalled_list(list(map(_after_form, groups))))
+    loaded = literals.shared(loaded)
     if not has_trees:
         return loaded
     members = [item[0][0] if type(item) is tuple else item for item in loaded]

@@ -181,6 +181,8 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
     if home.startswith("xarray") and hasattr(old, "identical"):
         same_labels = difference(_xarray_labels(old), _xarray_labels(new)) is None
         return same_labels and bool(old.identical(new))
+    if home.startswith("sklearn.neighbors") and hasattr(old, "get_tree_stats"):
+        return difference(old.get_arrays(), new.get_arrays()) is None  # It counts its queries.
     return False
 
 

@@ -43,6 +43,9 @@ class Decoder:
         """Return, as writable bytes, a block that was too large for the tree."""
         raise NotImplementedError
 
+    def spilled(self, index: int) -> Any:
+        return self.value(marshal.loads(self.buffer(index).data))
+
     def value(self, node: Node) -> Any:
         cls = type(node)
         if cls is tuple:
@@ -59,6 +62,14 @@ class Decoder:
     def each(self, items: list[Node]) -> list[Any]:
         value = self.value
         return [node if type(node) in ATOMS else value(node) for node in items]
+
+    def items(self, items: list[Node]) -> list[Any]:
+        """Decode what is in a list, dict or tuple. The caller must not change the result."""
+        return self.each(items)
+
+    def entries(self, keys: list[Node], values: list[Node]) -> Any:
+        """Return what to update an empty dict with."""
+        return zip(self.items(keys), self.items(values), strict=True)
 
     def _begin(self, fresh: Any) -> Any:
         """Give the next number to `fresh`, or to the object that must be filled in its place."""
@@ -81,12 +92,12 @@ class Decoder:
 
     def _list(self, node: Node) -> Any:
         value = self._begin([])
-        value[:] = self.each(node[1])
+        value[:] = self.items(node[1])
         return value
 
     def _dict(self, node: Node) -> Any:
         value = self._begin({})
-        pairs = zip(self.each(node[1]), self.each(node[2]), strict=True)
+        pairs = self.entries(node[1], node[2])
         value.clear()
         value.update(pairs)
         return value
@@ -231,9 +242,9 @@ _by_tag: dict[int, Callable[[Decoder, Node], Any]] = {
     nodes.SEEN: lambda self, node: self.objects[node[1]],
     nodes.INPUT: Decoder._input,
     nodes.SLOT: lambda self, node: self.path(node[1]),
-    nodes.SPILLED: lambda self, node: self.value(marshal.loads(self.buffer(node[1]).data)),
+    nodes.SPILLED: lambda self, node: self.spilled(node[1]),
     nodes.ATOM_TUPLE: lambda self, node: node[1],
-    nodes.TUPLE: lambda self, node: self._wrap(tuple(self.each(node[1]))),
+    nodes.TUPLE: lambda self, node: self._wrap(tuple(self.items(node[1]))),
     nodes.LIST: Decoder._list,
     nodes.DICT: Decoder._dict,
     nodes.SET: Decoder._set,

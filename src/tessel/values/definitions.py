@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-from tessel.values import caches, hooks, reducers, spellings  # noqa: F401  (Code names it.)
+from tessel.values import caches, hooks, reducers
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
 from tessel.values.finalizers import Finalizer
@@ -161,6 +161,8 @@ def write(owner: Any, name: str, value: Any) -> None:
     elif is_field(owner, name):
         assign, remove = setattr, delattr
         value = {} if name == ANNOTATIONS and type(value) is not dict else value
+        if name.endswith("defaults__") and value is not None:
+            len(value)  # What stands for a value that cannot travel now says why.
     else:
         owner, assign, remove = table(owner), dict.__setitem__, dict.__delitem__
     if value is ABSENT:
@@ -172,6 +174,11 @@ def write(owner: Any, name: str, value: Any) -> None:
 def fill(definition: Any, places: dict[str, Any]) -> None:
     for name, value in places.items():
         write(definition, name, value)
+
+
+def last(*values: Any) -> Any:
+    """Stand for a value that can be decoded only after some others."""
+    return values[-1]
 
 
 def task_function(value: Any) -> Any:

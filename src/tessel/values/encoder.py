@@ -95,6 +95,8 @@ class Encoder(Walker):
         return table, blocks
 
     def _refuse_cycle(self, value: Any) -> Node:
+        if type(value) is FunctionType:  # Its cells exist by now, so it can be made here instead.
+            return self._definition(value, id(value))
         raise CannotTravel(f"it is a {type(value).__qualname__} that is made from itself")
 
     def _substitute(self, value: Any, mark: Any) -> Node:
@@ -199,6 +201,9 @@ class Encoder(Walker):
         number = self.number(value, key)
         self.numbers[key] = _UNDER_CONSTRUCTION
         making = self.node(maker), self.each(arguments or (), lambda _: "")
+        if self.numbers[key] != _UNDER_CONSTRUCTION:  # One of its arguments has made it.
+            parts = [(nodes.TUPLE, making[1]), self.node(value)]
+            return nodes.OBJECT, self.node(definitions.last), parts, None, None, None, None
         self.numbers[key] = number
         filling = (
             state,
@@ -229,11 +234,15 @@ class Encoder(Walker):
     def _callable(self, value: Any, key: int) -> Node:
         """Encode a method or a compiled function."""
         if key in patches.replaced:
-            return self._replaced(key)
+            return self._replaced(patches.replaced[key])
         if node := _imported.get(key):
             return node[0]
         if name := singletons.find_method(value) or find_import(value):
             return _remember_import(value, name)
+        module = getattr(value, "__self__", None)
+        if type(module) is ModuleType and type(vars(module).get(value.__name__)) is FunctionType:
+            # It was replaced in its module before Tessel was imported.
+            return self._replaced((module, value.__name__))
         if isinstance(value, METHOD_TYPES):
             return self._constant(value, key)
         return self._object(value, key)
@@ -244,12 +253,12 @@ class Encoder(Walker):
             return self._definition(value, key)
         return nodes.CONSTANT, self.node(cls), [self.node(value._value_)]
 
-    def _replaced(self, key: int) -> Node:
-        return nodes.CONSTANT, self.node(patches.original), self.each(patches.replaced[key])
+    def _replaced(self, place: tuple[Any, str]) -> Node:
+        return nodes.CONSTANT, self.node(patches.original), self.each(place)
 
     def _definition(self, value: Any, key: int) -> Node:
         if key in patches.replaced:
-            return self._replaced(key)
+            return self._replaced(patches.replaced[key])
         if node := _imported.get(key):
             return node[0]
         name = catalog.keys.get(key)

@@ -28,9 +28,14 @@ is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
+#: Says whether the last thing printed is an event that ends with this list, which may still grow.
+has_just_told: Callable[[list[Any]], bool] = lambda ending: False  # noqa: E731
 
 #: Told that the user's code is about to give `sys.stdout` another stream.
 before_redirect: Callable[[], None] = lambda: None  # noqa: E731
 
 #: Told that the script is changing something in the state of its process.
 state_changed: Callable[[], None] = lambda: None  # noqa: E731
+
+#: In a worker, returns a checksum of what has changed inside the user's compiled libraries.
+compiled_state: Callable[[], int] = int

@@ -1,6 +1,9 @@
 """Which objects inside a written argument the script could reach by another way."""
 
+import bisect
 import gc
+import itertools
+import operator
 import sys
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -14,14 +17,16 @@ from tessel.values.by_class import ByClass
 from tessel.values.codec import TOO_DEEP, WHOLE, is_bare
 from tessel.values.encoder import Encoder
 from tessel.values.errors import CannotTravel
+from tessel.values.garbage import TRIALS, confirmed
 from tessel.values.marks import Apply, Blank, Recorder, Ref
 from tessel.values.modules import is_user_class
 from tessel.values.reducers import own_dict
 
 SEALING_LIBRARIES = ("pandas", "xarray")
 WITHOUT_IDENTITY = (tuple, FunctionType, CellType, Apply, Blank, Recorder)
+SKIPPED = ()  #: Takes the number of an object that an encoder did not visit; see `tables`.
 _STOPPED = Ref(0)
-_TRIALS, _SMALL = 8, 1024
+_SMALL = 1024
 _times_shared: Counter[type] = Counter()
 
 
@@ -44,10 +49,12 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
     inside = mutable_objects(roots, refer)
     given = set(map(id, roots))
     kind = type(roots[0])
-    if _times_shared[kind] >= _TRIALS and len(inside) <= _SMALL:
+    if _times_shared[kind] >= TRIALS and len(inside) <= _SMALL:
         held = set(map(id, inside))
-    elif held := _held_outside(inside) - given:
-        held = _without_garbage(held, inside, kind)
+    elif held := confirmed(lambda: _held_outside(inside) - given):
+        # Once objects of one kind have really been shared a few times, all that is in the small
+        # ones is listed without counting.
+        _times_shared[kind] += 1
     listed = [
         value
         for value in inside
@@ -84,22 +91,6 @@ def has_lent_its_dict(value: object) -> bool:
     return sys.getrefcount(own_dict(value)) > own
 
 
-def _without_garbage(held: set[int], inside: list[Any], kind: type) -> set[int]:
-    """Return a set that does not depend on when garbage was collected, as a call's bytes must not.
-
-    Only a full collection makes a count exact, and it is slow. So once objects of one kind have
-    really been shared a few times, `members` lists all that is in the small ones without counting.
-    """
-    for generation in (None, 1, 2) if gc.isenabled() else (None,):
-        if generation:
-            gc.collect(generation)
-        hooks.let_go()
-        if not (held := held & _held_outside(inside)):
-            return held
-    _times_shared[kind] += 1
-    return held
-
-
 def mutable_objects(roots: Any, refer: Callable[[Any], Any] | None = None) -> list[Any]:
     """Return every object in `roots` whose identity a script could depend on."""
     return list(numbered(_walk(roots, refer)).values())
@@ -131,6 +122,9 @@ def library_of(cls: type) -> str:
     return str(cls.__module__).partition(".")[0]
 
 
+_library = ByClass(library_of)
+
+
 def _walk(roots: Any, refer: Callable[[Any], Any] | None) -> Encoder:
     encoder = Encoder(refer)
     try:
@@ -142,21 +136,24 @@ def _walk(roots: Any, refer: Callable[[Any], Any] | None) -> Encoder:
 
 def numbered(encoder: Encoder) -> dict[int, Any]:
     """Return the objects that an encoder met and whose identity a script could depend on."""
-    hidden: set[int] = set()
-    for numbers, owner in encoder.sealed:
-        library = library_of(type(owner))
-        if library == "pandas":
-            # Frames share blocks and indexes, and copy them on a write.
-            hidden.update(numbers)
-            if not hasattr(owner, "iloc"):
-                hidden.add(numbers.start - 1)
-        elif library == "xarray":
-            # So do datasets, except for their data.
-            hidden.update(n for n in numbers if not isinstance(encoder.objects[n], np.ndarray))
+    objects, hidden = encoder.objects, set[int]()
+    is_met = map(operator.is_not, objects, itertools.repeat(SKIPPED))
+    met = list(itertools.compress(itertools.count(), is_met))
+    in_datasets = set[int]()
+    for span, owner in encoder.sealed:
+        if (library := _library[type(owner)]) not in SEALING_LIBRARIES:
+            continue
+        numbers = met[bisect.bisect_left(met, span.start) : bisect.bisect_left(met, span.stop)]
+        # Frames share blocks and indexes, and copy them on a write.
+        (hidden if library == "pandas" else in_datasets).update(numbers)
+        if library == "pandas" and not hasattr(owner, "iloc"):
+            hidden.add(span.start - 1)
+    # So do datasets, except for their data.
+    hidden.update([n for n in in_datasets - hidden if not isinstance(objects[n], np.ndarray)])
     return {
-        number: value
-        for number, value in enumerate(encoder.objects)
-        if number not in hidden and not issubclass(type(value), WITHOUT_IDENTITY)
+        number: objects[number]
+        for number in met
+        if number not in hidden and not issubclass(type(objects[number]), WITHOUT_IDENTITY)
     }
 
 

@@ -3,6 +3,7 @@
 import functools
 import importlib
 import os
+import posix
 import sys
 from collections.abc import Callable
 from types import ModuleType
@@ -24,7 +25,9 @@ def is_user_file(path: str) -> bool:
     """Return whether a file belongs to neither Python, Tessel nor an installed package."""
     if path.startswith("<"):
         return not path.startswith("<frozen")
-    path = os.path.realpath(path)
+    if path.startswith(_TESSEL):
+        return False
+    path = _real_file(path)
     if path.startswith(_TESSEL) or _is_in_library_folder(path):
         return False
     # `pip install --target` can put packages in any folder, even beside the script.
@@ -51,6 +54,16 @@ def _is_in_library_folder(path: str) -> bool:
     return (
         path.startswith(_STANDARD_LIBRARY) or "/site-packages/" in path or "/dist-packages/" in path
     )
+
+
+def _real_file(path: str) -> str:
+    """Do as `realpath`, with one system call if the folder is known."""
+    try:
+        posix.readlink(path)  # The one in `os` is watched.
+    except OSError:
+        if os.path.isabs(path):
+            return os.path.normpath(_real_folder(os.path.dirname(path)) + os.path.basename(path))
+    return os.path.realpath(path)
 
 
 @functools.cache

@@ -5,6 +5,8 @@ import os
 THREAD_VARIABLES = [f"{name}_NUM_THREADS" for name in ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR")]
 #: Or else gfortran, which finds a file behind standard output, would keep its text until the exit.
 FORTRAN_UNBUFFERED = "GFORTRAN_UNBUFFERED_PRECONNECTED"
+#: Prefixes of the variables that count only as a process starts.
+_LOADERS = ("LD_", "GLIBC_TUNABLES", "MALLOC_")
 
 environment = dict(os.environ)
 directory = os.getcwd()
@@ -17,6 +19,18 @@ def added_variables() -> dict[str, str]:
 
 
 def for_workers() -> dict[str, str]:
-    """Return the variables that a worker of this process's job must have from its start."""
+    """Return the variables that a worker of this process's job has, whatever the script has."""
     seed = os.environ.get("PYTHONHASHSEED", "0")
-    return dict.fromkeys([*THREAD_VARIABLES, FORTRAN_UNBUFFERED], "1") | {"PYTHONHASHSEED": seed}
+    # By its value, the preloaded library knows to keep it from programs that write to a log.
+    fortran = {FORTRAN_UNBUFFERED: environment.get(FORTRAN_UNBUFFERED, "yes, for tessel")}
+    return dict.fromkeys(THREAD_VARIABLES, "1") | fortran | {"PYTHONHASHSEED": seed}
+
+
+def for_workers_start() -> dict[bytes, bytes]:
+    """Return the environment in which a new process loads what this one would."""
+    with open("/proc/self/environ", "rb") as file:
+        entries = (os.fsdecode(entry).partition("=") for entry in file.read().split(b"\0"))
+    loaders = {name: value for name, _, value in entries if name.startswith(_LOADERS)}
+    rest = {name: value for name, value in environment.items() if not name.startswith(_LOADERS)}
+    whole = rest | loaders | for_workers()
+    return {os.fsencode(name): os.fsencode(value) for name, value in whole.items()}

@@ -9,32 +9,25 @@ A *digest* is a quicker hash of the same, which knows nothing of caches and only
 classes. A sample whose digest is the same needs no new outline.
 """
 
-import array
-import collections
-import enum
 import marshal
 import time
-from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import _digest, codec, hooks, pages, reducers
-from tessel.values._digest import Sample, digest
+from tessel.values import codec, hooks, pages, reducers
+from tessel.values._digest import Sample
 from tessel.values._marshal import dumps
-from tessel.values.by_class import ByClass
 from tessel.values.compare import difference, is_cache
-from tessel.values.encoder import CONSTANT_TYPES
+from tessel.values.digests import digest, is_open
 from tessel.values.errors import CannotTravel
 from tessel.values.marks import Ref
-from tessel.values.members import SEALING_LIBRARIES, library_of
-from tessel.values.modules import by_class, is_user_class
 from tessel.values.nodes import ATOMS
+from tessel.values.tables import TableEncoder
 
 _BURST_SECONDS = 0.1
 _SMALL_BYTES, _SMALL_ITEMS = 32 * 1024, 256
-_OPAQUE, _FIELDS, _ARRAY = range(3)  # As in `_digest.c`.
 
 
 class _Fields(NamedTuple):
@@ -58,7 +51,7 @@ def outline(value: Any) -> object:
     if issubclass(cls, np.ndarray) and not (plain := _as_plain(value)).dtype.hasobject:
         found = array_outline(plain.shape, plain.dtype, pages.content_hash(plain))
         return found if plain is value else _fields(value, found)
-    return _fields(value, digest(reducers.items(value))) if _is_open(cls) else _sketch(value, {})
+    return _fields(value, digest(reducers.items(value))) if is_open(cls) else _sketch(value, {})
 
 
 def take_digest(sample: Sample) -> None:
@@ -104,7 +97,7 @@ def is_small(value: Any) -> bool:
         return bool(_as_plain(value).nbytes <= _SMALL_BYTES)
     if issubclass(cls, dict | list | set):
         return len(value) <= _SMALL_ITEMS
-    return _is_open(cls)
+    return is_open(cls)
 
 
 def _as_plain(array: Any) -> Any:
@@ -113,31 +106,6 @@ def _as_plain(array: Any) -> Any:
 
 def _item(item: Any) -> Any:
     return item if type(item) in ATOMS else (digest([item]),)
-
-
-def _stand_in(cls: type) -> Callable[[Any], Any] | bool | None:
-    """Say what an item counts by: an atom made from it, True for its bytes, None for its id."""
-    if issubclass(cls, np.generic) and not issubclass(cls, np.void):
-        return True if issubclass(cls, np.number) else cls.tobytes
-    is_constant = issubclass(cls, CONSTANT_TYPES) and not issubclass(cls, enum.Enum)
-    return repr if is_constant or cls is complex else None
-
-
-def _kind(cls: type) -> int:
-    if cls is np.ndarray:
-        return _ARRAY
-    # The collector is not shown the order of the first, nor the items of the others.
-    is_hidden = issubclass(cls, collections.OrderedDict | bytearray | array.array)
-    return _FIELDS if _is_open(cls) and not is_hidden else _OPAQUE
-
-
-@by_class
-def _is_open(cls: type) -> bool:
-    """Say whether an instance is its attributes and items, and the encoder numbers those."""
-    if library_of(cls) in SEALING_LIBRARIES or issubclass(cls, np.ndarray):
-        return False
-    is_users = is_user_class(cls) and not issubclass(cls, BaseException)
-    return not reducers.hides_its_state(cls) and (is_users or reducers.is_transparent(cls))
 
 
 def _sketch(value: Any, left_out: dict[int, Any]) -> _Sketch:
@@ -155,12 +123,14 @@ def _sketch(value: Any, left_out: dict[int, Any]) -> _Sketch:
         left_out[key] = item
         return Ref(key)
 
+    encoder = TableEncoder(refer)
+    encoder.seals, encoder.ignores_caches = 1, True
     try:
-        encoding = codec.Encoding([value], refer, views=False)
+        encoding = codec.Encoding([value], views=False, encoder=encoder)
     except CannotTravel:
         return _Sketch(b"", [], [])
     keys = [*encoding.encoder.positions, *map(codec.checksum, encoding.buffers)]
-    return _Sketch(b"".join(encoding.pieces()[:1]), keys, definitions)
+    return _Sketch(encoder.splice(b"".join(encoding.pieces()[:1])), keys, definitions)
 
 
 def _is_like(old: _Sketch, value: Any) -> bool:
@@ -177,9 +147,6 @@ def _is_like(old: _Sketch, value: Any) -> bool:
         return is_whole and difference(Rebuilder(old.tree).group[0], value) is None
     except Exception:  # Such as a file that has gone, behind a lazy array.
         return False
-
-
-_digest.configure(ByClass(_kind), ByClass(_stand_in))
 
 
 class Allowance:

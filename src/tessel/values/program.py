@@ -43,7 +43,13 @@ class Program:
     """A task's code and all that it reaches, kept up to date as the script goes on."""
 
     def __init__(
-        self, define: Define, refer: Refer, name: str, options: Options, function: Any
+        self,
+        define: Define,
+        refer: Refer,
+        capture: process.Capture,
+        name: str,
+        options: Options,
+        function: Any,
     ) -> None:
         self.name, self.options, self.function = name, options, function
         self.takes_versions = False
@@ -53,7 +59,7 @@ class Program:
         self.is_static = False  #: Whether it has no dynamic places, which each call would bring.
         self._holds: Callable[[], bool] = never
         self.reach: Reach
-        self._define_kind, self._refer = define, refer
+        self._define_kind, self._refer, self.capture = define, refer, capture
         self._roots: dict[str, None] = {}
         self._held: Keys = frozenset()  # The tracked definitions that its inputs may hold.
         self._tracked: tuple[int, Keys] = 0, frozenset()
@@ -83,7 +89,7 @@ class Program:
         self.is_current = never
         if not self._holds():
             self.rescan()
-        state = process.current()
+        state = self.capture()
         if not self.reach.covered.issuperset(state.definitions):
             self.rescan(state.definitions)
         return state
@@ -98,7 +104,7 @@ class Program:
             stale |= self.reach.epoch != catalog.epoch
             self.takes_versions = True
         if stale:
-            self.rescan([*encoder.found, *process.current().definitions])
+            self.rescan([*encoder.found, *self.capture().definitions])
             self._widenings += 1
             catalog.is_tracking |= self._widenings >= _MAX_WIDENINGS
         return stale
@@ -113,7 +119,9 @@ class Program:
                 catalog.make_portable(key)
             if len(self._variants) >= _MAX_VARIANTS:
                 del self._variants[next(iter(self._variants))]
-            other = Program(self._define_kind, self._refer, self.name, self.options, self.function)
+            other = Program(
+                self._define_kind, self._refer, self.capture, self.name, self.options, self.function
+            )
             other._roots = self._roots | dict.fromkeys(named)
             other._held, other.takes_versions = held, self.takes_versions or bool(held)
             self._variants[named, held] = other
@@ -135,7 +143,7 @@ class Program:
             self._kinds[state.data] = self._define(state)
         self.kind, guard = self._kinds[state.data], Guard()
         guard.expect_same(self._holds, True)
-        process.expect(guard, state)
+        guard.expect_same(state.holds, True)
         self.is_current = guard
         return None
 

@@ -16,6 +16,7 @@ out of its digest where the digest of the task that made the value covers them.
 import collections
 import enum
 import functools
+import itertools
 import linecache
 import logging
 import sys
@@ -33,7 +34,7 @@ from tessel.values.definitions import ABSENT, ANNOTATIONS
 from tessel.values.encoder import CONSTANT_TYPES, Refer
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.marks import Apply
-from tessel.values.modules import is_user_class, is_user_module
+from tessel.values.modules import find_compiled, is_user_class, is_user_module
 from tessel.values.nodes import ATOMS
 from tessel.values.reducers import is_compiled_function
 
@@ -316,6 +317,9 @@ class Reach:
 
     def _add_compiled_modules(self) -> None:
         mentions = b"".join(filter(None, [*self.static.values(), *self.recipes.values()]))
+        for value in itertools.starmap(definitions.read, self.dynamic.values()):
+            if type(value).__name__ == "fortran" and (home := find_compiled(value)):
+                mentions += home[0].encode()  # It was imported by name from a module of f2py's.
         files = imports.compiled_files()
         used = {n: f for n, f in files.items() if n in self.libraries or n.encode() in mentions}
         self._add_files(imports.with_packages(used))

@@ -13,6 +13,7 @@ each later use and at the end of the task.
 import contextlib
 import dis
 import io
+import itertools
 import marshal
 import operator
 import sys
@@ -22,24 +23,28 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import codec
+from tessel.values import arrays, codec
 from tessel.values.by_class import ByClass
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import is_same, outline
 from tessel.values.process import float_error_state
+from tessel.values.sheaves import Block, Sheaf
+from tessel.wire.work import SHEAF_BYTES
 
 _METHODS = {"append", "appendleft", "extend", "add", "update", "subtract", "insert", "setdefault"}
 _IN_PLACE = "add sub mul truediv floordiv mod pow matmul and or xor lshift rshift".split()  # noqa: SIM905
 _LOOKS = """bool len iter reversed contains repr str format int float complex index hash eq ne lt le
     gt ge neg pos abs invert round array array_function reduce_ex copy deepcopy delitem""".split()  # noqa: SIM905
 _HANDLE, _VALUE = range(2)  # An operand is an atom, or a tuple that starts with one of these.
-_USUAL_ERRORS: Any = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+USUAL_ERRORS: Any = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
 _POP_TOP = dis.opmap["POP_TOP"]
 
 #: An operation's name, its operands and its keyword operands. Step n makes handle n + 1.
 Step = tuple[str, list[Any], dict[str, Any]]
+#: Marshalled steps. In a sheaf, some operands have the number of a block in place of their bytes.
+Log = bytes | Sheaf
 
 
 class Borrowed(NamedTuple):
@@ -59,12 +64,14 @@ after_log: Callable[[int, list[Any] | None], None] = lambda number, reached: Non
 
 
 class Recording:
+    """It holds no handle, so that its large operands need not wait for the collector."""
+
     def __init__(self) -> None:
-        self.handle = Handle(self, 0)
         self.offered: dict[int, Any] = {}  #: Objects that the accumulator may keep, by slot.
         self._error_state: Any = None
-        self._errors = _USUAL_ERRORS
+        self._errors = USUAL_ERRORS
         self._steps: list[Step] = []
+        self._blocks: list[bytes] = []
         self._unused: dict[int, str] = {}
         self._slots: dict[int, int] = {}  # By id.
         self._kept: list[Any] = []  # So that no id in `_slots` comes up again.
@@ -87,16 +94,17 @@ class Recording:
         self._unused[len(self._steps)] = f".{key}" if name == "getattr" else f"[{key!r}]"
         return part
 
-    def finish(self, shared: Iterable[int]) -> bytes:
+    def finish(self, shared: Iterable[int]) -> Log:
         """Return the log. `shared` has the slots of the offered objects that are others' too."""
         for group, slots, data in list(self._logged.values()):
-            if (now := b"".join(codec.encode(group))) != data:
-                self._steps.append(("refresh", [(_VALUE, slots, now)], {}))
+            if not _is_joined(pieces := codec.encode(group), data):
+                self._steps.append(("refresh", [self._value(group, slots, b"".join(pieces))], {}))
         if self._unused:
             raise _look(f"reads {next(iter(self._unused.values()))}")
         if shared:
             self._steps.append(("borrowed", sorted(shared), {}))
-        return codec.dumps(self._steps)
+        steps = codec.dumps(self._steps)
+        return Sheaf(steps, self._blocks) if self._blocks else steps
 
     def _note_error_state(self) -> None:
         self._error_state, errors = float_error_state(), np.geterr()
@@ -124,7 +132,30 @@ class Recording:
         if inside:
             self._kept += inside
             self._logged[id(value)] = group, slots, data
-        return _VALUE, slots, data
+        return self._value(group, slots, data)
+
+    def _value(self, group: list[Any], slots: list[int | None], data: bytes) -> Any:
+        if len(data) < SHEAF_BYTES or not arrays.is_simple(group[0]):
+            return _VALUE, slots, data
+        self._blocks.append(data)
+        return _VALUE, slots, len(self._blocks) - 1
+
+
+class Live(Recording):
+    """Makes each update at once, with the operands themselves. It is for `--check`."""
+
+    def __init__(self, target: object) -> None:
+        super().__init__()
+        self._parts = [target]  # By handle.
+
+    def log(self, name: str, *operands: Any, **keywords: Any) -> "Handle":
+        named = {key: self._real(value) for key, value in keywords.items()}
+        self._parts.append(OPERATIONS[name](*map(self._real, operands), **named))
+        self._steps.append((name, [each if type(each) is str else None for each in operands], {}))
+        return Handle(self, len(self._steps))
+
+    def _real(self, value: Any) -> Any:
+        return self._parts[self._operand(value)[1]] if type(value) is Handle else value
 
 
 class Handle:
@@ -172,10 +203,10 @@ class Handle:
 
 
 def start() -> Handle:
-    return Recording().handle
+    return Handle(Recording(), 0)
 
 
-def finish(handle: Handle, shared: Iterable[int] = ()) -> bytes:
+def finish(handle: Handle, shared: Iterable[int] = ()) -> Log:
     return _fields(handle)[0].finish(shared)
 
 
@@ -183,36 +214,33 @@ def offered(handle: Handle) -> dict[int, Any]:
     return _fields(handle)[0].offered
 
 
-def map_operands(log: bytes, encode: Callable[[list[Any]], bytes]) -> bytes:
-    """Return the log with each operand encoded again, by `encode`."""
-
-    def again(operand: Any) -> Any:
-        if type(operand) is not tuple:
-            return codec.decode(encode([operand]))[0]
-        return (
-            operand if operand[0] == _HANDLE else (*operand[:2], encode(codec.decode(operand[2])))
-        )
-
-    return codec.dumps(
-        [
-            (name, list(map(again, operands)), {key: again(item) for key, item in keywords.items()})
-            for name, operands, keywords in marshal.loads(log)
-        ]
-    )
-
-
-def replay(target: Any, *logs: bytes) -> None:
+def replay(target: Any, *logs: Log) -> None:
     """Apply logs to the accumulator, in order."""
     for number, log in enumerate(logs):
         try:
-            with np.errstate(**_USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
-                copies = _Replay(target).run(log, number)
+            with np.errstate(**USUAL_ERRORS), contextlib.redirect_stdout(io.StringIO()) as printed:
+                copies = _Replay(target, log).run(number)
             _note_borrowed(copies, number)
             if printed.tell():  # It could not be put back among the task's own lines.
                 raise _look("calls a method that prints")
         except Exception as error:
             vars(error)["tessel_log"] = number  # So that the script can name the call.
             raise
+
+
+def steps_of(log: Log) -> list[Step]:
+    return marshal.loads(log.steps if isinstance(log, Sheaf) else log)  # type: ignore[no-any-return]
+
+
+def data_of(operand: tuple[Any, ...], log: Log) -> Block:
+    """Return an operand's encoding, in memory that decoding will not use."""
+    data: int | bytes = operand[2]
+    return log.read(data).toreadonly() if type(data) is int and isinstance(log, Sheaf) else data  # type: ignore[return-value]
+
+
+def _is_joined(pieces: list[codec.Buffer], data: bytes) -> bool:
+    starts = [0, *itertools.accumulate(map(len, pieces))]
+    return starts[-1] == len(data) and all(map(data.startswith, pieces, starts))
 
 
 def _note_borrowed(copies: dict[int, tuple[Any, object]], log: int) -> None:
@@ -226,21 +254,22 @@ def _note_borrowed(copies: dict[int, tuple[Any, object]], log: int) -> None:
 
 
 class _Replay:
-    def __init__(self, target: Any) -> None:
-        self._handles = [target]
+    def __init__(self, target: Any, log: Log) -> None:
+        self._handles, self._log = [target], log
+        self._steps = steps_of(log)
         self._slots: dict[int | None, Any] = {}
         self._unseen: set[int] = set()  # Slots of borrowed operands that are still to come.
         self._copies: dict[int, tuple[Any, object]] = {}
 
-    def run(self, log: bytes, number: int) -> dict[int, tuple[Any, object]]:
+    def run(self, number: int) -> dict[int, tuple[Any, object]]:
         """Return the operands that were borrowed, and the outlines that they had, by slot."""
-        steps = marshal.loads(log)
+        steps = self._steps
         if steps and steps[-1][0] == "borrowed":
             self._unseen = set(steps.pop()[1])
         operand = self._operand
         for name, operands, keywords in steps:
             named = {key: operand(value) for key, value in keywords.items()}
-            self._handles.append(_OPERATIONS[name](*map(operand, operands), **named))
+            self._handles.append(OPERATIONS[name](*map(operand, operands), **named))
         may_reach_any = any(map(_has_code.__getitem__, map(type, self._handles)))
         after_log(number, None if may_reach_any else self._handles)
         return self._copies
@@ -252,12 +281,20 @@ class _Replay:
             return self._handles[operand[1]]
         _, slots, data = operand
         known = [None if slot is None else self._slots.get(slot) for slot in slots]
+        if type(data) is int and isinstance(self._log, Sheaf):
+            if known[0] is None and self._updates_an_array():  # Which keeps nothing of it.
+                return codec.decode_array(self._log.read(data))
+            data = data_of(operand, self._log)
         group = codec.decode(data, known if any(item is not None for item in known) else ())
         self._slots.update(zip(slots, group, strict=True))
         for slot in self._unseen.intersection(slots) if self._unseen else ():
             self._copies[slot] = self._slots[slot], outline(self._slots[slot])
             self._unseen.remove(slot)
         return group[0]
+
+    def _updates_an_array(self) -> bool:
+        name, operands, _ = self._steps[len(self._handles) - 1]
+        return name[1:] in _IN_PLACE and type(self._handles[operands[0][1]]) is np.ndarray
 
 
 @ByClass
@@ -267,7 +304,7 @@ def _has_code(cls: type) -> bool:
         return True
     names = [(k, v) for base in cls.__mro__ for k, v in vars(base).items()]
     return any(
-        (type(value) is FunctionType and name.strip("_") in _OPERATIONS) or type(value) is property
+        (type(value) is FunctionType and name.strip("_") in OPERATIONS) or type(value) is property
         for name, value in names
     )
 
@@ -307,7 +344,7 @@ def _looking(name: str) -> Callable[..., Any]:
     return look
 
 
-_OPERATIONS: dict[str, Callable[..., Any]] = {
+OPERATIONS: dict[str, Callable[..., Any]] = {
     "getattr": getattr,
     "setattr": setattr,
     "getitem": operator.getitem,
@@ -318,7 +355,7 @@ _OPERATIONS: dict[str, Callable[..., Any]] = {
     "refresh": lambda value: None,
 }
 for _name in _IN_PLACE:
-    _OPERATIONS[f"i{_name}"] = getattr(operator, f"i{_name}")
+    OPERATIONS[f"i{_name}"] = getattr(operator, f"i{_name}")
     setattr(Handle, f"__i{_name}__", _updating(f"i{_name}"))
 for _name in [*_LOOKS, *_IN_PLACE, *(f"r{name}" for name in _IN_PLACE)]:
     setattr(Handle, f"__{_name}__", _looking(_name))

@@ -24,7 +24,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from tessel.values import caches, foreign
+from tessel.values import arrays, caches, foreign, handles
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -143,6 +143,8 @@ def reset(target: Any, fresh: Any) -> None:
 def _reducer(cls: type) -> Callable[[Any], Any]:
     if cls in _RULES:
         return _RULES[cls]
+    if rule := handles.RULES.get(f"{cls.__module__}.{cls.__name__}"):
+        return rule
     if issubclass(cls, io.IOBase) and not issubclass(cls, io.StringIO | io.BytesIO):
         return _refuse_file
     if issubclass(cls, np.ndarray):
@@ -314,7 +316,7 @@ def _reduce_dtype(dtype: np.dtype) -> Reduction:
 
 
 def _reduce_path(path: pathlib.PurePath) -> Reduction:
-    # As one string, so that a task's private paths can be found and mapped back.
+    # As one string, so that a scratch path in a task's result can be found.
     maker: Any = path.__reduce_ex__(4)[0]
     return (maker, (str(path),)) if isinstance(maker, type) else path.__reduce_ex__(4)  # type: ignore[return-value]
 
@@ -394,7 +396,13 @@ def _mapping_view(kind: str, mapping: Any) -> Any:
     return getattr(mapping, kind)()
 
 
+def _reduce_long_double(value: np.generic) -> Reduction:
+    data = arrays.without_junk(np.asarray(value)).tobytes()
+    return value.__reduce__()[0], (value.dtype, data)
+
+
 _RULES: dict[type, Callable[[Any], Any]] = {
+    **dict.fromkeys([np.longdouble, np.clongdouble], _reduce_long_double),
     types.MethodType: lambda method: (types.MethodType, (method.__func__, method.__self__)),
     types.MappingProxyType: lambda proxy: (types.MappingProxyType, (dict(proxy),)),
     type({}.keys()): lambda view: (_mapping_view, ("keys", dict.fromkeys(view))),

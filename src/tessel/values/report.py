@@ -7,6 +7,9 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from tessel.values.nodes import MARSHAL_VERSION
+from tessel.values.tree import Buffer
+from tessel.values.uses import Uses
+from tessel.wire import tags
 
 _FORMAT, _FORMAT_WITH_FINGERPRINTS = 3, 2
 #: An array's shape and strides, and the offset, shape, strides and dtype of a view of it.
@@ -14,7 +17,8 @@ Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int
 #: How one object comes from another: None if it is that one, or else its window in that, or ().
 View = Window | tuple[()] | None
 #: Objects with consecutive tags: where they are, the first tag and how many; then where they go and
-#: the first tag there; then a `View`, or for a change how many tickets ago it may have been made.
+#: the first tag there; then a `View`, or for a change where the log is that may have made it, or
+#: 0 if the call did. Before 0.3, that was how many tickets ago the log was made.
 Run = tuple[int, int, int, int, int, Any]
 
 
@@ -53,6 +57,7 @@ class TaskReport:
         failure: Any = None,
     ) -> None:
         self.printed, self.files = printed, files
+        self.uses: Uses | None = None  #: Of undeclared files. Only a worker has them here.
         self.seeded = seeded  #: Modules whose global generator the task seeded.
         self.drew = drew  #: Modules whose global generator it drew from without seeding it.
         self.reviews = [Review(*fields) for fields in reviews]
@@ -61,7 +66,12 @@ class TaskReport:
     def dump(self) -> bytes:
         reviews, failure = list(map(tuple, self.reviews)), self.failure and tuple(self.failure)
         fields = self.printed, self.files, self.seeded, self.drew, reviews, failure
-        return marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
+        data = marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
+        return data + tags.padding(len(data), 0)
+
+    def pieces(self) -> Sequence[Buffer]:
+        """Return the content of the task's ticket."""
+        return self.uses.dump(self.dump()) if self.uses else [self.dump()]
 
     @functools.cached_property
     def error(self) -> BaseException | None:

@@ -14,18 +14,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
 
-from tessel.values import generators, origin  # noqa: F401  (It must see the script seed.)
+from tessel.values import origin
 from tessel.values.modules import add_library_folders, is_user_file, is_user_module, library_folders
 from tessel.values.nodes import MARSHAL_VERSION
+from tessel.wire.environment import NODES_OWN
 from tessel.wire.work import Setup
 
 _FORMAT = 2
-#: Variables that describe a machine or an allocation, and so stay as the node has them.
-_NODES_OWN = re.compile(
-    r"(?!.*(_ARRAY|_JOBINDEX|_SUBMIT_DIR|_O_WORKDIR))"  # These say what the script is to work on.
-    r"((SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
-    r"|PYTHONHOME)"
-)
 #: Those by which math libraries choose their routines.
 _FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
@@ -36,17 +31,17 @@ _script_versions: dict[str, str] = {}
 
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
-    inherited = {k: v for k, v in origin.environment.items() if not _NODES_OWN.fullmatch(k)}
+    inherited = {k: v for k, v in origin.environment.items() if not NODES_OWN.fullmatch(k)}
     payload = (
         _FORMAT,
         _python(),
-        _installed(),
+        installed(),
         sorted(set(_libraries())),
         library_folders(),
-        inherited,
+        inherited | origin.for_workers(),
         _processor(),
     )
-    return Setup(origin.for_workers(), marshal.dumps(payload, MARSHAL_VERSION))
+    return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
 
 
 def adopt(setup: Setup) -> None:
@@ -63,17 +58,17 @@ def adopt(setup: Setup) -> None:
             f" {', '.join(differences)}, so floats may differ in their last digits",
             file=sys.stderr,
         )
-    own = {k: v for k, v in os.environ.items() if _NODES_OWN.fullmatch(k)}
+    own = {k: v for k, v in os.environ.items() if NODES_OWN.fullmatch(k)}
     os.environ.clear()
-    os.environ.update(inherited | own | setup.environment)
+    os.environ.update(inherited | own)
     origin.environment = dict(os.environ)
     add_library_folders(folders)
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):
             import_quietly(library)
-    installed = _installed()
-    _script_versions.update((k, v) for k, v in versions.items() if installed.get(k, v) != v)
+    here = installed()
+    _script_versions.update((k, v) for k, v in versions.items() if here.get(k, v) != v)
     require_same_packages()
 
 
@@ -92,13 +87,13 @@ def require_same_packages() -> None:
         return
     from importlib.metadata import packages_distributions
 
-    installed = _installed()
+    here = installed()
     for module, packages in packages_distributions().items():
         for package in map(_normal, packages):
             if module in sys.modules and package in _script_versions:
                 raise RuntimeError(
                     f"the script has {package} {_script_versions[package]},"
-                    f" but this node has {package} {installed[package]}"
+                    f" but this node has {package} {here[package]}"
                 )
 
 
@@ -115,7 +110,7 @@ def _normal(package: str) -> str:
     return re.sub(r"[-_.]+", "_", package).lower()
 
 
-def _installed() -> dict[str, str]:
+def installed() -> dict[str, str]:
     """Return package versions from the names of their folders: reading metadata takes too long."""
     return {
         _normal(match[1]): match[2]

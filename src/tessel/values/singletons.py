@@ -11,7 +11,10 @@ Name = tuple[str, str]  #: A module, and a dotted name in it. An empty one is th
 
 #: What these modules hold is theirs even though it has state. Another library's object, such as a
 #: table of settings, may have been changed by the script, so it travels by value.
-_OWNERS = ("dataclasses", "os", "random", "numpy.random.mtrand", "numpy.ma.core", "scipy.stats.")
+_OWNERS = (
+    *("dataclasses", "os", "sys", "random"),
+    *("numpy.random.mtrand", "numpy.ma.core", "scipy.stats.", "xarray.backends.locks"),
+)
 _STREAMS = ("stdout", "stderr", "stdin", "__stdout__", "__stderr__")
 _GENERATOR_MODULES = {"random": "random", "numpy.random.mtrand": "numpy.random"}
 _BUILTIN_TYPES = {value: name for name, value in vars(types).items() if isinstance(value, type)}

@@ -17,6 +17,7 @@ import numpy as np
 from tessel.values import arrays, codec
 from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.marks import Ref
+from tessel.values.tables import TableEncoder
 
 _FILE_PAGE, _SWAPPED, _PRESENT = 1, 2, 4  # The top three bits of an entry of the page map.
 
@@ -80,7 +81,9 @@ class Snapshot:
                 array.dtype,
                 self._mark(array) if self._mapped else codec.checksum(array),
             )
-        encoding = codec.Encoding(values, self._refer if self._foreign else None, views=False)
+        encoder = TableEncoder(self._refer if self._foreign else None)
+        encoder.is_eager, encoder.seals = True, 1
+        encoding = codec.Encoding(values, views=False, encoder=encoder)
         return encoding.tree, list(encoding.encoder.positions), [*map(self._mark, encoding.buffers)]
 
     def _refer(self, value: Any) -> Ref | None:

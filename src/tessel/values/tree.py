@@ -3,7 +3,8 @@
 The bytes are the contents of every file and link, then an index of (relative path, mode, size) with
 parents before children, then a footer. Times and owners are left out, so equal trees give equal
 bytes on every machine. The index comes last so that a lone file's bytes start with the file itself.
-A task's output may have `Stamps` before its index.
+A task's output may have `Stamps` before its index. The index says which files are hard links to
+each other. Long runs of zeros are extracted as holes.
 """
 
 import itertools
@@ -11,6 +12,7 @@ import marshal
 import mmap
 import os
 import struct
+from bisect import bisect_right
 from collections.abc import Callable, Container, Iterator, Sequence
 from functools import cached_property
 from os import lstat, stat_result  # By name: the script's process wraps `os.lstat`.
@@ -23,7 +25,8 @@ READ, WRITE, DIRECTORY = 1, 2, 4
 REPLACES, NO_FOLDER = 8, 16
 #: Added for a task that asks when its files were changed.
 DATED = 64
-#: Added for a write to a file that has other names, or to a folder that holds one.
+#: Added for a write to a file that has other names or that the script is reading, or to
+#: a folder that holds one.
 LINKED = 128
 #: Above this many bits, a mode has the permissions of the file that it overwrites, if unusual.
 PERMISSIONS_SHIFT = 8
@@ -33,13 +36,15 @@ STR, PATH, BYTES, PURE_PATH = range(4)
 #: In a worker, its own folder, which the node removes however the worker ends.
 worker_folder: str | None = None
 
-_FORMAT = 1
+_FORMAT, _WITH_TWINS = 1, 2
 _FOOTER = struct.Struct("<I?B")  # Length of the index, `appended`, format.
 _MAP_FROM_BYTES = 2**20
+_HOLE = bytes(2**16)
 
 Buffer = bytes | memoryview
-#: For each item: relative path, mode, size, modification time, change time, inode.
-Signature = list[tuple[str, int, int, int, int, int]]
+#: Relative path, mode, size, modification time, change time, inode.
+Item = tuple[str, int, int, int, int, int]
+Signature = list[Item]
 
 
 class Stamp(NamedTuple):
@@ -69,14 +74,15 @@ def walk(path: str, skip: Container[str] = ()) -> list[tuple[str, stat_result]]:
     return found
 
 
+def item_of(name: str, s: stat_result) -> Item:
+    if S_ISDIR(s.st_mode):
+        return name, s.st_mode, 0, 0, 0, 0
+    return name, s.st_mode, s.st_size, s.st_mtime_ns, s.st_ctime_ns, s.st_ino
+
+
 def signature(path: str, skip: Container[str] = ()) -> Signature:
     """Return something that changes when the tree does, without reading any file."""
-    return [
-        (name, s.st_mode, 0, 0, 0, 0)
-        if S_ISDIR(s.st_mode)
-        else (name, s.st_mode, s.st_size, s.st_mtime_ns, s.st_ctime_ns, s.st_ino)
-        for name, s in walk(path, skip)
-    ]
+    return [item_of(name, status) for name, status in walk(path, skip)]
 
 
 def remove(path: str) -> None:
@@ -119,20 +125,24 @@ class Packed(Sequence[Buffer]):
         self.stamps: Stamps = {}
         self.appended = appended  #: A task wrote this as if it were adding to an older file.
         self.items: list[tuple[str, int, int]] = []
+        self.twins: dict[str, str] = {}  #: For each later name of a file, its first.
         self._pieces: list[bytes | str] = []
         self._mapped = "", memoryview(b"")
+        firsts: dict[tuple[int, int], str] = {}
         for name, status in walk(path, skip):
             piece = _content(path + name, status)
             size = status.st_size if isinstance(piece, str) else len(piece)
             self.items.append((name, status.st_mode, size))
             self._pieces.append(piece)
-        index = marshal.dumps(self.items, 2)  # Later versions depend on reference counts.
-        self._pieces.append(index + _FOOTER.pack(len(index), appended, _FORMAT))
+            if status.st_nlink > 1 and S_ISREG(status.st_mode):  # noqa: SIM102
+                if (first := firsts.setdefault((status.st_dev, status.st_ino), name)) != name:
+                    self.twins[name] = first
+        self.is_linked = bool(firsts)  #: Whether a file has another name, here or elsewhere.
+        self._pieces.append(ending(self.items, self.twins, appended=appended))
 
     def stamp(self, stamps: Stamps) -> "Packed":
         if stamps:
-            plain = {name: tuple(stamp) for name, stamp in stamps.items()}
-            self.stamps, self._pieces[-1] = stamps, marshal.dumps(plain, 2) + self[-1]
+            self.stamps, self._pieces[-1] = stamps, _encode_stamps(stamps) + self[-1]
         return self
 
     def complete_in_place(self) -> bool:
@@ -163,6 +173,63 @@ class Packed(Sequence[Buffer]):
         return self._mapped[1]
 
 
+class Joined:
+    """Bytes in pieces."""
+
+    def __init__(self, pieces: Sequence[Buffer]) -> None:
+        self.pieces = pieces
+        self._starts = [0, *itertools.accumulate(map(len, pieces))]
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    def __getitem__(self, span: slice) -> Buffer:
+        pieces = self.between(*span.indices(len(self))[:2])
+        return pieces[0] if len(pieces) == 1 else b"".join(pieces)
+
+    def between(self, start: int, stop: int) -> list[Buffer]:
+        found: list[Buffer] = []
+        at, starts = bisect_right(self._starts, start) - 1, self._starts
+        while starts[at] < min(stop, len(self)):
+            first = max(0, start - starts[at])
+            found.append(memoryview(self.pieces[at])[first : stop - starts[at]])
+            at += 1
+        return found
+
+
+def ending(
+    items: list[tuple[str, int, int]],
+    twins: dict[str, str] | None = None,
+    *,
+    stamps: Stamps | None = None,
+    appended: bool = False,
+) -> bytes:
+    """Return what follows the contents in a tree's bytes."""
+    # Later versions of marshal depend on reference counts.
+    index = marshal.dumps((items, twins) if twins else items, 2)
+    footer = _FOOTER.pack(len(index), appended, _WITH_TWINS if twins else _FORMAT)
+    return (_encode_stamps(stamps) if stamps else b"") + index + footer
+
+
+def is_lone(end: Buffer) -> bool:
+    """Whether a tree's index lies within these last bytes of it."""
+    return len(end) > _FOOTER.size and _FOOTER.unpack(end[-_FOOTER.size :])[0] < len(end) * 2 // 3
+
+
+def _encode_stamps(stamps: Stamps) -> bytes:
+    return marshal.dumps({name: tuple(stamp) for name, stamp in stamps.items()}, 2)
+
+
+def pack_one(mode: int, content: Buffer) -> bytes:
+    """Return the packed bytes of a file or link."""
+    return b"".join([content, tail_of(mode, len(content))])
+
+
+def tail_of(mode: int, size: int) -> bytes:
+    """Return what follows the content in the packed bytes of a file or link."""
+    return ending([("", mode, size)])
+
+
 def _content(path: str, status: stat_result) -> bytes | str:
     """Return an item's bytes, or the path of a file that is better mapped."""
     if S_ISREG(status.st_mode):
@@ -186,8 +253,10 @@ def _content(path: str, status: stat_result) -> bytes | str:
 class _Index:
     """A tree's items. Many tasks may each want one file of it, and none should go through all."""
 
-    def __init__(self, items: list[tuple[str, int, int]], encoded: bytes = b"") -> None:
-        self.items, self.encoded = items, encoded
+    def __init__(
+        self, items: list[tuple[str, int, int]], twins: dict[str, str], encoded: bytes = b""
+    ) -> None:
+        self.items, self.twins, self.encoded = items, twins, encoded
 
     @cached_property
     def starts(self) -> list[int]:
@@ -198,7 +267,7 @@ class _Index:
         return {name: position for position, (name, _, _) in enumerate(self.items)}
 
     @cached_property
-    def _children(self) -> dict[str, list[int]]:
+    def children(self) -> dict[str, list[int]]:
         children: dict[str, list[int]] = {}
         for position, (name, _, _) in enumerate(self.items):
             if name:
@@ -211,44 +280,66 @@ class _Index:
             return range(len(self.items))
         found = [self.positions[part]] if part in self.positions else []
         for position in found:  # The list grows as it is read.
-            found += self._children.get(self.items[position][0], ())
+            found += self.children.get(self.items[position][0], ())
         return found
 
 
 class Tree:
     """Packed bytes, ready to be put at a path."""
 
-    _latest = _Index([])  # Of a folder.
+    _latest = _Index([], {})  # Of a folder.
 
-    def __init__(self, data: Buffer | Packed) -> None:
-        self._data = data if isinstance(data, Packed) else memoryview(data)
+    def __init__(self, data: Buffer | Packed | Joined) -> None:
+        self._data = data if isinstance(data, Packed | Joined) else memoryview(data)
         if isinstance(data, Packed):
-            self._index, self.appended = _Index(data.items), data.appended
+            self._index, self.appended = _Index(data.items, data.twins), data.appended
         else:
             length, self.appended, version = _FOOTER.unpack(data[-_FOOTER.size :])
-            if version != _FORMAT:
-                raise ValueError(f"a stored file has format {version}; this Tessel reads {_FORMAT}")
+            if version not in (_FORMAT, _WITH_TWINS):
+                raise ValueError(f"a stored file has format {version}, which needs a later Tessel")
             encoded, index = bytes(data[-_FOOTER.size - length : -_FOOTER.size]), Tree._latest
-            self._index = (
-                index if encoded == index.encoded else _Index(marshal.loads(encoded), encoded)
-            )
-            if len(self._index.items) > 1:
-                Tree._latest = self._index
-        self.items = self._index.items
+            if encoded != index.encoded:
+                found = marshal.loads(encoded)
+                items, twins = found if version == _WITH_TWINS else (found, {})
+                index = _Index(items, twins, encoded)
+            self._index = index
+            if len(index.items) > 1:
+                Tree._latest = index
+        self.items, self.twins = self._index.items, self._index.twins
 
     @cached_property
     def stamps(self) -> Stamps:
         if isinstance(self._data, Packed):
             return self._data.stamps
-        encoded = self._data[self._index.starts[-1] : self._index_start()]
+        encoded = self._data[self._contents_end : self._index_start()]
         return (
             {name: Stamp(*row) for name, row in marshal.loads(encoded).items()} if encoded else {}
         )
 
     def unstamped(self) -> list[Buffer]:
         """Return the bytes that packing the extracted tree would give."""
-        data: Any = self._data
-        return [data[: self._index.starts[-1]], data[self._index_start() :]]
+        contents = self._between(0, self._contents_end)
+        return contents + self._between(self._index_start(), len(self._data))
+
+    def _between(self, start: int, stop: int) -> list[Buffer]:
+        data = self._data
+        return data.between(start, stop) if isinstance(data, Joined) else [data[start:stop]]
+
+    def tail(self) -> bytes:
+        """Return all that follows the files' contents."""
+        return bytes(self._data[self._contents_end :])
+
+    def is_dense_file(self) -> bool:
+        """Whether it is one file, which would be extracted with no holes."""
+        if len(self.items) != 1 or not S_ISREG(self.items[0][1]):
+            return False
+        content, step = self._content(0), len(_HOLE)
+        blocks = (content[at : at + step] for at in range(0, len(content), step))
+        return not any(map(_HOLE.startswith, blocks))
+
+    @property
+    def _contents_end(self) -> int:
+        return self._index.starts[-1]
 
     def _index_start(self) -> int:
         return len(self._data) - _FOOTER.size - len(self._index.encoded)
@@ -266,19 +357,48 @@ class Tree:
         Files get the modification time `time_ns`. `relink(link, target)` gives a link's target.
         """
         folders = []
+        files: dict[str, str] = {}  # By first name.
         for position in self._index.within(part):
             name, mode, _ = self.items[position]
-            place, content = path + name[len(part) :], self._content(position)
-            if S_ISREG(mode):
-                _write(place, content, S_IMODE(mode), time_ns)
+            place = path + name[len(part) :]
+            if (
+                self.twins
+                and (first := files.setdefault(self.twins.get(name, name), place)) != place
+            ):
+                os.link(first, place)
+            elif S_ISREG(mode):
+                _write(place, self._pieces(position), S_IMODE(mode), time_ns)
             elif S_ISDIR(mode):
                 os.mkdir(place, 0o700)
                 folders.append((place, S_IMODE(mode)))
             else:
-                target = os.fsdecode(bytes(content))
+                target = os.fsdecode(bytes(self._content(position)))
                 os.symlink(relink(place, target) if relink else target, place)
         for place, mode in reversed(folders):
             os.chmod(place, mode)
+
+    def item(self, part: str) -> tuple[int, Buffer] | None:
+        """Return the mode and content of what is at `part`, if anything is."""
+        at = self._index.positions.get(part)
+        return None if at is None else (self.items[at][1], self._content(at))
+
+    def alone(self, part: str) -> bytes:
+        """Return the packed bytes of one file or link."""
+        at = self._index.positions[part]
+        return pack_one(self.items[at][1], self._content(at))
+
+    def names_in(self, part: str) -> set[str]:
+        return {self.items[at][0][len(part) + 1 :] for at in self._index.children.get(part, ())}
+
+    def other_name(self, part: str) -> str | None:
+        """Return a name outside `part` of any file that is in it."""
+        for pair in self.twins.items():
+            if (
+                len(outside := [name for name in pair if not f"{name}/".startswith(part + "/")])
+                == 1
+            ):
+                return outside[0]
+        return None
 
     def hides_behind_link(self, part: str) -> bool:
         """Whether the way to `part` leads through a link."""
@@ -289,6 +409,11 @@ class Tree:
                 return True
         return False
 
+    def _pieces(self, position: int) -> list[Buffer]:
+        if isinstance(self._data, Packed):
+            return [self._data[position]]
+        return self._between(*self._index.starts[position : position + 2])
+
     def _content(self, position: int) -> Buffer:
         if isinstance(self._data, Packed):
             return self._data[position]  # type: ignore[no-any-return]
@@ -296,13 +421,32 @@ class Tree:
         return self._data[starts[position] : starts[position + 1]]
 
 
-def _write(path: str, content: Buffer, permissions: int, time_ns: int | None) -> None:
+def _write(path: str, pieces: list[Buffer], permissions: int, time_ns: int | None) -> None:
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     try:
-        while content:
-            content = memoryview(content)[os.write(descriptor, content) :]
+        is_large, size = sum(map(len, pieces)) >= _MAP_FROM_BYTES, 0
+        for piece in pieces:
+            (_write_sparse if is_large else _write_at)(descriptor, memoryview(piece), size)
+            size += len(piece)
+        if is_large:
+            os.ftruncate(descriptor, size)
         os.fchmod(descriptor, permissions)
         if time_ns is not None:
             os.utime(descriptor, ns=(time_ns, time_ns))
     finally:
         os.close(descriptor)
+
+
+def _write_at(descriptor: int, content: Buffer, start: int) -> None:
+    while content:
+        count = os.pwrite(descriptor, content, start)
+        content, start = memoryview(content)[count:], start + count
+
+
+def _write_sparse(descriptor: int, content: memoryview, offset: int) -> None:
+    start = 0
+    for at in range(0, len(content), len(_HOLE)):
+        if _HOLE.startswith(content[at : at + len(_HOLE)]):
+            _write_at(descriptor, content[start:at], offset + start)
+            start = at + len(_HOLE)
+    _write_at(descriptor, content[start:], offset + start)

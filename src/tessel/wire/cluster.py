@@ -1,6 +1,7 @@
 """A cluster's directory: all that a member or a script needs in order to join it.
 
     cluster.json    the settings, written last, so that its presence means the rest is there
+    started.json    the settings at the last `tessel up`, for `down` in case those are damaged
     key             the cluster key, which is as good as a login on every node
     tls/            the authority's certificate, and the certificate and key that members share
     addresses/      where each head without a fixed port is listening now
@@ -12,8 +13,10 @@ Every script imports this module, so asyncio and ssl are left until credentials 
 """
 
 import os
+import re
+from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
 
@@ -26,37 +29,46 @@ if TYPE_CHECKING:
 FORMAT = 1
 LOOPBACK = "127.0.0.1"
 LauncherName = Literal["local", "ssh", "slurm", "other"]
+STARTED_WITH = "started.json"
+Port = Annotated[int, msgspec.Meta(ge=0, lt=2**16)]
+Amount = Annotated[int, msgspec.Meta(ge=0)]
 
 
 class ClusterError(RuntimeError):
     """Something that the user must put right. The text says what."""
 
 
+class DamagedSettings(ClusterError):
+    pass
+
+
 class HeadPlan(msgspec.Struct, frozen=True):
     name: str
     host: str = LOOPBACK  #: Empty means its machine's address, whatever that is at the time.
-    port: int = 0  #: 0 means any free one, published under addresses/.
-    etcd_client_port: int = 0  #: 0 unless this head runs an etcd member.
-    etcd_peer_port: int = 0
+    port: Port = 0  #: 0 means any free one, published under addresses/.
+    etcd_client_port: Port = 0  #: 0 unless this head runs an etcd member.
+    etcd_peer_port: Port = 0
     machine: str = ""  #: Where `tessel up` starts it, as ssh or Slurm names it. Empty means here.
 
 
 class NodePlan(msgspec.Struct, frozen=True):
     name: str
     host: str = LOOPBACK
-    slots: int = 0  #: 0 means an equal share of its machine's usable cores.
-    memory: int = 0  #: Likewise.
-    store_size: int = 0  #: 0 means as much as the disk holds.
+    slots: Amount = 0  #: 0 means an equal share of its machine's usable cores.
+    memory: Amount = 0  #: Likewise.
+    store_size: Amount = 0  #: 0 means as much as the disk holds.
     machine: str = ""
+    local: str = ""  #: A folder for first copies, or "none". Empty lets Slurm's nodes find one.
 
 
 class SiteEtcd(msgspec.Struct, frozen=True):
     """An etcd cluster that someone else looks after, and the files that open it."""
 
-    urls: list[str]
+    urls: Annotated[list[str], msgspec.Meta(min_length=1)]
     authority: str | None = None
     certificate: str | None = None
     key: str | None = None
+    login: str | None = None  #: A file that holds `USER:PASSWORD`.
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,8 +79,9 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     heads: list[HeadPlan]
     nodes: list[NodePlan] = []  #: Those that `tessel up` starts. Others may join.
     site_etcd: SiteEtcd | None = None
-    etcd_quota: int = 16 * 2**30  #: Twice what etcd advises, but the keys are few and large.
+    etcd_quota: Amount = 16 * 2**30  #: Twice what etcd advises, but the keys are few and large.
     allocation: str | None = None  #: The Slurm job in which the members were last started.
+    addresses: list[str] = []  #: Of that job's machines, whose names need not resolve.
     data: str | None = None  #: The folder, on each machine, that holds the data directories.
 
     @property
@@ -85,13 +98,36 @@ class _Stamp(msgspec.Struct):
     format: int
 
 
+def _faults(settings: Settings, written: dict[str, Any]) -> Iterator[str]:
+    """Yield what is wrong with settings whose types are right."""
+    if not settings.heads:
+        yield '"heads" is empty, and a cluster needs a head'
+    if len(settings.members) < len(settings.heads) + len(settings.nodes):
+        yield "two members have the same name"
+    for name in settings.members:
+        if not name.strip(". ") or "/" in name or not name.isprintable():
+            yield f"{name!r} cannot name a member, since files are named after it"
+    parts: list[tuple[type[msgspec.Struct], list[Any]]] = [
+        (Settings, [written]),
+        (HeadPlan, written["heads"]),
+        (NodePlan, written.get("nodes", [])),
+        (SiteEtcd, [written.get("site_etcd") or {}]),
+    ]
+    for kind, objects in parts:  # JSON has no comments, so other fields may be remarks.
+        for field in set().union(*objects).difference(kind.__struct_fields__):
+            from difflib import get_close_matches
+
+            for meant in get_close_matches(field.lower(), kind.__struct_fields__, 1, 0.8):
+                yield f'there is no field "{field}", but there is "{meant}"'
+
+
 class Cluster:
     """A cluster's private directory, or a copy of it."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, settings_name: str = "cluster.json") -> None:
         self.path = Path(path).absolute()
         self.tls_folder = self.path / "tls"
-        self._settings_file = self.path / "cluster.json"
+        self._settings_file = self.path / settings_name
         self._credentials: Credentials | None = None
 
     def exists(self) -> bool:
@@ -121,29 +157,57 @@ class Cluster:
 
     def settings(self) -> Settings:
         try:
-            text = self._settings_file.read_bytes()
-            found = msgspec.json.decode(text, type=_Stamp).format
+            text = self._settings_file.read_text("utf-8-sig").encode()
+            found = msgspec.json.decode(text, type=_Stamp, strict=False).format
             if found != FORMAT:
                 raise ClusterError(
                     f"{self._settings_file} has format {found}; this Tessel reads format {FORMAT}"
                 )
-            return msgspec.json.decode(text, type=Settings)
+            settings = msgspec.json.decode(text, type=Settings, strict=False)
         except (FileNotFoundError, NotADirectoryError):
             raise ClusterError(
                 f"there is no cluster in {self.path}; start one with"
                 f" `tessel up --cluster {self.path}`"
             ) from None
+        except UnicodeDecodeError:
+            raise self._damage("it is not UTF-8 text") from None
         except msgspec.DecodeError as error:
-            raise ClusterError(f"{self._settings_file} cannot be read: {error}") from None
+            byte = re.search(r"\(byte (\d+)\)", said := str(error))
+            if byte is not None:
+                line = text.count(b"\n", 0, int(byte[1])) + 1
+                said = said.replace(byte[0], f"(line {line})")
+            raise self._damage(said) from None
+        for fault in _faults(settings, msgspec.json.decode(text)):
+            raise self._damage(fault)
+        return settings
+
+    def _damage(self, cause: str) -> DamagedSettings:
+        spare = self.path / STARTED_WITH
+        fix = f", or copy {spare} over it" if spare.exists() else ""
+        return DamagedSettings(f"{self._settings_file} cannot be read: {cause}. Correct it{fix}.")
+
+    def check_certificates(self) -> None:
+        """Name a missing or damaged file, as ssl and etcd do not."""
+        from tessel.wire.tls import AUTHORITY, CERTIFICATE, KEY, client_context
+
+        fix = "copy tls/ from another of the cluster's machines, or make a new cluster"
+        for name in AUTHORITY, CERTIFICATE, KEY:
+            if not (self.tls_folder / name).exists():
+                raise ClusterError(f"TLS needs {self.tls_folder / name}, which is missing; {fix}")
+        try:
+            client_context(self.tls_folder)
+        except OSError as error:
+            raise ClusterError(
+                f"the certificates in {self.tls_folder} cannot be loaded ({error}); {fix}"
+            ) from None
 
     def credentials(self) -> "Credentials":
         if self._credentials is None:
             from tessel.wire.connection import Credentials
-            from tessel.wire.tls import client_context, server_context
 
             if self.settings().tls:
-                contexts = client_context(self.tls_folder), server_context(self.tls_folder)
-                self._credentials = Credentials(self._key(), *contexts)
+                self.check_certificates()
+                self._credentials = Credentials(self._key(), self.tls_folder)
             else:
                 self._credentials = Credentials(self._key())
         return self._credentials
@@ -179,6 +243,8 @@ class Cluster:
 
     def _key(self) -> bytes:
         file = self.path / "key"
+        if not file.exists():
+            raise ClusterError(f"the cluster's key, {file}, is missing; copy it with cluster.json")
         if file.stat().st_mode & 0o044 and self.path.stat().st_mode & 0o011:
             raise ClusterError(f"other users can read {file}; run `chmod -R go= {self.path}`")
         key = file.read_bytes().strip()

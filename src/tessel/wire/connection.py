@@ -19,16 +19,18 @@ import time
 import weakref
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, ClassVar, cast
 
 from tessel.wire.background import spawn
 from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
+from tessel.wire.tls import client_context, server_context
 
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 KEEP_ALIVE_SECONDS = 1.0
 SILENCE_LIMIT_BEATS = 5
 CONNECT_SECONDS = 5.0
+KNOCK = b"\xb7"  #: The first byte from a carrier. Neither a greeting nor TLS starts with it.
 
 _MAGIC = b"TESSEL"
 _NONCE_BYTES = 24
@@ -42,13 +44,16 @@ _LOG_SECONDS = 60  # A refused member keeps trying.
 log = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
 class Credentials:
-    """What a member needs to talk to the others. Without contexts, traffic is not encrypted."""
+    """What a member needs to talk to the others. Without a folder, traffic is not encrypted."""
 
-    key: bytes
-    client_tls: ssl.SSLContext | None = None
-    server_tls: ssl.SSLContext | None = None
+    def __init__(self, key: bytes, tls_folder: Path | None = None) -> None:
+        self.key, self.tls_folder = key, tls_folder
+        self.client_tls = client_context(tls_folder) if tls_folder else None
+        self.server_tls = server_context(tls_folder) if tls_folder else None
+
+    def prove(self, challenge: bytes) -> bytes:
+        return hmac.digest(self.key, challenge, "sha256")
 
 
 class KeepAlive(Message):
@@ -90,6 +95,11 @@ class Connection(asyncio.Protocol):
     def local_host(self) -> str:
         """This machine's address on the network that leads to the peer."""
         return str(self._transport.get_extra_info("sockname")[0])
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether the peer is behind, so that more would only wait in our memory."""
+        return not self._writable.is_set()
 
     def send(self, message: Message) -> None:
         """Queue a message. All those queued in one turn of the loop leave in one write."""
@@ -270,9 +280,16 @@ async def connect(
 
 
 async def listen(
-    address: Address, credentials: Credentials, expected: Any, on_open: OnOpen
+    address: Address,
+    credentials: Credentials,
+    expected: Any,
+    on_open: OnOpen,
+    on_knock: Callable[[socket.socket], None] | None = None,
 ) -> tuple[asyncio.Task[None], int]:
-    """Accept members that hold the key, until the task is cancelled. Port 0 means any free one."""
+    """Accept members that hold the key, until the task is cancelled. Port 0 means any free one.
+
+    Carriers use the same port. `on_knock` is lent each of their sockets, unread and unproven.
+    """
     loop, door = asyncio.get_running_loop(), socket.create_server(address, backlog=4096)
     door.setblocking(False)
 
@@ -280,6 +297,9 @@ async def listen(
     async def admit(sock: socket.socket, peer: Address) -> None:
         with sock, contextlib.suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if on_knock and await _first_byte(sock) == KNOCK:
+                on_knock(sock)
+                return
             try:
                 await loop.connect_accepted_socket(
                     lambda: Connection(expected, on_open, credentials.key, b"server"),
@@ -301,6 +321,16 @@ async def listen(
                     await asyncio.sleep(KEEP_ALIVE_SECONDS)
 
     return spawn(accept_forever()), door.getsockname()[1]
+
+
+async def _first_byte(sock: socket.socket) -> bytes:
+    """Leave it to be read. Raises OSError if the peer stays silent."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(sock.fileno(), readable.set)
+    with contextlib.suppress(TimeoutError):  # We may have been paused ourselves.
+        await asyncio.wait_for(readable.wait(), CONNECT_SECONDS)
+    loop.remove_reader(sock.fileno())
+    return sock.recv(1, socket.MSG_PEEK)
 
 
 def _explain_tls(error: OSError) -> str:

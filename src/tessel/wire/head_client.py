@@ -18,7 +18,7 @@ from typing import TypeVar
 
 from tessel.wire import head_roles as roles
 from tessel.wire import heads as wire
-from tessel.wire import volumes
+from tessel.wire import job_names, volumes
 from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_link import HeadLink
@@ -49,29 +49,47 @@ class HeadClient:
         self._answered = False
         self._timer: asyncio.TimerHandle | None = None
 
-    async def open_job(self, name: str, user: str, fresh: bool) -> JobRecord:
-        """Take the user's unfinished job of this name over, or make one. `fresh` ends it first."""
-        if len(name) + len(user) > wire.MAX_NAME_CHARACTERS:
-            raise ValueError(f"a job's name is limited to {wire.MAX_NAME_CHARACTERS} characters")
-        token = os.urandom(16)
-        answer: wire.Answer = await self._expect(wire.FindJob(name, user), wire.Found)
-        while isinstance(answer, wire.Found):
-            answer = await self.ask(wire.OpenJob(name, user, fresh, token, answer.claim))
-        assert isinstance(answer, wire.Opened)
-        return answer.job
+    async def open_wanted(
+        self,
+        wanted: job_names.Wanted,
+        chosen: str | None,
+        user: str,
+        fresh: bool,
+        notify: Callable[[str], None],
+    ) -> tuple[str, JobRecord]:
+        """Open the job that a run belongs to, or the `chosen` one, and return its name too."""
+        while True:
+            name = chosen or await self._choose(wanted, user, notify)
+            seen = (await self._expect(wire.FindJob(name, user), wire.Found)).claim
+            # A run with other arguments may be taking up the same kept job, and must be left to it.
+            if (
+                chosen
+                or not wanted.reuse
+                or name == await self._choose(wanted, user, lambda text: None)
+            ):
+                token = os.urandom(16)
+                request = wire.OpenJob(name, user, fresh, token, seen, wanted.folder, wanted.title)
+                if job := await self._try_open(request):
+                    return name, job
+
+    async def open_job(
+        self, name: str, user: str, fresh: bool, folder: job_names.Folder | None = None
+    ) -> JobRecord:
+        """Take the user's job of this name over, or make one. `fresh` ends it first."""
+        while True:
+            seen = (await self._expect(wire.FindJob(name, user), wire.Found)).claim
+            request = wire.OpenJob(name, user, fresh, os.urandom(16), seen, folder)
+            if job := await self._try_open(request):
+                return job
 
     async def read(self, job_id: str) -> list[bytes]:
         """Return the whole ledger. Raises Fenced if the job has ended."""
-        entries: list[bytes] = []
-        while True:
-            page = await self._expect(wire.ReadLedger(job_id, len(entries)), wire.Page)
-            for item in page.entries:
-                if isinstance(item, bytes):
-                    entries.append(item)
-                else:
-                    entries[item.first :] = volumes.unfold(item)
-            if len(entries) >= page.length:
-                return entries
+
+        async def read_page(first: int) -> tuple[list[bytes | wire.Volume], int]:
+            page = await self._expect(wire.ReadLedger(job_id, first), wire.Page)
+            return page.entries, page.length
+
+        return await volumes.read_all(read_page)
 
     async def append(
         self, job: JobRecord, index: int, entry: bytes, departures: int | None = None
@@ -91,10 +109,10 @@ class HeadClient:
         """Raise Fenced if this run had lost the job when this was called."""
         await self.ask(wire.CheckEpoch(job))
 
-    async def finish(self, job: JobRecord) -> None:
-        """End the job, so that its ledger and data go. Raises Fenced."""
+    async def finish(self, job: JobRecord, *, keep: bool = False) -> None:
+        """End the job, so that its ledger and data go, unless they are kept. Raises Fenced."""
         self._roles = [role for role in self._roles if not isinstance(role, roles.Reporter)]
-        await self.ask(wire.FinishJob(job))
+        await self.ask(wire.FinishJob(job, keep))
 
     async def local_host(self) -> str:
         """Return our address on the network that leads to a head."""
@@ -128,10 +146,11 @@ class HeadClient:
         data_dir: Path,
         status: Callable[[], NodeStatus],
         on_finished: Callable[[list[str]], None],
+        on_cancelled: Callable[[dict[str, int]], None] = lambda epochs: None,
     ) -> None:
         """Keep a node in the cluster. `on_finished` gets those of its jobs that have ended."""
         presence = wire.Presence(member, time.time(), os.getpid(), str(data_dir))
-        self._play(roles.Resident(presence, status, on_finished))
+        self._play(roles.Resident(presence, status, on_finished, on_cancelled))
 
     async def ask(self, question: wire.Question) -> wire.Answer:
         """Ask until a head gives the outcome. Raises Fenced if that is a refusal."""
@@ -190,6 +209,24 @@ class HeadClient:
             self._timer.cancel()
         for link in self._links:
             link.close()
+
+    async def _choose(
+        self, wanted: job_names.Wanted, user: str, notify: Callable[[str], None]
+    ) -> str:
+        known = []
+        for job in (await self._expect(wire.ListJobs(user), wire.Listed)).jobs:
+            title, folder = job.title or job_names.title_of(job.name), job.folder
+            with contextlib.suppress(Fenced):  # It has ended since.
+                if not folder and title == wanted.title:
+                    folder = job_names.folder_in_ledger(await self.read(job.id))
+                known.append(job_names.Known(job.name, title, folder, job.kept, job.opened))
+        return job_names.choose(wanted, known, notify)
+
+    async def _try_open(self, request: wire.OpenJob) -> JobRecord | None:
+        if len(request.name) + len(request.user) > wire.MAX_NAME_CHARACTERS:
+            raise ValueError(f"a job's name is limited to {wire.MAX_NAME_CHARACTERS} characters")
+        answer = await self.ask(request)
+        return answer.job if isinstance(answer, wire.Opened) else None
 
     async def _fold(self, job: JobRecord, first: int, entries: list[bytes]) -> None:
         volume = await asyncio.to_thread(volumes.fold, first, entries)

@@ -122,7 +122,9 @@ class Resident(Role):
         presence: wire.Presence,
         status: Callable[[], NodeStatus],
         on_finished: Callable[[list[str]], None],
+        on_cancelled: Callable[[dict[str, int]], None],
     ) -> None:
+        self._on_cancelled = on_cancelled
         self._presence, self._status, self._on_finished = presence, status, on_finished
         self._joined: dict[HeadLink, wire.Presence] = {}  # What each head has been told.
         self._reported = b""
@@ -145,6 +147,8 @@ class Resident(Role):
             case wire.JobsEnded(ids):
                 if ended := [job for job in self._status().jobs if job in ids]:
                     self._on_finished(ended)
+            case wire.RunsCancelled(epochs):
+                self._on_cancelled(epochs)
             case wire.NameTaken(by):
                 self._joined.pop(link, None)
                 self._warn(link, f"process {by.pid} on {by.member.machine} has this node's name")

@@ -10,6 +10,7 @@ import msgspec
 
 from tessel.wire.framing import Address, Message, Record
 from tessel.wire.insight import Insight
+from tessel.wire.job_names import Folder
 
 MAX_ENTRY_BYTES = 2**20
 MAX_VOLUME_ENTRIES = 4096
@@ -38,6 +39,8 @@ class JobRecord(Record):
     epoch: int  #: 1 on the first run.
     length: int  #: Entries in the ledger when the run took over.
     departures: int = 0  #: The records' count of them, then. See `Outdated`.
+    #: The first epoch since the job last finished and was kept. Its files count from there.
+    since: int = 1
 
 
 class Volume(Record):
@@ -53,6 +56,9 @@ class NodeStatus(Record):
     sent_bytes: int
     busy_cores: int
     jobs: dict[str, int]  #: The bytes of each that has data on the node's disk, by id.
+    room: int = 2**50  #: Bytes that it can store before it touches its reserve. May be negative.
+    #: The jobs of which it has attempts that have outlived a master.
+    orphaned: list[str] = msgspec.field(default_factory=list)
 
 
 class JobStatus(Record):
@@ -62,6 +68,7 @@ class JobStatus(Record):
     running: int
     failed: int
     insight: Insight | None = None
+    address: Address | None = None  #: The master's.
 
 
 class Needs(Record):
@@ -71,7 +78,7 @@ class Needs(Record):
 
 
 class Job(_Fixed, frozen=True):
-    """An unfinished job, as the records hold it."""
+    """A job that is unfinished or kept, as the records hold it."""
 
     id: str
     name: str
@@ -79,6 +86,9 @@ class Job(_Fixed, frozen=True):
     epoch: int
     opened: float  #: When its latest run began, in Unix time. Only for people to read.
     cancelled: bool = False
+    folder: Folder | None = None  #: Where its latest run began. Unknown before 0.3.0.
+    title: str = ""  #: Its latest run's. Before 0.3.0, only its name says.
+    kept: bool = False  #: Its latest run finished, and left its results for `--reuse`.
 
 
 class Presence(_Fixed, frozen=True):
@@ -98,6 +108,12 @@ class FindJob(Message):
     user: str
 
 
+class ListJobs(Message):
+    """Asks for a user's jobs; see `tessel.wire.job_names`."""
+
+    user: str
+
+
 class OpenJob(Message):
     """Takes a job over, unless someone has since `seen`: so a late copy of this does nothing."""
 
@@ -106,6 +122,8 @@ class OpenJob(Message):
     fresh: bool
     token: bytes  #: Random, for a run to know its own claim.
     seen: bytes | None
+    folder: Folder | None = None
+    title: str = ""
 
 
 class ReadLedger(Message):
@@ -133,6 +151,7 @@ class CheckEpoch(Message):
 
 class FinishJob(Message):
     job: JobRecord
+    keep: bool = False  #: Its ledger and data stay, for `--reuse`.
 
 
 class CancelJob(Message):
@@ -164,6 +183,7 @@ class Recover(Message):
 
 Question = (
     FindJob
+    | ListJobs
     | OpenJob
     | ReadLedger
     | Append
@@ -189,6 +209,10 @@ class Found(Message):
     """The latest claim on a job's name."""
 
     claim: bytes | None
+
+
+class Listed(Message):
+    jobs: list[Job]
 
 
 class Opened(Message):
@@ -253,7 +277,9 @@ class Standing(Message):
     data: Literal["unchecked", "sound", "damaged"] = "unchecked"
 
 
-Answer = Done | Found | Opened | Page | Refused | Outdated | Unavailable | Overview | Standing
+Answer = (
+    Done | Found | Listed | Opened | Page | Refused | Outdated | Unavailable | Overview | Standing
+)
 
 
 # Messages to a head
@@ -318,6 +344,10 @@ class JobsEnded(Message):
     ids: list[str]
 
 
+class RunsCancelled(Message):
+    epochs: dict[str, int]  #: By job.
+
+
 class NameTaken(Message):
     by: Presence
 
@@ -326,7 +356,9 @@ class Grant(Message):
     claims: dict[str, float]  #: Cores, by node.
 
 
-FromHead = Reply | Members | Grant | Probe | JobsEnded | NameTaken | Refused | DrainNode
+FromHead = (
+    Reply | Members | Grant | Probe | JobsEnded | RunsCancelled | NameTaken | Refused | DrainNode
+)
 
 
 class Fenced(Exception):

@@ -17,6 +17,7 @@ class Doing(Message):
     activity: Activity = "running"
     site: str = ""  #: The `file:line` that waits.
     repeats: int = 0  #: How often that line has waited before, with new calls in between.
+    advice: tuple[str, str] | None = None  #: The problem and the remedy, unless it is a sync.
 
 
 class Recording(Message):

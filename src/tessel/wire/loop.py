@@ -16,7 +16,7 @@ from tessel.wire.connection import pulse
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _PULSE_CPU_SECONDS = 0.1
 # Any line of these could send a message. Other code may be in the middle of sending one.
-_MAY_SEND = ("tessel.master.", "tessel.node.", "tessel.store.")
+_MAY_SEND = ("tessel.core.", "tessel.master.", "tessel.node.", "tessel.store.")
 
 
 def _reuse_buffers() -> None:
@@ -32,12 +32,22 @@ def _pulse_if_safe(_: int, frame: FrameType | None) -> None:
         pulse()
 
 
+def _is_bug(context: dict[str, Any]) -> bool:
+    """The network's errors are not: they close their connection, whose owner hears of it."""
+    return context.get("exception") is not None and "transport" not in context
+
+
+def log_only_bugs(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """An exception handler for a loop that should carry on."""
+    if _is_bug(context):
+        loop.default_exception_handler(context)
+
+
 def _crash(_: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    error = context.get("exception")
-    if error is None or "transport" in context:  # The network's errors close their connection.
+    if not _is_bug(context):
         return
     try:
-        traceback.print_exception(error)
+        traceback.print_exception(context["exception"])
     finally:  # The log may be on the very disk that failed.
         os._exit(70)
 

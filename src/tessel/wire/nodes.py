@@ -4,7 +4,10 @@ from enum import Enum
 
 import msgspec
 
+from tessel.wire.files import Loan
 from tessel.wire.framing import Address, Message, Record
+from tessel.wire.offers import Adopt, Decline, Lapsed, Offer
+from tessel.wire.peeks import Find, Layer, Tail
 from tessel.wire.work import Define, Outcome, Setup
 
 
@@ -29,10 +32,32 @@ class Want(Record):
     #: Whom to ask before the sources, for each lane: chunk `n` is in lane `n % len(routes)`. They
     #: may themselves still be fetching it.
     routes: list[list[Address]] = msgspec.field(default_factory=list)
+    loan: Loan | None = None  #: A file to try before any of them.
+
+
+class Position(msgspec.Struct, array_like=True, gc=False, frozen=True):
+    """A point in a job's ledger. See `core/history.py`."""
+
+    length: int = 0
+    digest: int = 0  #: Of all the entries up to there. 0 if it is not known.
 
 
 def pack_number(epoch: int, counter: int) -> int:
     return epoch << 32 | counter
+
+
+def lent_pack(epoch: int) -> int:
+    """Return the pack of the extents that are the user's own files."""
+    return pack_number(epoch, 2**32 - 1)
+
+
+def is_lent(pack: int) -> bool:
+    return pack == lent_pack(pack >> 32)
+
+
+def patience(size: int) -> float:
+    """Return the seconds after which a copy on the user's file system is taken to hang."""
+    return 60 + size / 10**6
 
 
 def pack_epoch(pack: int) -> int:
@@ -63,10 +88,20 @@ class Open(Message):
 
     pack: int
     partner: Address
+    is_side: bool = False  #: It is only for what is steered to this partner, and replaces its like.
+
+
+class Steer(Message):
+    """Put these outputs, if they are large, in the side pack with this partner, if there is one."""
+
+    versions: list[int]
+    partner: Address
 
 
 class Seal(Message):
-    """Seal the pack that outputs go to. No more work follows before the next Open."""
+    """Seal a side pack, or else the main one. Then no more work follows before the next Open."""
+
+    side: Address | None = None  #: Its partner.
 
 
 class Crew(Record):
@@ -87,6 +122,10 @@ class Run(Message):
     #: For a bundle: each piece's calls, by place in the body. Their numbers follow the unit's.
     pieces: list[list[int]] = msgspec.field(default_factory=list)
     seconds: float = 0.0  #: Expected, if there is anything to go by.
+    #: Those of the calls, as an array. With `floor`, it is only for an `Offer`.
+    fingerprints: bytes = b""
+    floor: int = 0
+    is_beside: bool = False  #: It is short and others hang on it, so it need not wait for a slot.
 
 
 class Cancel(Message):
@@ -100,6 +139,12 @@ class Recall(Message):
     widest: int  #: The most cores that one of them may claim.
 
 
+class Inquire(Message):
+    """Ask for a Running. A bundle's pieces become units of their own instead."""
+
+    unit: int
+
+
 class Hold(Message):
     """Make these extents of a sealed pack durable, fetching those that are absent or damaged."""
 
@@ -110,11 +155,11 @@ class Hold(Message):
 
 
 class Free(Message):
-    """Erase extents and whole packs."""
+    """Remember the ledger's position, and erase the extents and whole packs that it allows."""
 
     extents: list[Extent]
     packs: list[int]
-    position: int  #: The length of the ledger that allows it.
+    position: Position = Position()
 
 
 class Vacate(Message):
@@ -129,17 +174,47 @@ class Discard(Message):
     """The job has finished. The node closes the connection when its data is gone."""
 
 
+class Stop(Message):
+    """The user has ended the run. The node ends all its attempts, and closes the connection."""
+
+
+class Recorded(Message):
+    """The ledger has the outcome whose first extent this is, so it need not be offered again."""
+
+    extent: Extent
+
+
 class Ping(Message):
     """Asks for a Pong, which shows that the node has outlived all that the sender knows of."""
 
 
+class Shown(Message):
+    """The oldest Stderr from this pipe has been written out."""
+
+    pipe: int
+
+
+class Probe(Message):
+    """Find out whether any of these peers answers an Echo."""
+
+    peers: list[Address]
+
+
+class Echo(Message):
+    """Ask a peer for a Reply, which it must first get from `back`, if that is given."""
+
+    request: int
+    back: Address | None
+
+
 class Read(Message):
-    """Ask for one chunk of an extent."""
+    """Ask for all of a small extent, or for an offer of some chunks of a large one."""
 
     request: int
     job: str
     extent: Extent
     position: int
+    size: int
     patient: bool  #: Wait a little even if the extent is not yet on its way.
 
 
@@ -153,6 +228,18 @@ class Keep(Message):
     writer: Address
 
 
+class Place(Message):
+    """Unpack a version's extent at a new path. See `node/user_files.py`."""
+
+    request: int
+    job: str
+    extent: Extent
+    path: bytes
+    loan: Loan | None = None  #: Instead, answer with some bytes if this file is the extent.
+    is_withdrawn: bool = False  #: Instead, remove what is at the path.
+    bases: list[Want] = msgspec.field(default_factory=list)  #: If the extent is a recipe.
+
+
 class Relay(Message):
     """A Feed on its way to lanes on another node. It is not answered."""
 
@@ -164,20 +251,38 @@ class Relay(Message):
 
 
 class Reply(Message):
-    """Answers a Read with the chunk, or a Keep with no bytes. None means that it failed."""
+    """Answers a Read with bytes or an offer, and a Keep with none. None means that it failed."""
 
     request: int
     data: bytes | None
 
 
-FromMaster = Define | Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard
-ToNode = Attach | Ping | FromMaster | Read | Keep | Relay
+class Located(Record):
+    layer: Layer
+    wants: list[Want]  #: Its extent, and any bases. None if the place has been removed.
+    start: int
+    size: int
+
+
+class Found(Record):
+    """Answers a `Find`."""
+
+    layers: list[Located]
+    problem: str = ""
+    is_pending: bool = False  #: It may be had later.
+
+
+Request = Read | Keep | Echo | Place | Tail | Find
+_Orders = Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard | Probe
+FromMaster = Define | Steer | Shown | Stop | Recorded | Adopt | Decline | Inquire | _Orders
+ToNode = Attach | Ping | FromMaster | Read | Keep | Echo | Place | Relay
 
 
 class Attached(Message):
     packs: list[int]  #: Those of which the node has anything, checked or not.
     epoch: int  #: The highest that the node has seen,
-    position: int  #: and the longest ledger that it has obeyed.
+    position: Position  #: and the furthest that it has been told of.
+    offers: list[Offer] = msgspec.field(default_factory=list)
 
 
 class Unfit(Message):
@@ -189,8 +294,7 @@ class Unfit(Message):
 class Ran(Message):
     unit: int
     outcome: Outcome
-    pack: int
-    extents: list[Extent]  #: One for each part.
+    extents: list[Extent]  #: One for each part. The outcome counts in each of their packs.
     small: bytes | None  #: The first part, if it is short, for the master to pass on.
 
 
@@ -201,6 +305,11 @@ class Split(Message):
     unit: int
     tickets: list[int]
     pieces: int
+
+
+class Running(Message):
+    unit: int
+    seconds: float  #: Since it started, or 0.
 
 
 class Cause(Enum):
@@ -256,15 +365,24 @@ class Pong(Message):
     pass
 
 
+class Probed(Message):
+    reached: bool
+
+
 class Stderr(Message):
+    """What tasks wrote to standard error. Each is answered with a Shown."""
+
+    pipe: int
     data: bytes
 
 
 FromNode = (
     Attached
     | Unfit
+    | Lapsed
     | Split
     | Ran
+    | Running
     | Returned
     | Stored
     | Stranded
@@ -272,5 +390,6 @@ FromNode = (
     | Held
     | Usage
     | Pong
+    | Probed
     | Stderr
 )

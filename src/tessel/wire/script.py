@@ -2,20 +2,30 @@
 
 import msgspec
 
+from tessel.wire.files import Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.wire.framing import Message, Record
 from tessel.wire.insight import Observe, Snapshot
+from tessel.wire.job_names import Wanted
+from tessel.wire.peeks import Find, Layers
 from tessel.wire.work import Define, Part, Setup
 
 #: What an unfinished task, each of its inputs and each of its versions take of the window.
 TASK_BYTES, INPUT_BYTES, VERSION_BYTES = 64, 12, 44
+#: A larger ticket with undeclared files is not sent in a Report. The script fetches it in its turn.
+MAX_USES_BYTES = 64 * 1024
+TOO_LARGE = b"\0"  #: No version of a path is this short.
+BY_POSITION = "by position"  #: The master adds this note if the job began before 0.3.
+FILES_NOTE = "files."  #: Notes with keys that start so are forgotten when the job finishes.
 
 
 class Start(Message):
     cluster: str  #: The cluster's directory.
-    job: str
+    job: Wanted
+    name: str | None  #: The job's, if the script has chosen it already.
     fresh: bool
     window: int
     setup: Setup
+    keep: int = 0  #: With `--reuse`, the most bytes to keep.
 
 
 class Site(Message):
@@ -29,6 +39,7 @@ class Put(Message):
     """Supplies the next blob. Blobs are numbered down from -1."""
 
     part: Part
+    loan: Loan | None = None  #: If it has one, the part has no bytes.
 
 
 class Submit(Message):
@@ -37,16 +48,29 @@ class Submit(Message):
     #: Kind, site, encoded arguments, input versions, number of outputs.
     calls: list[tuple[int, int, bytes, list[int], int]]
     dropped: list[int]
+    #: More of those: old versions of paths, each with the ticket of the call that wrote the next.
+    replaced: list[tuple[int, int]] = msgspec.field(default_factory=list)
+    #: Scratch files that it will drop unless their tasks' reports name them. See `core/loans.py`.
+    lent: list[int] = msgspec.field(default_factory=list)
 
 
 class Fetch(Message):
-    """Asks for versions once they are done. They are then kept until the job ends."""
+    """Asks for versions once they are done. They are then kept for as long as there is room."""
 
     request: int
     versions: list[int]
     partial: bool  #: Give what a task that raised left in its outputs, not its failure.
     #: The answer goes on with these, as far as they are done and the master has their bytes.
     ahead: list[int] = msgspec.field(default_factory=list)
+    early: bool = False  #: Do not wait until the tasks behind them have been retired.
+    #: Once the earliest failure that prevents any of them is certain, give it for the unfinished.
+    hasty: bool = False
+    failure: int = 0  #: With `hasty`: the ticket of one more failure to count among those.
+    most: int | None = None  #: A value of more bytes than this may be given as TOO_LARGE.
+    #: Keep none of them, and make none again. One that is not stored is given as no bytes.
+    passing: bool = False
+    #: The run is ending and can do without them, so no done task is revoked for their sake.
+    optional: bool = False
 
 
 class Release(Message):
@@ -69,19 +93,80 @@ class Fence(Message):
     request: int
 
 
+class Measure(Message):
+    """Asks what the job could store on the smallest node, and on all, once nodes have said."""
+
+    request: int
+
+
+class Retired(Message):
+    """The script has checked the undeclared reads, and made the writes, of tasks before this."""
+
+    ticket: int
+    #: A failure that it will not go past. Fetches that would wait for more get that instead.
+    behind: int = 0
+
+
+class Redo(Message):
+    """Run these tasks again, and all that read from them. Reports stop until the next Retired."""
+
+    request: int
+    given: dict[int, list[int]]  #: By ticket: blobs and tickets with files that it must find.
+    standing: dict[int, list[int]]  #: By kind: blobs that all its tasks are given from now on.
+    missing_kinds: list[int]  #: They have missed an earlier task's write.
+    ordered_sites: list[int]  #: From now on, their calls wait until all before have been retired.
+
+
+class Distrust(Message):
+    """This site's calls may use, undeclared, paths that other calls declare."""
+
+    site: int
+
+
+class Untrack(Message):
+    """Tasks may use this path, and all below it, in place and unwatched."""
+
+    path: bytes
+
+
 class End(Message):
     request: int
-    finished: bool  #: The job is over, and everything that it stored can go.
+    finished: bool  #: The job is over, and everything that it stored can go, but for `--reuse`.
+    #: With that: published versions, each with its path's token. See `tessel.wire.ground`.
+    left: list[tuple[int, int]] = msgspec.field(default_factory=list)
 
 
-ToMaster = Start | Define | Site | Put | Submit | Fetch | Release | Note | Fence | End | Observe
+ToMaster = (
+    Retired
+    | Measure
+    | Redo
+    | Distrust
+    | Untrack
+    | Start
+    | Define
+    | Site
+    | Put
+    | Submit
+    | Fetch
+    | Release
+    | Note
+    | Fence
+    | Stage
+    | Lend
+    | Reclaim
+    | End
+    | Observe
+    | Layers
+)
 
 
 class Ready(Message):
     job_id: str
+    name: str
     epoch: int  #: 1 on a job's first run.
     notes: dict[str, bytes]
     spool: str  #: A folder for the files of large blobs.
+    since: int = 1  #: The first epoch since the job last finished.
 
 
 class Report(Record, tag=True):
@@ -93,6 +178,10 @@ class Report(Record, tag=True):
     failed: bool
     data: bytes  #: From the worker. Empty after a crash.
     crash: str  #: How the task's process ended, if it died under it.
+    #: If it used undeclared files, the size of its ticket. `data` is then empty if that is large.
+    uses: int = 0
+    floor: int = 0  #: All before this ticket had been retired when it was sent. -1 if skipped.
+    cause: int = 0  #: For a task of Tessel's own that could not run: the failure's ticket.
 
 
 class Region(Record, tag=True):
@@ -101,6 +190,7 @@ class Region(Record, tag=True):
     path: str
     start: int
     size: int
+    bases: tuple["Region", ...] = ()  #: If it is a recipe; see `tessel.store.recipes`.
 
 
 class Values(Message):
@@ -149,9 +239,25 @@ class Summary(Message):
     task_seconds: float
     master_peak_bytes: int
     stored_peak_bytes: int
+    is_kept: bool = False
+    raced: int = 0
+    file_bytes: int = 0  #: Of the user's files, that have passed through the master.
 
 
-ToScript = Ready | Values | Piece | Answer | Progress | Notice | Stopped | Summary | Snapshot
+ToScript = (
+    Ready
+    | Values
+    | Piece
+    | Answer
+    | Progress
+    | Notice
+    | Stopped
+    | Summary
+    | Snapshot
+    | Find
+    | Staged
+    | Small
+)
 
 
 def window_cost(arguments: int, inputs: int, outputs: int, tasks: int = 1) -> int:

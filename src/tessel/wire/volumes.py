@@ -6,6 +6,7 @@ Readers unfold it, and get the very entries that were appended.
 """
 
 import zlib
+from collections.abc import Awaitable, Callable
 
 from msgspec.msgpack import decode, encode
 
@@ -41,3 +42,19 @@ def fold(first: int, entries: list[bytes]) -> Volume:
 
 def unfold(volume: Volume) -> list[bytes]:
     return decode(zlib.decompress(volume.data), type=list[bytes])
+
+
+async def read_all(
+    read_page: Callable[[int], Awaitable[tuple[list[bytes | Volume], int]]],
+) -> list[bytes]:
+    """Return a whole ledger. `read_page(first)` gives some of it, and its length."""
+    entries: list[bytes] = []
+    while True:
+        items, length = await read_page(len(entries))
+        for item in items:
+            if isinstance(item, bytes):
+                entries.append(item)
+            else:
+                entries[item.first :] = unfold(item)
+        if len(entries) >= length:
+            return entries

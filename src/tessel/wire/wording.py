@@ -1,5 +1,7 @@
 """Figures and users' text, for people to read."""
 
+TO_MEND = ". Waiting will not mend that: "  #: Comes between a fault and its fix.
+
 
 def format_duration(seconds: float) -> str:
     """Return a time such as "4.2 s", "3 min 20 s" or "5 h 7 min"."""

@@ -6,6 +6,8 @@ printed or raised), which is usually empty. Values that the script supplies are 
 negative numbers.
 """
 
+import re
+
 import msgspec
 
 from tessel.wire.framing import Message, Record
@@ -15,13 +17,27 @@ from tessel.wire.framing import Message, Record
 SMALL_BYTES = 1024
 #: An extent from this size up has a file of its own, and is mapped instead of read.
 LARGE_BYTES = 2**20
+#: A scratch path has this in it, and then the job's id and its folder's number. All numbers have
+#: the same length, so that encoded arguments differ in nothing else.
+SCRATCH_MARK, FIRST_SCRATCH_NUMBER = b"/tessel-scratch-", 10**9
+SCRATCH_FOLDER = re.compile(rb"(%s\w+/\d{10})" % SCRATCH_MARK)
+#: This follows a call's description of its files, with a digit for each path that it writes: 1 if
+#: an earlier task has written there.
+REPLACING, REPLACING_DIGITS = b"\0<replacing %s>", re.compile(rb"\0<replacing ([01]+)>")
+#: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
+WATCHED = b"+"
 
 
 class Setup(Record):
     """How to prepare a job's workers."""
 
-    environment: dict[str, str]  #: Added to the node's, before the interpreter starts.
+    environment: dict[bytes, bytes]  #: The script's, for the interpreter's start.
     payload: bytes
+
+
+HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
+REPLAY = "tessel.replay"  #: So start the names of those that read an accumulator, then its logs.
+SHEAF_BYTES = 64 * 1024  #: An operand of this size makes a log large; see `values.sheaves`.
 
 
 class Kind(Record):
@@ -34,10 +50,20 @@ class Kind(Record):
     memory: int = 0  #: Bytes, or 0 for no claim.
     timeout: float = 0.0  #: Seconds, or 0 for no limit.
     retries: int = 0
+    is_pure: bool = False  #: Equal calls are sure to give equal results.
+    environment: int = 0  #: The master adds a digest of the variables that count.
 
 
-#: Kind number, ticket, number of outputs, encoded arguments, input versions.
-Call = tuple[int, int, int, bytes, list[int]]
+class Call(Record):
+    kind: int
+    ticket: int
+    count: int  #: Of its outputs.
+    arguments: bytes
+    inputs: list[int]
+
+    @property
+    def outputs(self) -> range:
+        return range(self.ticket + 1, self.ticket + 1 + self.count)
 
 
 class Lane(Record):
@@ -59,20 +85,38 @@ class Body(Record):
     places: dict[int, tuple[int, int, int, int]]
     seconds: float  #: After this long, no more calls start.
     lane: Lane | None = None
+    #: By ticket: more inputs, which hold undeclared files for the call to find, oldest first.
+    given: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    #: Kinds that have no use for the undeclared writes of the calls that they depend on.
+    refusing: list[int] = msgspec.field(default_factory=list)
+    untracked: list[bytes] = msgspec.field(default_factory=list)  #: Paths; see `WATCHED`.
+    #: For inputs that are recipes (see `store.recipes`): the index, size and checksum of their own
+    #: extent, and then of each base. `places` has the size and checksum of what they stand for.
+    recipes: dict[int, list[tuple[int, int, int]]] = msgspec.field(default_factory=dict)
+    fleeting: list[int] = msgspec.field(default_factory=list)  #: Versions that can be no base.
+    #: The checksums of outputs that are being made again.
+    expected: dict[int, int] = msgspec.field(default_factory=dict)
 
     def reports(self, stored: list["Stored"]) -> list[int]:
-        tickets = {call[1] for call in self.calls}
+        tickets = {call.ticket for call in self.calls}
         return [entry[0] for entry in stored if entry[0] in tickets]
+
+    def passable(self) -> set[int]:
+        """Return the tickets of calls that no other here reads, and that read no other."""
+        made = {v: call.ticket for call in self.calls for v in (call.ticket, *call.outputs)}
+        ties = [(call.ticket, made[v]) for call in self.calls for v in call.inputs if v in made]
+        tied = {ticket for tie in ties for ticket in tie}
+        return set() if self.lane else {call.ticket for call in self.calls} - tied
 
     def separable(self, limit: int) -> int:
         """Return how many of the first `limit` calls can commit without any of the later ones."""
         unstored = set(self.unstored)
         last_reader = {
-            version: index for index, call in enumerate(self.calls) for version in call[4]
+            version: index for index, call in enumerate(self.calls) for version in call.inputs
         }
         count = needed_until = 0
-        for index, (_, ticket, outputs, _, _) in enumerate(self.calls[:limit]):
-            for version in unstored.intersection(range(ticket + 1, ticket + 1 + outputs)):
+        for index, call in enumerate(self.calls[:limit]):
+            for version in unstored.intersection(call.outputs):
                 needed_until = max(needed_until, last_reader.get(version, 0))
             if needed_until <= index:
                 count = index + 1
@@ -140,6 +184,13 @@ class Outcome(Record):
     ended: float = 0.0  #: Unix time on the node. Only for people to read.
     pid: int = 0
     pieces: list[Piece] = msgspec.field(default_factory=list)  #: If it is several workers'.
+    #: The tickets of calls whose results may depend on their context; see `core.fingerprints`.
+    placed: list[int] = msgspec.field(default_factory=list)
+    #: The tickets of calls that raised and did not end the unit; see `Body.passable`.
+    raised: list[int] = msgspec.field(default_factory=list)
+    #: For each part that is a recipe, its bases. All are named by their extents' checksums.
+    bases: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    is_outward: bool = False  #: A call may have had effects outside its view.
 
 
 class Finished(Message):
@@ -147,6 +198,10 @@ class Finished(Message):
 
     outcome: Outcome
     parts: list[Part]
+
+
+class Spent(Message):
+    """Worker to node, before a unit's last news: a task has left state that no other may find."""
 
 
 class Corrupt(Message):

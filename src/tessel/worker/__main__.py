@@ -13,26 +13,30 @@ import signal
 import socket
 import sys
 import traceback
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NoReturn
 
 import msgspec
 
-from tessel.launch.lifetime import die_with
+from tessel.launch.lifetime import adopt_orphans, die_with
 from tessel.wire import template as wire
 from tessel.wire.work import Setup
+from tessel.worker.effects import Effects
 from tessel.worker.executor import prepare
 from tessel.worker.process import Worker
 
 
 class Template:
-    def __init__(self, node: socket.socket, folder: Path) -> None:
+    def __init__(self, node: socket.socket, folder: Path, effects: Effects) -> None:
         self._node, self._folder, self._pid = node, folder, os.getpid()
+        self._effects = effects
         self._workers: dict[int, int] = {}  # Process ids, by worker.
         self._wake, self._waker = socket.socketpair()
         self._waker.setblocking(False)
 
     def serve(self) -> None:
+        adopt_orphans()  # So that workers can find theirs.
         signal.set_wakeup_fd(self._waker.fileno(), warn_on_full_buffer=False)
         signal.signal(signal.SIGCHLD, lambda *_: None)
         sockets = select.poll()  # The node's socket keeps its number, which select may not take.
@@ -68,9 +72,9 @@ class Template:
         return bool(packet)
 
     def _reap(self) -> None:
-        for worker, pid in list(self._workers.items()):
-            ended, status = os.waitpid(pid, os.WNOHANG)
-            if ended:
+        workers = {pid: worker for worker, pid in self._workers.items()}
+        for pid, status in _ended_children():
+            if (worker := workers.get(pid)) is not None:
                 _kill_group(pid)
                 del self._workers[worker]
                 self._node.send(wire.encode(wire.Exited(worker, os.waitstatus_to_exitcode(status))))
@@ -86,11 +90,19 @@ class Template:
             for sock in self._node, self._wake, self._waker:
                 sock.close()
             folder = self._folder / str(worker)
-            Worker(socket.socket(fileno=descriptor), folder, self._folder).serve()
+            Worker(socket.socket(fileno=descriptor), folder, self._folder, self._effects).serve()
+        except ConnectionError:
+            pass  # The node has cancelled the unit, and hung up just before it kills us.
         except BaseException:
             traceback.print_exc()
             os._exit(70)
         os._exit(0)
+
+
+def _ended_children() -> Iterator[tuple[int, int]]:
+    with contextlib.suppress(ChildProcessError):
+        while (ended := os.waitpid(-1, os.WNOHANG))[0]:
+            yield ended
 
 
 def _kill_group(pid: int) -> None:
@@ -104,6 +116,7 @@ def main() -> None:
     if not (packet := node.recv(wire.MAX_PACKET_BYTES)):
         os._exit(0)  # It was started in advance, and no job came.
     folder = Path(os.fsdecode(packet))
+    effects = Effects(str(folder))
     try:
         prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
     except Exception as error:
@@ -111,7 +124,7 @@ def main() -> None:
             node.send(wire.encode(wire.Unprepared(str(error)[:4000] or repr(error))))
     else:
         gc.freeze()  # Or each worker's collector would touch, and so copy, every inherited page.
-        Template(node, folder).serve()
+        Template(node, folder, effects).serve()
     shutil.rmtree(folder, ignore_errors=True)
     os._exit(0)
 

@@ -19,9 +19,11 @@ from tessel.values.members import decoded_identities, mutable_objects
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION
 from tessel.values.recorder import Handle
+from tessel.values.sheaves import Sheaf
 from tessel.values.snapshot import Mapped, Snapshot, changed_read
 from tessel.wire.work import Call
 from tessel.worker.programs import Program
+from tessel.worker.tables import MAX_SPILL_BYTES, Spill, spill_of
 from tessel.worker.versions import Loaded, Versions
 
 
@@ -40,12 +42,13 @@ class Arguments(Decoder):
         *("_before", "_call", "_counts", "_first", "_groups", "_held", "_inputs", "_kept"),
         *("_own", "_paths", "_program", "_snapshot", "_versions", "_written", "_writing"),
         *("args", "bound", "function", "has_live", "kwargs", "mapped", "writes"),
-        *("_carried", "_taken"),
+        *("_carried", "_spill", "_taken"),
     )
 
     def __init__(self, call: Call, program: Program, versions: Versions, paths: Any) -> None:
         self._call, self._program, self._versions, self._paths = call, program, versions, paths
-        self._inputs = call[4]
+        self._inputs = call.inputs
+        self._spill: Spill | None = None  # The large argument that is being decoded.
         self._groups: dict[int, list[Any]] = {}
         self._taken: dict[int, list[Any] | None] = {}  # Inputs that end here: objects by position.
         self._kept: dict[Any, Any] = {}  # Inputs that later tasks can use too, by key.
@@ -91,6 +94,24 @@ class Arguments(Decoder):
             return np.frombuffer(kept, np.uint8).copy()
         self.mapped.append(kept)
         return kept.block
+
+    def spilled(self, index: int) -> Any:
+        data = self.buffer(index).data
+        if self._writing or len(data) > MAX_SPILL_BYTES:
+            return self.value(marshal.loads(data))
+        self._spill = spill = spill_of(data)
+        try:
+            return spill.decode(self)
+        finally:
+            self._spill = None
+
+    def items(self, items: Any) -> list[Any]:
+        return self.each(items) if self._spill is None else self._spill.items(items, self)
+
+    def entries(self, keys: Any, values: Any) -> Any:
+        if self._spill is not None and type(keys) is type(values) is int:
+            return self._spill.entries(keys, values, self)
+        return zip(self.items(keys), self.items(values), strict=True)
 
     def watch(self) -> None:
         """Remember what the task may only read."""
@@ -212,7 +233,7 @@ class Arguments(Decoder):
                 self._kept[found.key], group = found, found.group
             else:
                 group = found
-                if type(group[0]) not in ATOMS:
+                if type(group[0]) not in ATOMS and not isinstance(group[0], Sheaf):
                     self.has_live, self._taken[position] = True, None
             self._groups[position] = group
         return group
@@ -249,7 +270,7 @@ class Arguments(Decoder):
         self.mapped = []
         untouched = Arguments(self._call, self._program, self._versions, self._paths)
         untouched._groups = self._groups
-        untouched.decode(marshal.loads(self._call[3]), binding=False)
+        untouched.decode(marshal.loads(self._call.arguments), binding=False)
         foreign = self._foreign()
         for (_, old, _), (name, new, is_argument) in zip(
             untouched.named(), self.named(), strict=True

@@ -14,37 +14,36 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from tessel.ambient import compiled
+from tessel.ambient.guest import Guest
 from tessel.values import (
     blanks,
     caches,
     codec,
     errors,
-    figures,
-    generators,
     hooks,
-    leftovers,
-    process,
     recorder,
     setup,
 )
 from tessel.values.errors import CannotTravel
-from tessel.values.generators import GENERATORS
 from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS
 from tessel.values.report import TaskReport
-from tessel.wire.work import Call, Kind, Setup
+from tessel.values.sheaves import Sheaf
+from tessel.wire.offers import WORTH_KEEPING_SECONDS
+from tessel.wire.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
 from tessel.worker import failures
 from tessel.worker.arguments import Arguments
+from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.output import Capture
-from tessel.worker.private_text import holds_path, mend_arrays
 from tessel.worker.programs import Program
-from tessel.worker.sandbox import Sandbox
 from tessel.worker.sharing import Matching, Sharing
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
+from tessel.worker.stragglers import MIN_SECONDS, Stragglers
 from tessel.worker.versions import Versions
 
 _BOUND, _BLOCKS, _DESCRIPTION, _STATE = 1, 6, 7, 10  # Positions in a call.
-_clock = time.perf_counter
+_clock, _libraries = time.perf_counter, compiled.LIBRARIES
 
 
 class NodeFault(BaseException):
@@ -55,6 +54,7 @@ def prepare(job: Setup) -> None:
     """Get a job's template process ready to fork workers, or refuse this node for the job."""
     hooks.in_worker = True
     setup.adopt(job)
+    compiled.watch()
 
 
 class Executor:
@@ -66,58 +66,70 @@ class Executor:
         self._kinds: dict[int, Kind] = {}
         self._programs: dict[int, Program] = {}
         self._bound: Program | None = None
-        self._state: bytes | None = None  # The process state in force.
-        self._state_holds: Callable[[], bool] = lambda: False
-        self._cores = 1
-        self._script_seeded: tuple[str, ...] = ()
-        self._versions, self._capture, self._sandbox = Versions(), Capture(), Sandbox(folder)
+        self._versions, self._capture = Versions(), Capture(folder)
+        self._sandbox = Sandbox(folder)
+        self._view, self._view_state = self._sandbox.view, self._sandbox.view.table.state
+        self._undeclared = self._sandbox.undeclared
         self._sharing = Sharing(self._versions)
         self._reports: dict[int, TaskReport] = {}  # Of the running unit, by ticket.
         self._outputs: Outputs
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
-        for generator in GENERATORS:
-            generator.scramble()
+        self._guest = Guest(self._view.enter_directory)
+        self._stragglers = Stragglers(self._view.root)
+
+    @property
+    def is_spent(self) -> bool:
+        """Whether no more tasks may run in this process; see `ambient.carried`."""
+        return self._guest.carried.is_spent
 
     def define(self, number: int, kind: Kind) -> None:
         self._kinds[number] = kind
+        self._undeclared.define(number, kind)
 
     def run(
         self,
-        calls: list[Call],
-        unstored: set[int],
+        body: Body,
         inputs: Inputs,
         outputs: Outputs,
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
         """Run calls in order. Return each started one's seconds, and whether the last failed."""
+        calls, unstored = body.calls, set(body.unstored)
         self._outputs, self._reports = outputs, {}
+        self._undeclared.begin(body, inputs)
         self._versions.begin(calls, unstored, inputs, outputs)
         self._sandbox.begin(calls, unstored, inputs, outputs)
-        seconds: list[float] = []
-        failed = False
+        if len(calls) > 1 and body.seconds >= WORTH_KEEPING_SECONDS:
+            inputs.pin()  # Only now does the view pass over their folders.
+        seconds = outputs.seconds
+        failed, passable, carried = False, None, self._guest.carried
         try:
             for index, call in enumerate(calls):
-                if failed or not may_start(index):
+                if failed or carried.is_spent or not may_start(index):
                     break
                 failed = self._run_call(call)
+                if failed and not self._kinds[call.kind].retries:
+                    passable = passable or body.passable()
+                    if not (failed := call.ticket not in passable):
+                        outputs.raised.append(call.ticket)
                 seconds.append(self._seconds)
-                if index and call[4]:
-                    self._versions.has_read(call[4])
+                if index and call.inputs:
+                    self._versions.has_read(call.inputs)
             for version in self._sharing.unused():
                 if (ticket := self._catch_up(version)) is not None:
-                    outputs.add(ticket, [self._reports[ticket].dump()])
+                    outputs.add(ticket, self._reports[ticket].pieces())
         except (NodeFault, CorruptInput, OSError) as fault:
             self._abandon()
             raise fault.args[0] if type(fault) is NodeFault else fault from None
         self._versions.end()
-        self._sandbox.end(len(seconds))
+        self._sandbox.end()
         return seconds, failed
 
     def _abandon(self) -> None:
         """Forget a unit that will run again, so that the next one finds no trace of it."""
         self._sandbox.abandon()
-        figures.end_task()
+        self._guest.after_outputs()
         self._capture.take()
         self._sharing = Sharing(self._versions)
         errors.raised.clear()
@@ -129,10 +141,10 @@ class Executor:
     def _run_call(self, call: Call) -> bool:
         """Run one call, store its outputs and its report, and return whether it failed."""
         self._seconds = 0.0
-        self._has_files = self._in_sandbox = False
+        self._has_files = self._has_scratch = self._in_sandbox = self._is_touched = False
         self._arguments = None
         self._stored = 0  # How many of its outputs.
-        self._ticket, self._is_followed = call[1], False
+        self._ticket, self._is_followed = call.ticket, False
         failed = False
         try:
             self._attempt(call)
@@ -144,23 +156,41 @@ class Executor:
         if self._arguments is not None:
             self._arguments.release(reusable=not failed)
             self._arguments = None
-        if figures.managers:
-            figures.end_task()
-        if self._has_files:
-            printed, note = self._capture.take(self._sandbox.restore_bytes), self._sandbox.note()
-        else:
-            printed, note = self._capture.take(), b""
-        if printed or note or call[1] in self._reports:
+        if self._is_touched or failed:
+            self._guest.after_outputs()
+        if self._view_state[0]:
+            self._sandbox.forget()
+        if self._undeclared.is_busy and (uses := self._undeclared.finish(call)):
+            self._reporting().uses = uses
+        printed = self._capture.take()
+        if self._has_scratch:
+            self._sandbox.search(printed)
+        note = self._sandbox.note() if self._has_files else b""
+        if printed or note or call.ticket in self._reports:
             report = self._reporting()
             report.printed, report.files = printed, note
-            self._outputs.add(call[1], [report.dump()])
+            self._outputs.add(call.ticket, report.pieces())
+        if (self._has_files and self._sandbox.saw_order) or (
+            SCRATCH_MARK in call.arguments and self._may_name_scratch(call, note)
+        ):
+            self._outputs.placed.append(call.ticket)
         return failed
 
+    def _may_name_scratch(self, call: Call, note: bytes) -> bool:
+        """Results are searched only for paths that are declared, so any other counts."""
+        declared = marshal.loads(call.arguments)[_DESCRIPTION] if self._has_scratch else b""
+        report = self._reports.get(call.ticket)
+        return (
+            call.arguments.count(SCRATCH_MARK) > declared.count(SCRATCH_MARK)
+            or any(kind == "named" for kind, _ in (marshal.loads(note) if note else ()))
+            or any(map(SCRATCH_FOLDER.search, report.pieces() if report else ()))
+        )
+
     def _attempt(self, call: Call) -> None:
-        parts = marshal.loads(call[3])
-        program = self._programs.get(call[0])
+        parts = marshal.loads(call.arguments)
+        program = self._programs.get(call.kind)
         if program is None or program is not self._bound:
-            program = self._bind(call[0])
+            program = self._bind(call.kind)
         if type(parts) is tuple:
             self._attempt_plain(call, program, parts)
             return
@@ -169,9 +199,9 @@ class Executor:
         self._sharing.begin(call, program, arguments)
         self._is_followed = True
         result = self._call(program, function, arguments.args, arguments.kwargs)
-        if self._in_sandbox:
-            self._leave_sandbox(failed=False)
-        arguments.verify()
+        arguments.verify()  # While its files are there, for what a lazy argument has loaded.
+        if self._in_sandbox or self._view_state[0]:
+            self._leave_sandbox(call, failed=False)
         for blank in self._blanks:
             blanks.require_written(blank, arguments.name_of(blank))
         groups = self._results(program, result)
@@ -181,20 +211,26 @@ class Executor:
 
     def _attempt_plain(self, call: Call, program: Program, args: tuple[Any, ...]) -> None:
         """Run a call that has only atoms for arguments, and one result."""
-        if program.state is not self._state or program.cores != self._cores:
-            self._enter_state(program.state, program.cores)
+        if program.state is not self._guest.state or program.cores != self._guest.cores:
+            self._guest.enter(program.state, program.cores)
         if not program.ready:
             program.settle()
+        if self._view.has_folders:
+            self._view.rest()
+        if self._undeclared.is_busy:
+            self._give(call)
         result = self._call(program, program.function, args, {})
+        if self._in_sandbox or self._view_state[0]:
+            self._leave_sandbox(call, failed=False)
         if type(result) in ATOMS:
-            self._add(call[1] + 1, codec.encode([result]))
+            self._add(call.ticket + 1, codec.encode([result]))
         else:
             self._store(call, program, [[result]], None)
 
     def _prepare(self, call: Call, program: Program, parts: list[Any]) -> Arguments:
         state = parts[_STATE] or program.state
-        if state is not self._state or program.cores != self._cores:
-            self._enter_state(state, program.cores)
+        if state is not self._guest.state or program.cores != self._guest.cores:
+            self._guest.enter(state, program.cores)
         paths = None
         if parts[_DESCRIPTION] is not None:
             try:
@@ -202,8 +238,13 @@ class Executor:
             except OSError as error:
                 raise NodeFault(error) from None
             self._has_files = self._in_sandbox = True
+            self._has_scratch = self._sandbox.has_scratch
+        elif self._view.has_folders:
+            self._view.rest()
+        if self._undeclared.is_busy:
+            self._give(call)
         if program.caches and program.dynamic:
-            program.clear_stale_caches(codec.dumps((parts[_BOUND], parts[_BLOCKS], call[4])))
+            program.clear_stale_caches(codec.dumps((parts[_BOUND], parts[_BLOCKS], call.inputs)))
         blanks.made.clear()
         arguments = Arguments(call, program, self._versions, paths)
         arguments.decode(parts)
@@ -214,16 +255,21 @@ class Executor:
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
+        if _libraries:
+            self._guest.carried.before_task(program.encoded)
         began = _clock()
         try:
             result = function(*args, **kwargs)
         finally:
             self._seconds = _clock() - began
-            if generators.seeded or GENERATORS[0].moved() or GENERATORS[-1].moved():
-                self._check_generators()
-            if not self._state_holds():
-                self._state = None
-                leftovers.end_task()
+            if self._seconds > MIN_SECONDS:
+                with self._view.table:
+                    self._stragglers.await_all(program.name)
+            if _libraries:
+                self._guest.carried.after_task(program.encoded, bool(program.caches))
+            if not self._guest.is_untouched():
+                self._is_touched = True
+                self._guest.after_task()
         if errors.raised:
             raise errors.raised[0]
         if not program.intact():
@@ -237,45 +283,17 @@ class Executor:
             self._bound.unbind()
             self._bound = None
         if number not in self._programs:
-            self._state = None  # A new program sets variables for its imports.
-            self._programs[number] = Program(self._kinds[number], self._finder)
+            try:
+                self._programs[number] = Program(self._kinds[number], self._finder)
+            finally:
+                self._guest.after_imports()
             self._capture.take()  # The script has shown what its imports print.
-            for generator in GENERATORS:
-                generator.scramble()
         program = self._programs[number]
         program.bind()
         self._bound = program
         if program.caches and not program.dynamic:
             program.clear_stale_caches(b"")
         return program
-
-    def _enter_state(self, state: bytes, cores: int) -> None:
-        if state != self._state or cores != self._cores:
-            self._script_seeded = process.apply(state, cores, self._folder).seeded
-            self._state_holds = process.make_guard()
-        if cores != self._cores:
-            process.limit_threads(cores, numba=False)
-        self._state, self._cores = state, cores
-
-    def _check_generators(self) -> None:
-        report = self._reporting()
-        for generator in GENERATORS:
-            moved = generator.moved()
-            if generator.drew_first or (moved and not generator.reseeded):
-                report.drew += (generator.name,)
-                if generator.name in self._script_seeded:
-                    errors.misuse(
-                        f"the task draws from the global generator of {generator.name}, which the"
-                        " script has seeded, and tasks that run at once cannot share one stream."
-                        " Pass each task a seed, and use numpy.random.default_rng(seed) in it"
-                    )
-            if generator.seeded and moved:
-                report.seeded += (generator.name,)
-            if generator.seeded and not generator.drew_first:
-                generator.rewind()
-            elif generator.seeded:
-                generator.scramble()
-            generator.mark()
 
     def _results(self, program: Program, result: Any) -> list[list[Any]]:
         if not program.split:
@@ -310,8 +328,8 @@ class Executor:
             return group
         slots = {*matching.shared[where], *matching.taken[where]} if matching else ()
         log = recorder.finish(group[0], slots)
-        if self._has_files and self._sandbox.marker in log:
-            log = recorder.map_operands(log, self._encode_now)
+        if self._has_scratch:
+            self._sandbox.search(log.steps if isinstance(log, Sheaf) else log)
         return [log]
 
     def _store(
@@ -321,9 +339,9 @@ class Executor:
         apart = matching is not None and matching.is_apart
         finished = [self._written(group, at, matching) for at, group in enumerate(groups, 1)]
         for index, group in enumerate(finished):
-            version = call[1] + 1 + index
+            version = call.ticket + 1 + index
             try:
-                if apart or self._has_files or not self._versions.hand_on(version, group):
+                if apart or self._has_scratch or not self._versions.hand_on(version, group):
                     self._store_one(version, group, shared=version in self._versions.marked)
             except CannotTravel as error:
                 what = "the result" if index < program.results else "a written argument"
@@ -331,30 +349,22 @@ class Executor:
             self._stored = index + 1
 
     def _store_one(self, version: int, group: list[Any], *, shared: bool) -> None:
-        may_hold_path = self._has_files and type(group[0]) in (str, bytes)
-        pieces = None if shared or may_hold_path else codec.encode_simple(group)
-        changed = False
+        pieces = None if shared else codec.encode_simple(group)
         if pieces is None:
-            encoding, changed = self._encode(group)
-            pieces = encoding.pieces(shared=shared)
-        if changed or not self._has_files or not self._versions.hand_on(version, group):
+            pieces = self._encode(group).pieces(shared=shared)
+        elif self._has_scratch and type(group[0]) in ATOMS:
+            self._sandbox.search(bytes(pieces[0]))
+        if not self._has_scratch or not self._versions.hand_on(version, group):
             self._add(version, pieces)
 
-    def _encode(self, group: list[Any]) -> tuple[codec.Encoding, bool]:
-        """Encode with the script's paths in place of private ones, and say if there were any."""
-        encoding, sandbox = codec.Encoding(group), self._sandbox
-        if not self._has_files:
-            return encoding, False
-        texts = [array for _, array in encoding.encoder.arrays if holds_path(array, sandbox.marker)]
-        if texts:
-            stand_ins = mend_arrays(texts, sandbox.restore_bytes)
-            encoding = codec.Encoding(group, lambda value: stand_ins.get(id(value)))
-        if found := sandbox.marker in encoding.tree:
-            encoding.map_text(sandbox.restore, sandbox.restore_bytes)
-        return encoding, found or bool(texts)
+    def _encode(self, group: list[Any]) -> codec.Encoding:
+        encoding = codec.Encoding(group)
+        if self._has_scratch:
+            self._sandbox.search(encoding)
+        return encoding
 
     def _encode_now(self, group: list[Any]) -> bytes:
-        return b"".join(self._encode(group)[0].pieces())
+        return b"".join((group[0] if type(group[0]) is Sheaf else self._encode(group)).pieces())
 
     def _add(self, version: int, pieces: list[codec.Buffer], *, store: bool = False) -> None:
         self._catch_up(version)
@@ -363,10 +373,16 @@ class Executor:
         except OSError as error:
             raise NodeFault(error) from None
 
-    def _leave_sandbox(self, *, failed: bool) -> None:
+    def _give(self, call: Call) -> None:
+        try:
+            self._in_sandbox |= self._sandbox.give(call)
+        except OSError as error:
+            raise NodeFault(error) from None
+
+    def _leave_sandbox(self, call: Call, *, failed: bool) -> None:
         self._in_sandbox = False
         try:
-            self._sandbox.leave(failed)
+            self._sandbox.leave(call, failed)
         except OSError as error:
             raise NodeFault(error) from None
 
@@ -374,16 +390,11 @@ class Executor:
         """Report an exception, and store what the task writes as it left it."""
         if os.getpid() != self._pid:  # A child that the task forked has called `sys.exit`.
             os._exit(error.code or 0 if isinstance(error, SystemExit) else 1)  # type: ignore[arg-type]
-        if self._in_sandbox:
+        if self._in_sandbox or self._view_state[0]:
             if full := self._sandbox.lack_of_room(error):
                 raise NodeFault(full) from None
-            self._leave_sandbox(failed=True)
-        failure = failures.describe(error, self._kinds[call[0]].name, self._encode_now)
-        if self._has_files:
-            restore = self._sandbox.restore
-            failure = failure._replace(
-                message=restore(failure.message), traceback=restore(failure.traceback)
-            )
+            self._leave_sandbox(call, failed=True)
+        failure = failures.describe(error, self._kinds[call.kind].name, self._encode_now)
         self._reporting().failure = failure
         if self._arguments is not None and self._bound is not None:
             self._store_partial(call, self._bound, self._arguments)
@@ -392,7 +403,7 @@ class Executor:
             self._bound.ready = False
 
     def _store_partial(self, call: Call, program: Program, arguments: Arguments) -> None:
-        matching, first = None, call[1] + 1
+        matching, first = None, call.ticket + 1
         if self._is_followed:
             with contextlib.suppress(CannotTravel):  # Then the output is not stored either.
                 matching = self._review(call, program, arguments, [[None]] * program.results)

@@ -2,6 +2,7 @@
 
 import traceback
 from collections.abc import Callable
+from typing import Any
 
 from tessel.values import reducers
 from tessel.values.modules import is_tessel_file
@@ -26,18 +27,39 @@ def describe(error: BaseException, task: str, encode: Callable[[list[object]], b
 def _encode_what_travels(error: BaseException, encode: Callable[[list[object]], bytes]) -> bytes:
     """Keep the exception's class, with text in place of the parts that cannot travel."""
 
-    def substitute(value: object) -> object:
+    def travels(value: object) -> bool:
         try:
             encode([value])
         except Exception:
-            return repr(value)
-        return value
+            return False
+        return True
 
+    def substitute(value: Any) -> object:
+        if id(value) in mended or travels(value):
+            return value
+        if isinstance(value, BaseException):
+            mend(value)
+            return value
+        if type(value) in (list, tuple):
+            return type(value)(map(substitute, value))
+        if type(value) is dict and travels(list(value)):
+            return {key: substitute(item) for key, item in value.items()}
+        return repr(value)
+
+    def mend(each: BaseException) -> None:
+        mended.add(id(each))
+        members = each.exceptions if isinstance(each, BaseExceptionGroup) else ()
+        for inner in each.__cause__, *members:
+            substitute(inner)
+        if not travels(each.__cause__):
+            object.__setattr__(each, "__cause__", None)
+        object.__setattr__(each, "args", tuple(map(substitute, each.args)))
+        names = reducers.attributes(each)
+        reducers.set_attributes(each, {name: substitute(value) for name, value in names.items()})
+
+    mended: set[int] = set()
     try:
-        error.__cause__ = None
-        error.args = tuple(map(substitute, error.args))
-        names = reducers.attributes(error)
-        reducers.set_attributes(error, {name: substitute(value) for name, value in names.items()})
+        mend(error)
         return encode([error])
     except Exception:
         return b""

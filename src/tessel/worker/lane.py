@@ -1,4 +1,4 @@
-"""A worker's side of a crew (see `tessel.master.crews`): values to and from the other lanes.
+"""A worker's side of a crew (see `tessel.core.crews`): values to and from the other lanes.
 
 An output that only the crew reads is held back from the store. It is dropped if every lane that
 reads it says that it has run all its calls, and is stored after all if any does not.
@@ -14,6 +14,8 @@ from tessel.worker.storage import Outputs
 
 
 class LaneOutputs(Outputs):
+    takes_recipes = False
+
     def __init__(self, folder: str, body: Body, lane: Lane) -> None:
         super().__init__(folder)
         self.given_up = False  #: The node has said to wait no longer.
@@ -67,7 +69,7 @@ class LaneOutputs(Outputs):
     def may_go_on(self, count: int) -> bool:
         """Whether the call after `count` has its inputs or, after the last, the unit may end."""
         if count < len(self._body.calls):
-            return self._awaited.isdisjoint(self._body.calls[count][4])
+            return self._awaited.isdisjoint(self._body.calls[count].inputs)
         if not self._unsatisfied:
             self._held.clear()
         return not self._held

@@ -4,8 +4,12 @@ Text written through `sys.stdout` is collected in a list. Descriptor 1, which co
 child processes write to, is a file in memory whose length is noted at each such write, so the two
 can be merged in order. They are kept apart because `contextlib.redirect_stdout` in the script must
 catch the first kind only. Events, such as log records, take their turn among the first kind.
+
+For `tessel follow`, that kind is copied to a file in memory too, and the worker's folder has a link
+to each of the two files.
 """
 
+import contextlib
 import ctypes
 import fcntl
 import io
@@ -13,13 +17,23 @@ import marshal
 import os
 import sys
 from collections.abc import Callable
-from typing import Any
+from pathlib import Path
+from typing import Any, cast
 
 from tessel.values import hooks
+from tessel.wire.peeks import CALL_END, DIRECT, PRINTED
 
 # Python's own `os.memfd_create` and its constants are missing from conda's builds.
 _libc = ctypes.PyDLL(None)
 _CLOSE_ON_EXEC, _ALLOW_SEALING, _ADD_SEALS, _SEAL_SHRINK = 1, 2, 1033, 2
+_MAX_COPIED_BYTES = 2**20  # Between calls.
+
+
+def _memory_file() -> int:
+    file: int = _libc.memfd_create(b"stdout", _CLOSE_ON_EXEC | _ALLOW_SEALING)
+    if file < 0:
+        raise OSError("no file could be made for the output of tasks")
+    return file
 
 
 class _Sink(io.RawIOBase):
@@ -37,38 +51,38 @@ class _Sink(io.RawIOBase):
         return 1
 
 
-def _restored(item: Any, restore: Callable[[bytes], bytes]) -> Any:
-    if type(item) in (list, tuple):
-        return type(item)(_restored(part, restore) for part in item)
-    if type(item) is dict:
-        return {key: _restored(part, restore) for key, part in item.items()}
-    if type(item) is str:
-        return restore(item.encode(errors="surrogatepass")).decode(errors="surrogatepass")
-    return restore(item) if type(item) is bytes else item
-
-
 class Capture:
     """Takes over standard output, for the life of a worker."""
 
-    def __init__(self) -> None:
+    def __init__(self, folder: Path) -> None:
+        self._copy = _memory_file()
+        for name, descriptor in (PRINTED, self._copy), (DIRECT, 1):
+            os.symlink(f"/proc/{os.getpid()}/fd/{descriptor}", folder / name)
+        self._copied = 0  # Bytes.
         self._writes: list[tuple[int, Any]] = []  # With the file's length at the time.
         self._file = self._new_file()
         self._flush_c = _libc.fflush
         self._stream = self._new_stream()
+        # Workers share a pipe, so each line must be one write, even with PYTHONUNBUFFERED.
+        with contextlib.suppress(ValueError):  # An import has detached it.
+            cast(Any, sys.__stderr__).reconfigure(line_buffering=True, write_through=False)
         self._forked = False
         os.register_at_fork(after_in_child=lambda: setattr(self, "_forked", True))
-        hooks.tell = self._tell
+        hooks.tell, hooks.has_just_told = self._tell, self._has_just_told
 
-    def take(self, restore: Callable[[bytes], bytes] | None = None) -> bytes:
+    def take(self) -> bytes:
         """Return what was printed since the last time, for `script.printing.output`."""
         if sys.stdout is not self._stream or self._stream.closed:
             self._mend()
         self._flush_c(None)
+        try:  # noqa: SIM105
+            sys.stderr.flush()  # A line with no end. `suppress` would cost more than this does.
+        except Exception:
+            pass
         length = os.lseek(self._file, 0, os.SEEK_END)
         if not length and not self._writes:
             return b""
-        pieces = self._merge(length)
-        return marshal.dumps(_restored(pieces, restore) if restore else pieces, 2)
+        return marshal.dumps(self._merge(length), 2)
 
     def _merge(self, length: int) -> list[Any]:
         """Return pieces that come from the descriptor and from `sys.stdout` by turns."""
@@ -83,10 +97,20 @@ class Capture:
             pieces += [direct[start:position], text if type(text) is tuple else bytes(text)]
             start = position
         self._writes.clear()
+        os.write(self._copy, CALL_END)
+        if (copied := self._copied + len(CALL_END)) > _MAX_COPIED_BYTES:
+            os.dup2(fresh := _memory_file(), self._copy, inheritable=False)
+            os.close(fresh)
+        self._copied = 0 if copied > _MAX_COPIED_BYTES else copied
         return [*pieces, direct[start:]]
 
     def _tell(self, *event: Any) -> None:
         self._writes.append((os.lseek(self._file, 0, os.SEEK_END), event))
+
+    def _has_just_told(self, ending: list[Any]) -> bool:
+        position, event = self._writes[-1] if self._writes else (0, None)
+        is_last = type(event) is tuple and event[-1] is ending
+        return is_last and position == os.lseek(self._file, 0, os.SEEK_END)
 
     def _write(self, data: Any) -> int:
         if self._forked:  # A child of the task has no other way back.
@@ -97,12 +121,11 @@ class Capture:
         text = writes[-1][1]
         before = len(text)
         text.extend(memoryview(data))
+        self._copied += os.write(self._copy, data)
         return len(text) - before
 
     def _new_file(self) -> int:
-        file: int = _libc.memfd_create(b"stdout", _CLOSE_ON_EXEC | _ALLOW_SEALING)
-        if file < 0:
-            raise OSError("no file could be made for the output of tasks")
+        file = _memory_file()
         fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
         # Opening /dev/stdout for writing would otherwise wipe what was printed before.
         fcntl.fcntl(file, _ADD_SEALS, _SEAL_SHRINK)

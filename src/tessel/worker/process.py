@@ -15,7 +15,8 @@ from pathlib import Path
 import msgspec
 
 from tessel.wire.framing import Channel, Message
-from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Stored, Work
+from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
+from tessel.worker.effects import Effects
 from tessel.worker.executor import Executor
 from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
@@ -28,6 +29,7 @@ _decode_body = msgspec.msgpack.Decoder(Body).decode
 class _Unit:
     body: Body
     outputs: Outputs
+    effects: Effects
     began: float = field(default_factory=time.monotonic)
     current: int = 0
     cut: bool = False  # No more calls may start.
@@ -35,11 +37,11 @@ class _Unit:
 
 
 class Worker:
-    def __init__(self, node: socket.socket, folder: Path, outbox: Path) -> None:
+    def __init__(self, node: socket.socket, folder: Path, outbox: Path, effects: Effects) -> None:
         self._channel = Channel(node, Define | Work | Feed)
         self._messages = iter(self._channel)
         self._executor = Executor(folder)
-        self._outbox = str(outbox)
+        self._outbox, self._effects = str(outbox), effects
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()
@@ -50,12 +52,14 @@ class Worker:
             if isinstance(message, Define):
                 self._executor.define(message.number, message.kind)
             elif isinstance(message, Work):  # A Feed here has come too late.
-                self._channel.send(self._run(message))
+                news = self._run(message)
+                self._channel.send(*[Spent()] * self._executor.is_spent, news)
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
         lane = body.lane and LaneOutputs(self._outbox, body, body.lane)
-        unit = _Unit(body, lane or Outputs(self._outbox))
+        unit = _Unit(body, lane or Outputs(self._outbox), self._effects)
+        self._effects.begin()
         if len(body.calls) > 1:
             self._watched = unit
             self._busy.set()
@@ -73,10 +77,9 @@ class Worker:
         inputs = Inputs(body, work.extents)
         try:
             try:
-                seconds, failed = self._executor.run(
-                    body.calls, set(body.unstored), inputs, unit.outputs, may_start
-                )
+                seconds, failed = self._executor.run(body, inputs, unit.outputs, may_start)
             finally:
+                inputs.unpin()
                 with self._lock:
                     self._watched = None
             if lane and not failed and len(seconds) == len(body.calls):
@@ -90,9 +93,7 @@ class Worker:
             return Full(str(error))
         del seconds[: unit.handed_over]
         busy = time.monotonic() - unit.began
-        return Finished(
-            Outcome(len(seconds), failed, 0, stored, seconds, busy, *_extras(unit, stored)), parts
-        )
+        return _finished(unit, Outcome(len(seconds), failed, 0, stored, seconds, busy), parts)
 
     def _exchange(self, unit: _Unit, lane: LaneOutputs, count: int) -> bool:
         """After `count` calls, feed the other lanes and wait for them. Return whether to go on."""
@@ -125,16 +126,20 @@ class Worker:
         whole = unit.outputs if isinstance(unit.outputs, LaneOutputs) else unit.body
         count = whole.separable(unit.current)
         try:
-            stored, parts = unit.outputs.take(below=unit.body.calls[count][1])
+            stored, parts = unit.outputs.take(below=unit.body.calls[count].ticket)
         except OSError:
             return  # The unit's own end will meet the full disk too, and report it.
         unit.handed_over, unit.began = count, time.monotonic()
-        seconds = [elapsed / (count + 1)] * count
-        outcome = Outcome(
-            count, False, unit.current + 1 - count, stored, seconds, elapsed, *_extras(unit, stored)
-        )
-        self._channel.send(Finished(outcome, parts))
+        seconds = unit.outputs.seconds[:count]
+        outcome = Outcome(count, False, unit.current + 1 - count, stored, seconds, elapsed)
+        self._channel.send(_finished(unit, outcome, parts))
 
 
-def _extras(unit: _Unit, stored: list[Stored]) -> tuple[list[int], float, int]:
-    return unit.body.reports(stored), time.time(), os.getpid()
+def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
+    outcome.reports = unit.body.reports(outcome.stored)
+    outcome.placed = unit.outputs.placed[:]
+    outcome.raised = unit.outputs.raised[:]
+    outcome.bases = unit.outputs.bases.copy()
+    outcome.is_outward = unit.effects.are_outward
+    outcome.ended, outcome.pid = time.time(), os.getpid()
+    return Finished(outcome, parts)

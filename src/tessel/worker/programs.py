@@ -11,7 +11,8 @@ from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
 
-from tessel.values import caches, codec, definitions, places, process, setup
+from tessel.ambient.state import limit_numba_threads
+from tessel.values import caches, codec, definitions, places, setup
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT
 from tessel.values.imports import Finder
@@ -31,7 +32,7 @@ class Program:
         self._code = code = load_code(kind.code)
         self.name, self.cores, self._digest = kind.name, kind.cores, kind.digest
         self.results, self.split, self.state = code.results, code.split, code.state
-        self.compared = code.compared
+        self.compared, self.encoded = code.compared, kind.code
         self.ready = False
         self.function: Any = None
         #: A fast test that every static place holds its value, and that there are no new ones.
@@ -97,7 +98,7 @@ class Program:
                 getattr(f, "targetoptions", {}).get("parallel") for f in compiled
             )
         if self._is_parallel:
-            process.limit_numba_threads(self.cores)
+            limit_numba_threads(self.cores)
         self.ready = True
 
     def clear_stale_caches(self, dynamic_values: bytes) -> None:

@@ -190,17 +190,17 @@ class Sharing:
     def begin(self, call: Call, program: Program, arguments: Arguments) -> None:
         """Take the outlines of what a task is about to write."""
         self._followed, self._changes, self._continued, self._may_wait = {}, [], [], True
-        self._ticket, self._is_compared = call[1], False
-        self._logs = call[4][1:] if program.name == "tessel.replay" else _NO_LOGS
+        self._ticket, self._is_compared = call.ticket, False
+        self._logs = call.inputs[1:] if program.name == "tessel.replay" else _NO_LOGS
         by_value = arguments.written_by_value()
         self._follow(0, by_value)
         for position, write, is_written, group, objects in arguments.inputs_taken():
             where = ~position if write is None else 1 + program.results + write
-            trail = self._trails.pop(call[4][position], None)
+            trail = self._trails.pop(call.inputs[position], None)
             if write is not None:
                 self._continued.append(where)
-                if call[4][position] in self._versions.marked and not codec.is_bare(group):
-                    self._versions.marked.add(call[1] + where)
+                if call.inputs[position] in self._versions.marked and not codec.is_bare(group):
+                    self._versions.marked.add(call.ticket + where)
             # The script takes any write to a bare array, or to one made from it, for a change.
             if is_written and codec.is_bare(group):
                 is_piece = not (by_value or arguments.is_written(group[0]))
@@ -223,7 +223,7 @@ class Sharing:
                 function = program.function if arguments.function is None else arguments.function
                 target = appended_to(function, arguments)
             # A replay that failed may have done what the task behind its first log did.
-            self._compare(None if target is None else [target], (self._logs or [call[1]])[0])
+            self._compare(None if target is None else [target], _maker(0) if self._logs else 0)
         replayed = [*self._borrowed.values()]
         self._borrowed.clear()
         followed, self._followed = self._followed, {}
@@ -234,7 +234,7 @@ class Sharing:
         is_involved = followed or replayed or self._changes or kept
         if not (is_involved or len(mutable) > 1 or (mutable and arguments.has_live)):
             return None
-        ticket, versions = call[1], self._versions
+        ticket, versions = call.ticket, self._versions
         live = [at for at in mutable if versions.stays_live(ticket + at)]
         may_wait = self._may_wait and len(mutable) == 1 and mutable == live == self._continued
         may_wait = (
@@ -308,10 +308,10 @@ class Sharing:
             self._take_borrowed()
         if self._logs and (self._followed or self._borrowed):
             is_known = reached is not None and not any(map(_may_have_relatives, reached))
-            self._compare(reached if is_known else None, self._logs[number])
+            self._compare(reached if is_known else None, _maker(number))
 
-    def _compare(self, objects: list[Any] | None, ticket: int) -> None:
-        """Report which of these objects, or of all, that call changed. Follow those no further."""
+    def _compare(self, objects: list[Any] | None, maker: int) -> None:
+        """Report which of these objects, or of all, were changed. Follow those no further."""
         for table in filter(None, (self._followed, self._borrowed)):
             sources: Iterable[Source] = table.values()
             if objects is not None:
@@ -321,16 +321,16 @@ class Sharing:
                     continue
                 take_digest(source)
                 if not is_same(source.outline, outline(source.instance), source.instance):
-                    _extend(self._changes, source, 0, source.tag, self._ticket - ticket)
+                    _extend(self._changes, source, 0, source.tag, maker)
                     del table[id(source.instance)]
 
     def _take_borrowed(self) -> None:
         for item, log, slot, known, outlasted in recorder.borrowed:
-            source = Source(item, ~(1 + log), slot, known)
+            source = Source(item, _maker(log), slot, known)
             if outlasted:
                 self._borrowed[id(item)] = source
             else:
-                _extend(self._changes, source, 0, slot, self._ticket - self._logs[log])
+                _extend(self._changes, source, 0, slot, _maker(log))
         recorder.borrowed.clear()
         self._versions.marked.add(self._ticket + 1)
 
@@ -362,6 +362,11 @@ class Sharing:
             source.tag = tag
         if sources and type(group[0]) is not recorder.Handle:
             self._trails[ticket + where] = Trail(ticket, group, sources, is_behind=False)
+
+
+def _maker(log: int) -> int:
+    """Return where a replay has its nth log."""
+    return ~(1 + log)
 
 
 def _outlined(source: Source) -> Source:

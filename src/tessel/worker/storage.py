@@ -5,19 +5,30 @@ import fcntl
 import math
 import os
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
+from itertools import islice
 
+from tessel.store import bare, recipes
 from tessel.store.parts import (
     Buffer,
     checksum,
+    checksum_all,
     make_part,
     move_to_part,
     read_private_from,
     remove_files,
+    spool_part,
 )
-from tessel.wire.work import SMALL_BYTES, Body, Part, Stored
+from tessel.store.recipes import BLOCK_BYTES, Recipe
+from tessel.values import sheaves, tree
+from tessel.values.sheaves import StoredSheaf
+from tessel.values.tree import Joined
+from tessel.wire.work import LARGE_BYTES, SHEAF_BYTES, SMALL_BYTES, Body, Part, Stored
 
 _COSTLY_BYTES, _TRUST_SECONDS = 64 * 2**20, 5.0
+_MAX_PINNED_FILES = 32
+_INDEX_BYTES = 4096  # Of most sheaves.
 _STAMP_SECONDS = 86_400  # Ahead of the clock.
 _MAX_MESSAGE_BYTES = 128 * 2**20  # Past this, even modest outputs reach the node as files.
 
@@ -33,7 +44,20 @@ class Inputs:
     """The stored versions that a unit reads."""
 
     def __init__(self, body: Body, extents: list[tuple[str, int]]) -> None:
-        self._inline, self._places, self._extents = body.inline, body.places, extents
+        self._inline, self._places, self.extents = body.inline, body.places, extents
+        self._recipes, self._fleeting, self.expected = body.recipes, body.fleeting, body.expected
+        self._pinned: dict[str, int] = {}
+
+    def pin(self) -> None:
+        """Open the files now. If the master goes, they may be removed before they are read."""
+        for path in islice(dict.fromkeys(path for path, _ in self.extents), _MAX_PINNED_FILES):
+            with contextlib.suppress(OSError):
+                self._pinned[path] = os.open(path, os.O_RDONLY)
+
+    def unpin(self) -> None:
+        while self._pinned:
+            with contextlib.suppress(OSError):  # A task has closed it.
+                os.close(self._pinned.popitem()[1])
 
     def identity(self, version: int) -> tuple[int, int]:
         """Return a key for caches. A version's number is not one: a lost attempt may differ."""
@@ -41,21 +65,91 @@ class Inputs:
             return version, checksum(self._inline[version])
         return version, self._places[version][3]
 
+    def sheaf(self, version: int) -> StoredSheaf | None:
+        """Return a version that is a large log, without reading its operands."""
+        if version in self._inline or self._places[version][2] < SHEAF_BYTES:
+            return None
+        source, damage = partial(self._read_part, version), CorruptInput(self._places[version][0])
+        first = source(0, _INDEX_BYTES)
+        return StoredSheaf(first, source, damage) if first[:1] == sheaves.FORM else None
+
+    def _read_part(self, version: int, at: int, size: int) -> bytes | memoryview:
+        extent, start, whole, _ = self._places[version]
+        at, size = self.extents[extent][1] + start + at, min(size, whole - at)
+        with self._opened(extent) as file:
+            is_large = size >= LARGE_BYTES
+            data = read_private_from(file, at, size) if is_large else os.pread(file, size, at)
+        if len(data) != size:
+            raise CorruptInput(extent)
+        return data
+
     def read(self, version: int) -> bytes | memoryview:
         """Return a version's bytes. Above SMALL_BYTES they are aligned, private and writable."""
         if version in self._inline:
             return self._inline[version]
-        extent, start, size, expected = self._places[version]
-        path, offset = self._extents[extent]
+        return self._read(*self._places[version])
+
+    def tree(self, version: int) -> bytes | memoryview | Joined:
+        """Return the bytes of a path's version."""
+        if version in self._inline:
+            return self._inline[version]
+        if version not in self._recipes:
+            return self._read_files(*self._places[version])
+        extents = self._recipes[version]
+        return recipes.assemble([self._read_files(extent, 0, *rest) for extent, *rest in extents])
+
+    def recipe(self, version: int) -> Recipe | None:
+        if version not in self._recipes:
+            return None
+        extent, size, expected = self._recipes[version][0]
+        return recipes.decode(self._read(extent, 0, size, expected))
+
+    def base(self, version: int) -> tuple[int, int] | None:
+        """Return the checksum and size of a version's extent, if a recipe may refer to that."""
+        if version < 0 or version in self._recipes or version in self._fleeting:
+            return None
+        _, _, size, known = self._places.get(version, (0, 0, 0, 0))
+        return (known, size) if size >= BLOCK_BYTES else None
+
+    def lone_file(self, version: int) -> tuple[str, int] | None:
+        """Return the stored file and the size of a version that seems to be one large file."""
+        extent, _, size, _ = self._places.get(version, (0, 0, 0, 0))
+        if size < bare.BARE_FROM_BYTES or version in self._recipes:
+            return None
+        with self._opened(extent) as file:
+            is_lone = tree.is_lone(bare.read_end(file, size))
+        return (self.extents[extent][0], size) if is_lone else None
+
+    @contextlib.contextmanager
+    def _opened(self, extent: int) -> Iterator[int]:
+        path = self.extents[extent][0]
         try:
-            with open(path, "rb", buffering=0) as file:
-                view = read_private_from(file.fileno(), offset + start, size)
-                intact = len(view) == size and _has_checksum(view, expected, file.fileno())
+            source = self._pinned.get(path, path)
+            with open(source, "rb", buffering=0, closefd=source is path) as file:
+                yield file.fileno()
         except (FileNotFoundError, ValueError) as error:  # ValueError: the file is empty.
             raise CorruptInput(extent) from error
-        if not intact:
-            raise CorruptInput(extent)
+
+    def _read(self, extent: int, start: int, size: int, expected: int) -> bytes | memoryview:
+        with self._opened(extent) as file:
+            view = read_private_from(file, self.extents[extent][1] + start, size)
+            if len(view) != size or not _has_checksum(view, expected, file):
+                raise CorruptInput(extent)
         return view if size > SMALL_BYTES else bytes(view)
+
+    def _read_files(
+        self, extent: int, start: int, size: int, expected: int
+    ) -> bytes | memoryview | Joined:
+        """Tasks may have a lone file open, so that one is neither locked nor stamped."""
+        if size >= bare.BARE_FROM_BYTES:
+            with self._opened(extent) as file:
+                data = bare.read_path_version(file, 0, size)
+            assert isinstance(data, Joined)
+            if tree.is_lone(data.pieces[-1]):
+                if checksum_all(data.pieces) != expected:
+                    raise CorruptInput(extent)
+                return data
+        return self._read(extent, start, size, expected)
 
 
 def _has_checksum(view: memoryview, expected: int, file: int) -> bool:
@@ -66,7 +160,9 @@ def _has_checksum(view: memoryview, expected: int, file: int) -> bool:
     if len(view) < _COSTLY_BYTES:
         return checksum(view) == expected
     with _locked(file):
-        if 0 <= time.time() + _STAMP_SECONDS - os.fstat(file).st_mtime < _TRUST_SECONDS:
+        status = os.fstat(file)
+        age = time.time() + _STAMP_SECONDS - status.st_mtime
+        if 0 <= age < _TRUST_SECONDS and status.st_mtime_ns != status.st_ctime_ns:
             return True
         if checksum(view) != expected:
             return False
@@ -89,10 +185,18 @@ def _locked(file: int) -> Iterator[None]:
 class Outputs:
     """The versions that a unit stores."""
 
+    takes_recipes = True
+
     def __init__(self, folder: str) -> None:
+        self.placed: list[int] = []  #: As in an `Outcome`.
+        self.raised: list[int] = []
+        self.bases: dict[int, list[int]] = {}
+        self.seconds: list[float] = []
         self._folder = folder
         self._bytes = 0
         self._added: list[tuple[int, bytes | Part]] = []
+        self._blocks: dict[int, Part] = {}  # By the version whose recipe has them.
+        self._stands_for: dict[int, tuple[int, int]] = {}  # Those versions' sizes and checksums.
 
     def add(self, version: int, buffers: Sequence[Buffer]) -> None:
         """Store the joined buffers as `version`. They may be changed once this returns."""
@@ -106,6 +210,25 @@ class Outputs:
     def add_file(self, version: int, path: str) -> None:
         """Store a file of at least LARGE_BYTES as `version`, by moving it. It must be closed."""
         self._added.append((version, move_to_part(path, self._folder)))
+
+    def last_part(self, version: int) -> Part | None:
+        """Return the part that has just been added for a version, if one has."""
+        for last, content in self._added[-1:]:
+            if last == version and isinstance(content, Part):
+                return content
+        return None
+
+    def add_blocks(self, version: int, blocks: Iterable[Buffer]) -> Part:
+        """Store the new blocks of the recipe that comes next."""
+        part = self._blocks[version] = spool_part(blocks, self._folder)
+        return part
+
+    def add_recipe(
+        self, version: int, recipe: bytes, size: int, identity: int, bases: list[int]
+    ) -> None:
+        part = make_part([recipe], self._folder)
+        self.bases[part.checksum], self._stands_for[version] = bases, (size, identity)
+        self._added.append((version, part))
 
     def take(self, below: float = math.inf) -> tuple[list[Stored], list[Part]]:
         """Remove the versions numbered below `below`, and return them as the node takes them.
@@ -122,11 +245,15 @@ class Outputs:
                 stored.append((version, 0, len(small), len(content), checksum(content)))
                 small += content
             else:
+                if blocks := self._blocks.pop(version, None):
+                    parts.append(blocks)
                 parts.append(content)
-                stored.append((version, len(parts), 0, content.size, content.checksum))
+                size, known = self._stands_for.get(version) or (content.size, content.checksum)
+                stored.append((version, len(parts), 0, size, known))
         parts.insert(0, make_part([small], self._folder))
         self._added[: len(added)] = [entry for entry in added if entry[0] >= below]
         return stored, parts
 
     def abandon(self) -> None:
         remove_files(content for _, content in self._added if isinstance(content, Part))
+        remove_files(self._blocks.values())

@@ -10,7 +10,7 @@ import marshal
 from collections import Counter
 from typing import Any
 
-from tessel.values import arrays, codec
+from tessel.values import arrays, codec, sheaves
 from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
@@ -69,7 +69,7 @@ class Versions:
         self._unit += 1
         self.marked.clear()
         later = itertools.islice(calls, 1, None)
-        self._readers = Counter(itertools.chain.from_iterable(call[4] for call in later))
+        self._readers = Counter(itertools.chain.from_iterable(call.inputs for call in later))
 
     def take(self, version: int) -> tuple[list[Any], list[Any] | None]:
         """Return a version's group for the task to change, and its objects if it was decoded."""
@@ -91,7 +91,12 @@ class Versions:
         key = self._key(version)
         if (loaded := self.claim(key)) is not None:
             return loaded  # type: ignore[no-any-return]
+        if version not in self._local and (sheaf := self._inputs.sheaf(version)):
+            return [sheaf]
         data = self.read(version)
+        if data[:1] == sheaves.FORM:
+            view = memoryview(data)
+            return [sheaves.StoredSheaf(view, lambda at, size: view[at:][:size], AssertionError())]
         return [marshal.loads(data[1:])] if data[0] == _ATOM else Loaded(version, key, data)
 
     def block(self, version: int) -> tuple[Any, Mapped | bytes]:

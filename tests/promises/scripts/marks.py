@@ -14,6 +14,7 @@ import re
 import time
 
 MARK = re.compile(r"(\d+):[0-9a-f]{12}~([0-9a-f]{12})")
+LONG_SECONDS = 1
 
 
 def _setting(key):
@@ -21,13 +22,26 @@ def _setting(key):
     return os.environ[f"PROMISES_{key}"]
 
 
-def note(kind, **fields):
-    """Add an event to this machine's part of the history."""
+def open_log(kind):
+    """Return a descriptor of this machine's part of the history."""
     folder, job, run = map(_setting, ("HISTORY", "JOB", "RUN"))
-    event = {"kind": kind, "time": time.time(), "job": job, "run": int(run), **fields}
     os.makedirs(folder, exist_ok=True)
-    with open(f"{folder}/{job}-{run}-{kind}.jsonl", "ab", buffering=0) as file:
-        file.write(f"\n{json.dumps(event)}".encode())
+    flags = os.O_WRONLY | os.O_APPEND | os.O_CREAT
+    return os.open(f"{folder}/{job}-{run}-{kind}.jsonl", flags, 0o666)
+
+
+def note_in(log, kind, **fields):
+    event = {"kind": kind, "time": time.time(), "job": _setting("JOB"), "run": int(_setting("RUN"))}
+    os.write(log, f"\n{json.dumps(event | fields)}".encode())
+
+
+def note(kind, **fields):
+    note_in(log := open_log(kind), kind, **fields)
+    os.close(log)
+
+
+def is_oracle():
+    return _setting("RUN") == "0"
 
 
 def without_nonces(text):
@@ -39,8 +53,10 @@ def attempt(call, inputs, seconds=0):
     truth = hashlib.sha256(without_nonces(f"{call} {inputs}").encode()).hexdigest()[:12]
     nonce = os.urandom(6).hex() if _setting("NONCES") == "random" else truth
     mark = f"{call}:{truth}~{nonce}"
-    note("attempt", mark=mark, inputs=inputs)
-    if seconds and _setting("RUN") != "0":  # The oracle need not wait.
+    note("attempt", mark=mark, inputs=inputs, seconds=seconds)
+    if seconds >= LONG_SECONDS:
+        note("long")
+    if seconds and not is_oracle():  # The oracle need not wait.
         time.sleep(seconds)
     return mark
 
@@ -57,3 +73,14 @@ def unpack(data):
     heading = data[:80].partition(b"\n")[0].decode("latin-1")
     mark, _, size = heading.partition(" ")
     return heading if size == str(len(data)) and pack(mark, len(data)) == data else "torn"
+
+
+def unpack_all(data):
+    """The same for any number of packs, one after another."""
+    headings, rest = [], memoryview(data)
+    while rest:
+        size = bytes(rest[:80]).partition(b"\n")[0].rpartition(b" ")[2]
+        size = max(int(size), 1) if size.isdigit() else len(rest)
+        headings.append(unpack(rest[:size]))
+        rest = rest[size:]
+    return " ".join(headings)

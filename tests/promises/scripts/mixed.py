@@ -1,15 +1,20 @@
-"""An ordinary script that uses every mode on objects and files: `mixed.py SEED CALLS RINGS`.
+"""An ordinary script that uses every mode on objects and files: `mixed.py SEED CALLS ...`.
+
+The last four arguments weigh these among its moves: rings, undeclared files, uses of what is
+pending, and what is large or long.
 
 It waits for a line of input before it ends, so that the ledger can be read while it still exists.
 """
 
 import os
 import random
+import shutil
 import sys
 from pathlib import Path
 
 import numpy as np
-from marks import attempt, note, pack, unpack
+import versions
+from marks import LONG_SECONDS, attempt, note, note_in, open_log, pack, unpack, unpack_all
 
 import tessel
 from tessel import (
@@ -27,6 +32,8 @@ from tessel import (
 
 SIZES = [100] * 8 + [900, 3_000, 5_000, 40_000, 40_000, 300_000, 1_200_000]
 HOT_BYTES = 6_000_000
+FIELD_ITEMS, ROWS = 72_000, 4  # Enough for a sum to be split, into slabs or by rows.
+PIECE_BYTES, MOST_PIECES = 300_000, 8  # A piece is more than one of the store's blocks.
 
 
 def array(mark, size):
@@ -123,6 +130,92 @@ def load_folder(call, seconds, folder: ReadDir):
 
 
 @task
+def save_own(call, seconds, size, number, source):
+    """It names its output itself, as a model does."""
+    mark = attempt(call, [unpack(source)], seconds)
+    os.makedirs("own", exist_ok=True)
+    Path(f"own/part{number}.bin").write_bytes(pack(mark, size))
+
+
+@task
+def load_undeclared(call, seconds, name):
+    found = unpack(Path(name).read_bytes()) if os.path.exists(name) else "absent"
+    return array(attempt(call, [found], seconds), 107)
+
+
+@task
+def list_own(call, seconds):
+    inputs = [unpack(path.read_bytes()) for path in sorted(Path().glob("own/*.bin"))]
+    return array(attempt(call, inputs, seconds), 108)
+
+
+@task
+def extend_undeclared(call, seconds, source):
+    with open("diary.txt", "a") as file:
+        print(attempt(call, [unpack(source)], seconds), file=file)
+
+
+@task
+def measure(call, seconds, source):
+    mark = attempt(call, [unpack(source)], seconds)
+    return {"mark": mark, "score": (-1.1) ** (call % 89), "data": array(mark, 109)}
+
+
+@task
+def simulate(call, seconds, size, folder: ReadWriteDir):
+    """A model, which finds its settings and its last state in its run directory."""
+    settings, state = Path(folder, "settings.txt"), Path(folder, "restart.bin")
+    mark = attempt(call, [settings.read_text(), unpack(state.read_bytes())], seconds)
+    Path(folder, "result.bin").write_bytes(pack(mark, size))
+
+
+def field_of(mark, items):
+    """Each item depends on the attempt, and a sum's last bits depend on the order."""
+    draw = np.random.default_rng(list(mark.encode()))
+    return draw.normal(size=items) * 10 ** draw.uniform(-3, 3)
+
+
+@task
+def add_field(call, seconds, field: Accumulate[np.ndarray], added: Accumulate[list], source):
+    added.append(mark := attempt(call, [unpack(source)], seconds))
+    field += field_of(mark, FIELD_ITEMS)
+
+
+@task
+def add_row(call, seconds, table: Accumulate[np.ndarray], row, added: Accumulate[list], source):
+    mark = attempt(call, [unpack(source)], seconds)
+    added.append((row, mark))
+    table[row] += field_of(mark, FIELD_ITEMS // ROWS)
+
+
+@task
+def grow(call, seconds, folder: ReadWriteDir, tape: ReadWriteFile):
+    """It changes a little of a large folder, and adds a little to a large file."""
+    pieces, recorded = sorted(Path(folder).iterdir()), Path(tape).read_bytes()
+    inputs = [unpack(piece.read_bytes()) for piece in pieces]
+    mark = attempt(call, [*inputs, unpack_all(recorded)], seconds)
+    if len(pieces) >= MOST_PIECES:
+        pieces.pop(call % len(pieces)).unlink()
+    if pieces and call % 3 == 0:
+        with open(pieces[call % len(pieces)], "r+b") as file:
+            file.write(pack(mark, PIECE_BYTES))
+    Path(folder, f"piece{call:05}.bin").write_bytes(pack(mark, PIECE_BYTES))
+    with open(tape, "ab" if len(recorded) < MOST_PIECES * PIECE_BYTES else "wb") as file:
+        file.write(pack(mark, PIECE_BYTES))
+
+
+@task
+def toil(call, seconds, path: WriteFile, seen: Accumulate[list], state: ReadWrite[dict]):
+    """It is long enough to be adopted or raced, and has an effect of every kind."""
+    print("toiling", call)
+    mark = attempt(call, [unpack(state["data"])], seconds)
+    Path(path).write_bytes(pack(mark, 40_000))
+    seen.append(mark)
+    state["data"] = array(mark, len(state["data"]))
+    print("toiled", mark)
+
+
+@task
 def refuse(source):
     raise ValueError(unpack(source))
 
@@ -131,6 +224,7 @@ class Program:
     def __init__(self, seed):
         self.random = random.Random(seed)
         self.calls = 0
+        self.log = open_log("call")  # Opening a file for each call might wait for earlier tasks.
         self.values = [self.combine([]) for _ in range(24)]
         self.show("first", unpack(tessel.sync(self.values[0])))
         self.hot = combine(self.call(), 0, HOT_BYTES, [])
@@ -139,10 +233,14 @@ class Program:
         self.grid = np.stack([array("new", 2_000) for _ in range(4)])
         self.total, self.seen = {"sum": 0.0}, []
         self.written = ["input.bin"]
+        self.score, self.scores, self.trail = 0.0, np.zeros(3), ""
+        self.field, self.fields_added = np.zeros(FIELD_ITEMS), []
+        self.table, self.rows_added = np.zeros((ROWS, FIELD_ITEMS // ROWS)), []
+        self.results, self.has_grown = [], False
 
     def call(self):
         self.calls += 1
-        note("call", call=self.calls)
+        note_in(self.log, "call", call=self.calls)
         return self.calls
 
     def timed(self):
@@ -223,6 +321,113 @@ class Program:
             add_to_folder(*self.timed(), folder)
         self.keep(load_folder(*self.timed(), folder))
 
+    def undeclared(self):
+        own = f"own/part{self.random.randrange(6)}.bin"
+        match self.random.randrange(8):
+            case 0 | 1 | 2:
+                save_own(*self.timed(), self.size(), self.random.randrange(6), self.take())
+            case 3:
+                self.keep(load_undeclared(*self.timed(), self.pick([own, *self.written])))
+            case 4:
+                self.keep(list_own(*self.timed()))
+            case 5 | 6:
+                extend_undeclared(*self.timed(), self.take())
+            case 7:
+                tessel.barrier()
+                self.show(own, os.path.exists(own) and unpack(Path(own).read_bytes()))
+
+    def pending_values(self):
+        for _ in range(3):
+            result = measure(*self.timed(), self.take())
+            self.score += result["score"] / 3
+            self.scores[self.random.randrange(3)] += result["score"]
+            self.trail += result["mark"] + " "
+        print(f"measured {result['mark']} {float(result['score']):.3f}", self.score)
+        self.keep(result["data"].copy())
+
+    def pending_paths(self):
+        kept, twin = (f"kept{number}.bin" for number in self.random.sample(range(3), 2))
+        save(*self.timed(), self.size(), "draft.bin", self.take())
+        match self.random.randrange(4):
+            case 0:
+                os.replace("draft.bin", kept)
+            case 1:
+                shutil.copy("draft.bin", kept)
+                os.remove("draft.bin")
+            case 2:
+                Path("draft.bin").rename(twin)
+                shutil.copy(twin, kept)
+            case 3:
+                shutil.move("draft.bin", kept)
+                if os.path.exists(twin):
+                    os.remove(twin)
+        self.keep(load(*self.timed(), kept))
+
+    def run_directory(self):
+        """The script makes it anew, and rewrites it between a model's legs."""
+        shutil.rmtree("run", ignore_errors=True)
+        os.makedirs("run")
+        shutil.copy("input.bin", "run/restart.bin")
+        for leg in range(self.random.randrange(1, 4)):
+            with open("run/settings.txt", "w") as file:
+                file.write(f"leg {leg} after call {self.calls}")
+            simulate(*self.timed(), self.size(), "run")
+            os.replace("run/result.bin", "run/restart.bin")
+        shutil.copy("run/restart.bin", archive := f"archive{self.random.randrange(2)}.bin")
+        self.keep(load(*self.timed(), archive))
+
+    def rows(self):
+        with open("rows.txt", "a") as file:
+            for _ in range(2):
+                result = measure(*self.timed(), self.take())
+                file.write(f"{result['mark']}\n")
+
+    def new_result(self):
+        """Nothing syncs or rewrites such a path, so it appears only in its turn."""
+        self.results.append(f"result{self.calls + 1}.bin")
+        return self.results[-1]
+
+    def keep_result(self):
+        path = self.new_result()
+        save(*self.timed(), self.random.choice([100, 40_000, 1_200_000]), path, self.take())
+        self.keep(load(*self.timed(), self.pick(self.results)))
+
+    def long_tasks(self):
+        for state in self.states:
+            path = self.new_result()
+            toil(self.call(), LONG_SECONDS * self.random.choice([1, 1, 3]), path, self.seen, state)
+
+    def large_sums(self):
+        by_rows = self.random.random() < 0.5
+        for _ in range(self.random.choice([5, 40, 45, 70])):
+            if by_rows:
+                row = self.random.randrange(ROWS)
+                add_row(*self.timed(), self.table, row, self.rows_added, self.take())
+            else:
+                add_field(*self.timed(), self.field, self.fields_added, self.take())
+        if self.random.random() < 0.4:
+            self.show_sums()
+
+    def show_sums(self):
+        """Every part of a sum must come from the attempts that its list names."""
+        tessel.sync([self.field, self.fields_added, self.table, self.rows_added])
+        field, table = np.zeros_like(self.field), np.zeros_like(self.table)
+        for mark in self.fields_added:
+            field += field_of(mark, FIELD_ITEMS)
+        for row, mark in self.rows_added:
+            table[row] += field_of(mark, FIELD_ITEMS // ROWS)
+        right = field.tobytes() == self.field.tobytes(), table.tobytes() == self.table.tobytes()
+        self.show("sums", f"{right} {self.fields_added} {self.rows_added}")
+
+    def growing(self):
+        if not self.has_grown:
+            os.makedirs("growing")
+            Path("tape.bin").write_bytes(b"")
+            self.has_grown = True
+        for _ in range(self.random.randrange(1, 5)):
+            grow(*self.timed(), "growing", "tape.bin")
+        self.keep(load_folder(*self.timed(), "growing"))
+
     def supply(self):
         self.keep(tessel.put(array(f"supplied{self.calls}", self.size())))
         print("supplied after call", self.calls)
@@ -249,19 +454,32 @@ class Program:
                 except ValueError as error:
                     self.show("refused", error.args[0])
 
-    def run(self, calls, rings):
+    def run(self, calls, rings, undeclared, pending=0, bulk=0):
         moves = [self.objects, self.chain, self.renamed, self.fan_out, self.accumulate]
         moves += [self.files, self.scratch, self.supply, self.look, self.views, self.ring]
-        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, 2, rings]
+        moves += [self.undeclared, self.pending_values, self.pending_paths]
+        moves += [self.run_directory, self.rows]
+        moves += [self.keep_result, self.long_tasks, self.large_sums, self.growing]
+        weights = [16, 3, 4, 1, 4, 5, 2, 1, 1.5, 2, rings, undeclared]
+        weights += [pending, pending, pending / 2, pending / 4]
+        weights += [4 * bulk, 0.6 * bulk, 0.6 * bulk, 2 * bulk]
         while self.calls < calls:
             moves[self.random.choices(range(len(moves)), weights)[0]]()
         tessel.barrier()
+        if bulk:
+            self.show_sums()
         self.show("values", [unpack(value) for value in tessel.sync(self.values)])
         self.show("states", [(unpack(state["data"]), state["steps"]) for state in self.states])
         self.show("grid", [unpack(row) for row in self.grid])
         self.show("totals", f"{self.total['sum']!r} {self.seen} {unpack(self.buffer)}")
+        score, scores, trail = tessel.sync([self.score, self.scores, self.trail])
+        self.show("scores", f"{score!r} {scores.tolist()} {trail}")
 
 
-Program(int(sys.argv[1])).run(int(sys.argv[2]), float(sys.argv[3]))
+# Every attempt logs there. Tessel leaves a library's cache alone too, and then still races tasks.
+if os.environ["PROMISES_HISTORY"] != os.environ.get("NUMBA_CACHE_DIR"):
+    getattr(tessel, "untracked", str)(os.environ["PROMISES_HISTORY"])
+versions.record()
+Program(int(sys.argv[1])).run(int(sys.argv[2]), *map(float, sys.argv[3:]))
 note("gate")
 sys.stdin.readline()

@@ -6,18 +6,19 @@ The work is per tick and per unit. Only a trace costs something for each task.
 import traceback
 from collections import Counter
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 
-from tessel.master.commits import Unit
-from tessel.master.hosts import Halt
-from tessel.master.master import Master
+from msgspec.structs import replace
+
+from tessel.core.attempts import Unit
+from tessel.core.hosts import Halt
+from tessel.core.master import Master
 from tessel.master.observer import drawing
 from tessel.master.observer.losses import Losses
 from tessel.master.observer.pace import Pace
 from tessel.master.observer.spans import Spans
 from tessel.master.observer.trace import Trace
-from tessel.wire.framing import Message
+from tessel.wire.framing import Address, Message
 from tessel.wire.heads import JobStatus
 from tessel.wire.insight import Cell, Doing, Failed, Insight, Observe, Outputs, Recording, Snapshot
 from tessel.wire.script import Notice
@@ -40,7 +41,7 @@ class Observer:
         self._short_packs, self._next_pack_count = 0, 0.0
         self._next_snapshot = master.now + _SNAPSHOT_SECONDS
         self._latest = self._snapshot()
-        master.commits.on_done = partial(self._guarded, self._on_done)
+        self._unsent: Snapshot | None = None
 
     def on_message(self, message: Observe) -> None:
         """Take in a message from the script."""
@@ -55,6 +56,10 @@ class Observer:
                 self._graph_file = graph
                 self._start_trace(trace)
 
+    def on_done(self, units: list[Unit]) -> None:
+        for unit in units:
+            self._guarded(self._on_done, unit)
+
     def tick(self) -> None:
         """Call many times a second."""
         self._guarded(self._losses.sample)
@@ -68,15 +73,15 @@ class Observer:
 
     def close(self) -> None:
         """The run is ending."""
-        self._guarded(self._publish)
+        self._guarded(self._publish, True)
         if self._graph_file and not drawing.is_too_large(self._master.graph):
             text = drawing.draw(self._master.graph, self._outputs)
             Path(self._graph_file).write_text(text, errors="replace")
 
-    def status(self) -> JobStatus:
+    def status(self, address: Address) -> JobStatus:
         last = self._latest
         counts = last.submitted, last.done, last.skipped, last.running, last.failed
-        return JobStatus(*counts, last.insight)
+        return JobStatus(*counts, last.insight, address)
 
     def _start_trace(self, path: str) -> None:
         try:
@@ -94,10 +99,17 @@ class Observer:
                 text = "the run goes on with no progress or trace, after this fault in Tessel"
                 self._to_script(Notice(f"{text}:\n{traceback.format_exc()}"))
 
-    def _publish(self) -> None:
+    def _publish(self, is_last: bool = False) -> None:
         self._next_snapshot = self._master.now + _SNAPSHOT_SECONDS
         self._latest = self._snapshot()
-        self._to_script(self._latest)
+        if self._unsent:
+            self._latest.failures[:0] = self._unsent.failures
+        lost = {*self._latest.lost_nodes, *(self._unsent.lost_nodes if self._unsent else ())}
+        self._unsent = replace(self._latest, lost_nodes=sorted(lost))
+        # A script that reads nothing gets only the latest, with all the news, when it reads again.
+        if is_last or not self._master.deliveries.script_is_behind:
+            self._to_script(self._unsent)
+            self._unsent = None
         for name in self._latest.lost_nodes:
             self._record(Trace.mark, f"lost node {name}", self._master.now)
         self._record(Trace.flush)
@@ -143,8 +155,8 @@ class Observer:
             self._losses.on_span(span)
             for part in self._spans.by_worker(span, self._master.now) if self._trace else ():
                 self._record(Trace.add, part)
-        if unit.failed:
-            self._on_failure(unit.tasks[-1])
+        for task in unit.failures:
+            self._on_failure(task)
 
     def _on_failure(self, task: int) -> None:
         graph = self._master.graph

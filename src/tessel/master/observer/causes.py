@@ -19,12 +19,19 @@ class Cause(Enum):
     )
     REPLAY = (
         "Accumulate updates are applied one after another, and that takes longer than making them",
-        "Add less in each task: reduce the data first, or use several accumulators.",
+        "Add less in each task: reduce the data first, or use several accumulators. An array is"
+        " split between cores if the task itself says `total += x` or `total[row] += x`.",
+    )
+    HELD_LOGS = (
+        "updates of a large Accumulate array fill the disks, since each must wait for those of all"
+        " earlier calls, and so for earlier members to end",
+        "Give the array a row for each step, and add with `total[year] += x`, where `year` is a"
+        " parameter. Rows do not wait for each other. Sum them at the end.",
     )
     SYNC_IN_LOOP = (
         "the script syncs here again and again, and submits nothing while it waits",
         "Move the sync out of the loop: keep the futures in a list, and sync the list afterwards."
-        " Printing or testing a result is a sync too, and so is a `try` around a call.",
+        " Printing a result, or computing with it, needs no sync.",
     )
     FEW_TASKS = (
         "there are fewer tasks than slots while the script waits for {task}",

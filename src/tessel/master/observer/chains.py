@@ -1,13 +1,14 @@
-"""What the graph's strands say about chains of tasks. No function here walks a whole chain."""
+"""What the graph's strands say about chains of tasks. No function here walks a very long one."""
 
 from collections.abc import Iterator
 from itertools import islice, pairwise
 
-from tessel.master.graph import Graph
-from tessel.master.master import Master
+from tessel.core.graph import Graph
+from tessel.core.master import Master
 
 MIN_LINKS = 4  #: Fewer are not worth calling a chain.
 _SAMPLED_UNITS, _SAMPLED_LINKS, _SAMPLED_INPUTS = 64, 8, 64
+_WALKED_LINKS, _NEWEST_TASKS = 20_000, 4096  # Each costs a few milliseconds at most.
 
 
 def links_left(graph: Graph, task: int) -> int:
@@ -51,27 +52,55 @@ def foremost(master: Master) -> int:
     return tasks[0] if tasks else 0
 
 
-def slowest(master: Master) -> tuple[float, int]:
-    """Return the seconds that the slowest chain under way still needs, and its present task."""
+def slowest(master: Master, least: float) -> tuple[float, int]:
+    """Return the seconds that the slowest chain under way still needs, and its present task.
+
+    A chain is walked only if its next links, taken as typical, would make it longer than `least`.
+    """
     graph, estimates = master.graph, master.dispatcher.estimates
+    known = zip(estimates.seconds, estimates.samples, strict=True)
+    prices = [seconds if samples else 0.0 for seconds, samples in known]
     tasks = _under_way(master)
     if (oldest := graph.settled()) < graph.count:
         tasks.append(oldest)
-    worst = 0.0, 0
-    for task in tasks:
-        if (left := links_left(graph, task)) >= MIN_LINKS:
-            kinds = [graph.tasks.kind[link] for link in _following(graph, task)][1:]
-            known = sum(estimates.seconds[kind] for kind in kinds if estimates.samples[kind])
-            worst = max(worst, (left * known / max(1, len(kinds)), task))
+    guesses = [
+        (left * _mean([prices[graph.tasks.kind[n]] for n in _following(graph, task)][1:]), task)
+        for task in tasks
+        if (left := links_left(graph, task)) >= MIN_LINKS
+    ]
+    worst, allowance, newest = (0.0, 0), _WALKED_LINKS, dict[tuple[int, int], int]()
+    for guess, task in sorted(guesses, reverse=True):
+        if guess <= max(least, worst[0]) or allowance <= 0:
+            break
+        walked = [prices[graph.tasks.kind[n]] for n in _following(graph, task, allowance + 1)][1:]
+        allowance -= len(walked)
+        beyond = links_left(graph, task) - len(walked)
+        newest, strand = newest or _newest_kinds(graph), graph.tasks.strand[task] or task
+        each = _mean(walked[-_SAMPLED_LINKS:])
+        # A chain that sums up the whole run is on the first member's strand, with cheaper links.
+        if (last_kind := newest.get((strand, graph.tasks.reach[strand]))) is not None:
+            each = min(each, prices[last_kind])
+        worst = max(worst, (sum(walked) + beyond * each, task))
     return worst
+
+
+def _mean(seconds: list[float]) -> float:
+    return sum(seconds) / max(1, len(seconds))
+
+
+def _newest_kinds(graph: Graph) -> dict[tuple[int, int], int]:
+    """Return the kinds of the newest tasks, by strand and depth."""
+    tasks, rows = graph.tasks, slice(max(1, graph.count - _NEWEST_TASKS), graph.count)
+    places = zip(tasks.strand[rows], tasks.depth[rows], strict=True)
+    return dict(zip(places, tasks.kind[rows], strict=True))
 
 
 def _under_way(master: Master) -> list[int]:
     return [unit.tasks[0] for unit in islice(master.dispatcher.units.values(), _SAMPLED_UNITS)]
 
 
-def _following(graph: Graph, task: int) -> Iterator[int]:
-    for _ in range(_SAMPLED_LINKS):
+def _following(graph: Graph, task: int, count: int = _SAMPLED_LINKS) -> Iterator[int]:
+    for _ in range(count):
         yield task
         if not (task := graph.tasks.successor[task]):
             return

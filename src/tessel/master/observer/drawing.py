@@ -4,10 +4,10 @@ import os
 from collections import Counter
 from collections.abc import Iterator
 
-from tessel.master.graph import Graph
-from tessel.master.observer.losses import HELPER_PREFIX
-from tessel.master.tables import FAILED
+from tessel.core.graph import Graph
+from tessel.core.tables import FAILED
 from tessel.wire.sizes import format_size
+from tessel.wire.work import HELPER_PREFIX
 
 MAX_TASKS, MAX_EDGES = 300, 3000
 

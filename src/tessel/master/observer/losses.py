@@ -12,16 +12,17 @@ on a cluster, no fault could cost more than a thirtieth, and none would seem wor
 import linecache
 import math
 from collections import defaultdict
+from itertools import islice
 
-from tessel.master.master import Master
+from tessel.core.columns import gather
+from tessel.core.master import Master
+from tessel.core.tables import DONE, RAN
 from tessel.master.observer import chains
 from tessel.master.observer.causes import Cause
 from tessel.master.observer.spans import Span
-from tessel.master.tables import DONE, RAN
 from tessel.wire.insight import Cell, Doing, Limit
-from tessel.wire.work import LARGE_BYTES
+from tessel.wire.work import HELPER_PREFIX, LARGE_BYTES
 
-HELPER_PREFIX = "tessel."  #: Of the names of the tasks that Tessel itself submits.
 _MEMORY_SECONDS = 30.0  # How fast "lately" forgets.
 _WAITING_SECONDS = 5.0
 _SHORT_SECONDS = 0.002
@@ -29,6 +30,7 @@ _BUSY_CALLS_A_SECOND = 5000  # A script that submits this many does little else.
 _SLOWEST_BYTES_A_SECOND = 10e6  # A longer delay than this explains is not a transfer's.
 _FIRST_SECONDS = 3.0
 _LEAST_SHARE, _MOST_LIMITS = 0.05, 5
+_HELD_BYTES, _HELD_LOGS_A_SLOT, _SAMPLE = 128 * 2**20, 4, 100
 _LEAST_SHARE_AHEAD = 0.25  # A forecast is less sure than a measurement.
 
 #: A cause, the `file:line` that is to blame, and the name of the task.
@@ -47,6 +49,7 @@ class Losses:
         self._overall: defaultdict[Blame, float] = defaultdict(float)
         self._recent: defaultdict[Blame, float] = defaultdict(float)
         self._recent_seconds = 0.0
+        self._advice: dict[Blame, tuple[str, str] | None] = {}  # The script's own, for its waits.
         self._unusable: tuple[Cause, int] = Cause.START, 0  # Why, and how many slots.
         self._submitted, self._submits_fast = 1, False
         self._waited = self._waiting_slots = 0.0  # For other jobs: since the review, and lately.
@@ -143,7 +146,22 @@ class Losses:
         worst = sorted(shares, key=lambda blame: max(shares[blame]))[-_MOST_LIMITS:]
         worst.sort(key=lambda blame: max(shares[blame][0], shares[blame][2]), reverse=True)
         notable = [blame for blame in worst if max(shares[blame]) >= _LEAST_SHARE]
-        return [self._describe(blame, *shares[blame]) for blame in notable]
+        found = [self._describe(blame, *shares[blame]) for blame in notable]
+        return found + self._held_logs()
+
+    def _held_logs(self) -> list[Limit]:
+        """They cost room, and not time. A sample of the replays that wait says how much."""
+        graph, waiting = self._graph, self._master.dispatcher.homes.waiting
+        sample, held, largest = list(islice(waiting, 0, None, len(waiting) // _SAMPLE + 1)), 0, 0
+        for task in sample:
+            logs = graph.inputs(task)[1:]
+            sizes = gather(graph.versions.size, logs)
+            if not graph.kinds[graph.tasks.kind[task]].name.endswith("rows"):
+                held += sum(sizes) * len(waiting) // len(sample) // len([*graph.readers(logs[-1])])
+            largest = max(largest, *sizes)
+        if held < max(_HELD_BYTES, _HELD_LOGS_A_SLOT * largest * self.slots):
+            return []
+        return [self._describe(self._blame(Cause.HELD_LOGS, sample[0]), 0.0, 0.0, 0.0)]
 
     def _describe(self, blame: Blame, *shares: float) -> Limit:
         cause, site, task = blame
@@ -152,7 +170,7 @@ class Losses:
         if cell := self.cells.get(file):
             site, source = f"{cell.name}:{line}", "".join(cell.lines[int(line) - 1 : int(line)])
         recent, overall, ahead = (round(min(share, 1.0), 3) for share in shares)
-        texts = cause.problem.format(task=f"{task}()"), cause.remedy
+        texts = self._advice.get(blame) or (cause.problem.format(task=f"{task}()"), cause.remedy)
         return Limit(cause.name.lower(), site, source.strip()[:200], recent, overall, *texts, ahead)
 
     def _charge(self, blame: Blame, seconds: float) -> None:
@@ -214,7 +232,8 @@ class Losses:
                 return self._blame_chain(task)
             return self._blame(Cause.WINDOW, tasks.successor[task] or task)
         if doing.repeats:
-            return Cause.SYNC_IN_LOOP, doing.site, ""
+            self._advice[blame := (Cause.SYNC_IN_LOOP, doing.site, "")] = doing.advice
+            return blame
         if depth + left >= chains.MIN_LINKS:
             return self._blame_chain(task)
         return self._blame(Cause.FEW_TASKS, task)

@@ -1,11 +1,12 @@
 """How far a run is, and how fast it goes. Tasks that Tessel itself submits are left out."""
 
 import math
+from itertools import compress
 
-from tessel.master.master import Master
+from tessel.core.master import Master
+from tessel.core.tables import FAILED
 from tessel.master.observer import chains
-from tessel.master.observer.losses import HELPER_PREFIX
-from tessel.master.tables import DONE, FAILED
+from tessel.wire.work import HELPER_PREFIX
 
 _MEMORY_SECONDS = 10.0
 _OVERDUE = 3
@@ -61,10 +62,8 @@ class Pace:
             kinds = graph.tasks.kind[self._seen_tasks : graph.count].tolist()
             self._helpers += sum(map(kinds.count, helpers))
             if graph.skipped > self._seen_skips:
-                states = graph.tasks.state[self._seen_tasks : graph.count].tolist()
-                pairs = list(zip(kinds, states, strict=True))
-                done = sum(pairs.count((kind, DONE)) for kind in helpers)
-                self._skipped_helpers += min(done, graph.skipped - self._seen_skips)
+                skipped = list(compress(kinds, graph.tasks.record[self._seen_tasks : graph.count]))
+                self._skipped_helpers += sum(map(skipped.count, helpers))
         self._seen_kinds, self._seen_tasks = len(graph.kinds), graph.count
         self._seen_skips = graph.skipped
 
@@ -95,14 +94,15 @@ class Pace:
         if self.rate and occupied and left:
             handling = min(max(0.0, occupied - in_functions) / tasks, _MOST_HANDLING_SECONDS)
             work = left * (typical + handling) - min(self.underway_seconds, self.running * typical)
-            self.seconds_left = self._mind_chains(work * period / occupied)
+            # Slots that have just filled, as after a task that all others needed, stay full.
+            self.seconds_left = self._mind_chains(work / max(occupied / period, self.running))
             oldest = next(iter(self._master.dispatcher.units.values()), None)
             if oldest and now - oldest.sent_at > _OVERDUE * (typical + self.seconds_left):
                 self.seconds_left = None  # A task that is unlike the others may take any time.
 
     def _mind_chains(self, seconds: float) -> float:
         """Return the time left, given what it would be if the slots stayed as busy as lately."""
-        chain_seconds, self.chain = chains.slowest(self._master)
+        chain_seconds, self.chain = chains.slowest(self._master, seconds)
         if chain_seconds <= seconds:
             return seconds
         if not self.is_lower_bound and chain_seconds > _LONG_SECONDS:

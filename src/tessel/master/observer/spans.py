@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
-from tessel.master.commits import Unit
+from tessel.core.attempts import Unit
 from tessel.wire.work import Outcome
 
 

@@ -8,9 +8,9 @@ from typing import Any
 
 import msgspec
 
-from tessel.master.graph import Graph
-from tessel.master.observer.losses import HELPER_PREFIX
+from tessel.core.graph import Graph
 from tessel.master.observer.spans import Span
+from tessel.wire.work import HELPER_PREFIX
 
 _OPENING = b'{"displayTimeUnit":"ms","otherData":{"tessel_trace_format":1},"traceEvents":[\n'
 _CLOSING = b"\n]}\n"
@@ -59,8 +59,8 @@ class Trace:
             self._events.append(
                 _Complete(name, category, start, end - start, process, outcome.pid, line)
             )
+            self._events[-1].args.failed = task in unit.failures
             clock += seconds + gap
-        self._events[-1].args.failed = unit.failed
         if len(self._events) >= _BATCH_EVENTS:
             self.flush()
 

@@ -1,13 +1,11 @@
 """`tessel run --check`: runs line by line, and reports every wrong declaration and missing sync.
 
 Each task is watched as a worker would watch it, and more closely: a `Write` array notices reads,
-and every file that the task opens is seen. What it wrote is then trapped, so that the script's next
-use of it shows. Nothing stops the run, so one run finds every fault.
+and a call that may depend on what earlier tasks left is tried without that. Nothing stops the run,
+so one run finds every fault.
 """
 
 import functools
-import os
-import re
 import sys
 from collections.abc import Callable
 from types import FrameType
@@ -15,25 +13,22 @@ from typing import Any
 
 import numpy as np
 
-from tessel.script import setters
-from tessel.script.checking.check_files import FileCheck
+from tessel.ambient.generators import GENERATORS
+from tessel.script.checking.blank_reads import BlankReads
+from tessel.script.checking.check_files import FileCheck, paths_in
+from tessel.script.checking.findings import Findings
+from tessel.script.checking.reads import watch_reads
+from tessel.script.checking.residue import Residue
 from tessel.script.checking.sequential import Sequential
+from tessel.script.checking.unsynced import Unsynced, overlap
 from tessel.script.containers import Search
-from tessel.script.gating import sources
 from tessel.script.modes import Mode, Parameters, Shape
 from tessel.script.renaming.plan import for_each_written
-from tessel.script.renaming.trap import Traps, disarm
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
-from tessel.values import blanks, builtin, codec, definitions, places, recorder, settings
-from tessel.values.compare import difference
+from tessel.values import blanks, recorder
 from tessel.values.errors import CannotTravel, TaskMisuse
-from tessel.values.generators import GENERATORS
-from tessel.values.kinds import parameter_name
 from tessel.values.marks import can_blank
-from tessel.values.members import mutable_objects
-from tessel.values.reach import Reach
-from tessel.values.snapshot import changed_read
 
 
 class _WriteOnly(np.ndarray[Any, Any]):
@@ -57,42 +52,52 @@ def _plain(operand: Any) -> Any:
 class Checker(Sequential):
     def __init__(self, options: RunOptions) -> None:
         super().__init__(options)
-        self._faults: set[str] = set()
-        self._caller: FrameType | None = None
-        self._files = FileCheck(self._report)
-        self._traps = Traps(self)
-        self._unsynced: dict[int, tuple[object, str]] = {}  # With the task that wrote each.
+        self._findings = findings = Findings()
+        self._files, self._unsynced = FileCheck(findings), Unsynced(findings)
+        self._residue, self._blank_reads = Residue(findings), BlankReads()
 
     def run(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
-        if "parameters" not in vars(task):
-            task.parameters = Parameters(task.function, as_declared=True)
-        shape = task.shape(args, kwargs)
-        given = shape.spread(args, kwargs)
-        self._caller = caller
-        for instance, _ in self._unsynced.values():
-            disarm(instance)
+        self._findings.caller = caller
+        self._unsynced.disarm()
         try:
-            return self._run_watched(task, shape, given)
+            if "parameters" not in vars(task):
+                task.parameters = Parameters(task.function, as_declared=True)
+            shape = task.shape(args, kwargs).with_inner(args, kwargs)
+            given = shape.spread(args, kwargs)
+
+            def call() -> object:
+                return task.function(*args, **kwargs), [given[use.key] for use in shape.objects]
+
+            paths = paths_in([given[use.key] for use in shape.paths])
+            self._residue.try_call(task, caller, call, paths)
+            changed = self._blank_reads.differences(
+                task, caller, call, paths, _blanks(shape, given)
+            )
+            faults = self._findings.reports
+            writes = (use.mode not in (Mode.READ_FILE, Mode.READ_DIR) for use in shape.paths)
+            with self._residue.watching(task, caller, bool(shape.objects) or any(writes)):
+                result = self._run_watched(task, shape, given)
+            if changed and self._findings.reports == faults:
+                self._findings.fault(
+                    f"{task.name}: its {' and '.join(changed[:3])} depends on what a Write argument"
+                    " held before. Declare that ReadWrite"
+                )
+            return result
         finally:
-            self._caller = None
-            self._arm()
+            self._findings.caller = None
+            self._unsynced.arm()
 
     def sync(self, value: Any) -> Any:
         search = Search(paths=True)
         search.add((value,))
-        while trapped := search.trapped:
-            search.trapped = []
-            for instance in trapped:
-                self._forget(instance)
-            search.add(trapped)
+        self._unsynced.sync(search)
         self._files.sync(search.paths)
         return value
 
     def barrier(self) -> None:
-        for instance, _ in list(self._unsynced.values()):
-            self._forget(instance)
+        self._unsynced.clear()
         self._files.unsynced.clear()
 
     def put(self, value: Any) -> Any:
@@ -100,30 +105,11 @@ class Checker(Sequential):
 
     def finish(self, error: BaseException | None) -> BaseException | None:
         self.barrier()
+        self._files.look_at_links()
         super().finish(error)
-        count = len(self._faults)
+        count = self._findings.faults
         print(f"tessel: --check found {count or 'no'} fault{'s' * (count != 1)}", file=sys.stderr)
-        return error or (SystemExit(1) if self._faults else None)
-
-    def release(self, instance: object) -> None:
-        _, writer = self._unsynced[id(instance)]
-        self._forget(instance)
-        kind = type(instance).__name__
-        self._report(f"this uses the {kind} that {writer} wrote, with no tessel.sync between")
-
-    def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
-        disarm(instance)
-        try:
-            answer = look(instance)
-        finally:
-            self._traps.arm(instance)
-        if isinstance(answer, np.ndarray):
-            self._unsynced[id(answer)] = answer, self._unsynced[id(instance)][1]
-            self._traps.arm(answer)
-        return answer
-
-    def is_current(self, array: object) -> bool:
-        return False
+        return error or (SystemExit(1) if count else None)
 
     def _run_watched(self, task: Task, shape: Shape, given: dict[Any, Any]) -> Any:
         written: list[tuple[Any, Mode, Any, str]] = []
@@ -135,65 +121,30 @@ class Checker(Sequential):
                 return written[-1][2]
 
             passed[use.key] = for_each_written(given[use.key], use.mode, use.depth, stand_in)
-        checks = self._watch_reads(task, shape, given, [item for item, *_ in written])
-        checks += [self._watch_generators(), _watch_process(task)]
+        checks: list[Callable[[], object]] = []
+        checks += watch_reads(task, shape, given, [item for item, *_ in written])
+        checks.append(self._watch_generators())
         result = None
         with self._files.watching(task.name, [(u.mode, given[u.key]) for u in shape.paths]):
             try:
                 args, kwargs = shape.gather(passed)
                 result = task.function(*args, **kwargs)
             except TaskMisuse as misuse:
-                self._report(f"{task.name}: {misuse}")
+                self._findings.fault(f"{task.name}: {misuse}")
                 written = []
         for item, mode, stand, name in written:
             if stand is not item and mode is Mode.ACCUMULATE:
-                checks.append(functools.partial(_replay, item, stand))
+                checks.append(functools.partial(recorder.finish, stand))
             elif stand is not item:
                 checks.append(functools.partial(blanks.require_written, item, f"`{name}`"))
                 result = item if result is stand else result
-            self._unsynced[id(item)] = item, task.name
+            self._unsynced.add(item, task.name)
         for check in checks:
             try:
                 check()
             except (TaskMisuse, CannotTravel) as misuse:
-                self._report(f"{task.name}: {misuse}")
+                self._findings.fault(f"{task.name}: {misuse}")
         return result
-
-    def _watch_reads(
-        self, task: Task, shape: Shape, given: dict[Any, Any], written: list[Any]
-    ) -> list[Callable[[], None]]:
-        declared = {use.key for use in (*shape.objects, *shape.paths)} | set(shape.tuples)
-        reads: list[tuple[str, bool, Callable[[], Any]]] = []
-        for key, value in given.items():
-            if key not in declared and not any(_overlap(value, item) for item in written):
-                name = key if type(key) is str else parameter_name(task.function, key)
-                reads.append((name, True, functools.partial(builtin.identity, value)))
-        try:
-            found = Reach(
-                codec.Encoding([task.function]).encoder.found, lambda _: None, portable=False
-            )
-            for place in found.dynamic.values():
-                reads.append(
-                    (places.describe(*place), False, functools.partial(definitions.read, *place))
-                )
-            foreign = set(map(id, mutable_objects(written)))
-            copies = codec.decode(b"".join(codec.encode([None, *(read() for *_, read in reads)])))[
-                1:
-            ]
-        except CannotTravel as error:
-            self._report(f"{task.name}: {error}")
-            return []
-
-        def unchanged(name: str, is_argument: bool, read: Callable[[], Any], old: Any) -> None:
-            if (path := difference(old, read(), foreign)) is not None:
-                raise changed_read(name, path, is_argument=is_argument)
-
-        def still_bound() -> None:
-            if not found.holds():
-                raise changed_read("a global variable", "", is_argument=False)
-
-        pairs = zip(reads, copies, strict=True)
-        return [still_bound, *(functools.partial(unchanged, *read, old) for read, old in pairs)]
 
     def _watch_generators(self) -> Callable[[], None]:
         seeded = [generator for generator in GENERATORS if generator.seeded]
@@ -210,82 +161,32 @@ class Checker(Sequential):
 
         return check
 
-    def _arm(self) -> None:
-        for key, entry in list(self._unsynced.items()):
-            if sys.getrefcount(entry[0]) <= 2:  # Ours, and the argument.
-                del self._unsynced[key]
-            else:
-                self._traps.arm(entry[0])
 
-    def _forget(self, instance: object) -> None:
-        """Count an object as synced, with everything in it and every view of it."""
-        for other, _ in self._unsynced.values():
-            disarm(other)
-        inside = mutable_objects([instance])
-        for key, (other, _) in list(self._unsynced.items()):
-            if other is instance or any(_overlap(other, item) for item in inside):
-                del self._unsynced[key]
-        self._arm()
+def _blanks(shape: Shape, given: dict[Any, Any]) -> list[np.ndarray]:
+    found: list[np.ndarray] = []
 
-    def _report(self, problem: str) -> None:
-        frame: FrameType | None = self._caller or sys._getframe()
-        while frame is not None and not sources.is_users(frame.f_code.co_filename):
-            frame = frame.f_back
-        if frame is not None:
-            fault = f"tessel: {frame.f_code.co_filename}, line {frame.f_lineno}: {problem}"
-            kind = fault.removesuffix(problem) + re.sub(r"/\S+", "", problem)  # For any path.
-            if kind not in self._faults:
-                self._faults.add(kind)
-                print(fault, file=sys.stderr)
+    def note(item: Any, mode: Mode) -> object:
+        found.extend([item] if _is_blank(item, mode, given) else [])
+        return item
+
+    for use in shape.objects:
+        for_each_written(given[use.key], use.mode, use.depth, note)
+    return found
 
 
-def _watch_process(task: Task) -> Callable[[], None]:
-    is_taken_on = bool(setters.changes_in(task.function))  # See `tessel.script.leftovers`.
-    before, modules = _process_state(is_taken_on), len(sys.modules)
-
-    def check() -> None:
-        now = _process_state(is_taken_on)
-        # What a library does as it is imported, it does in each worker too.
-        watched = before | now if len(sys.modules) == modules else ["the directory"]
-        if changed := sorted(key for key in watched if before.get(key) != now.get(key)):
-            raise TaskMisuse(
-                f"it leaves {', '.join(changed)} changed, which the script and other tasks would"
-                " never see. Undo the change in the task, or make it in the script"
-            )
-
-    return check
+def _is_alone(item: Any, given: dict[Any, Any]) -> bool:
+    return sum(overlap(item, other) for other in given.values()) <= 1
 
 
-def _process_state(without_options: bool) -> dict[str, str]:
-    state = {f"the variable {name}": value for name, value in os.environ.items()}
-    skipped = settings.options() if without_options else {}
-    state |= {
-        f"the {table} setting {key}": repr(value)
-        for table, key, value in settings.find()
-        if (table, key) not in skipped
-    }
-    numpy = "" if without_options else repr((np.geterr(), np.get_printoptions()))
-    return state | {"the directory": os.getcwd(), "NumPy's settings": numpy}
-
-
-def _replay(item: object, handle: Any) -> None:
-    recorder.replay(item, recorder.finish(handle))
-
-
-def _overlap(first: object, second: object) -> bool:
-    return first is second or (
-        isinstance(first, np.ndarray)
-        and isinstance(second, np.ndarray)
-        and np.may_share_memory(first, second)
-    )
+def _is_blank(item: Any, mode: Mode, given: dict[Any, Any]) -> bool:
+    return mode is Mode.WRITE and can_blank(item) and _is_alone(item, given)
 
 
 def _stand_in(item: Any, mode: Mode, given: dict[Any, Any]) -> object:
     """Return what a task would get on a worker: a blank, a recorder, or the object itself."""
-    aliases = sum(_overlap(item, other) for other in given.values())
-    if aliases <= 1 and mode is Mode.ACCUMULATE:
-        return recorder.start()
-    if aliases <= 1 and mode is Mode.WRITE and can_blank(item):
+    if mode is Mode.ACCUMULATE and _is_alone(item, given):
+        return recorder.Handle(recorder.Live(item), 0)
+    if _is_blank(item, mode, given):
         blanks.poison(item)
         return item.view(_WriteOnly)
     return item

@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import resource
 import sys
 import time
 from collections.abc import Iterator
@@ -12,6 +11,7 @@ from typing import Any
 
 from threadpoolctl import ThreadpoolController
 
+from tessel.launch.resources import peak_memory
 from tessel.script.engine import Engine
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
@@ -52,7 +52,7 @@ class Sequential(Engine):
                 "skipped": 0,
                 "seconds": seconds,
                 "submit_seconds": seconds,
-                "master_peak_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,
+                "master_peak_bytes": peak_memory(),
                 "stored_peak_bytes": 0,
             }
             self._report_path.write_text(json.dumps(figures, indent=2) + "\n")

@@ -7,17 +7,37 @@ snapshots  the script's own files, as versions
 names      from a spelling to the one real path
 scratch    paths for intermediate files, and their lifetime
 publish    from pending versions to the disk
+showing    the same in the background, as tasks finish
+hidden     what that puts on disk, and calls must not know of
+staging    large versions, unpacked near their paths by nodes or the master
+waking     taking a lock from a run that was stopped as it held it
+loans      large files that stand for versions, so that they need no copy
 dates      modification times in program order
 disk       every change made to the user's files
+run        the start and the end of a run
+originals  the right to change files, and what is kept first
+usage      what a resume needs to know of the run's uses of files
+guards     which of the script's own changes go back, and which stand
+branches   the lines that a look at a path can skip
+rewrites   those changes, in the journal
+databases  the files beside an SQLite database
+firsts     what first happened to each path
+placing    a version's files, built and made durable
 merge      the same, for a path that cannot be swapped whole
 journal    what was moved or overwritten, so that it can be put back
+log        the journal's file, and its tables
+sealing    the end of a journal
 homes      where a job's journals are, and its lock
 stashes    where old files wait
 leases     a run's right to change files
 recovery   undoing what earlier runs did
+leftovers  what that displaces, until it is made again or goes back
+uses       what a run did with a path before it wrote it
+replay     whether a second run sees an original or a leftover
 trail      the ledger's copy of the journal
 receipts   the ledger's record of overwritten inputs, for a resume on another machine
 history    the files as they were when a task failed
+undeclared/  files that tasks use without declaring them
 hooks      how the standard library is observed
 watcher    the standard library's use of a path, as a sync
 """

@@ -11,6 +11,7 @@ import os
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
+from functools import cached_property
 from glob import has_magic
 from os import lstat
 from pathlib import Path, PosixPath, PurePath
@@ -19,16 +20,23 @@ from typing import Any
 
 from tessel.script.containers import is_users_class
 from tessel.script.files.disk import Disk
+from tessel.script.files.grounds import Grounds
+from tessel.script.files.hidden import Hidden
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import has_links, is_folder
-from tessel.script.files.names import Name, Names
+from tessel.script.files.names import Name, Names, parents
+from tessel.script.files.operands import BY_SCRIPT, GONE, KNOWN, LINK, NEW, Operand
 from tessel.script.files.patterns import matches
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Entry, Table
+from tessel.script.files.undeclared.looks import How, Looks
+from tessel.script.files.uses import TASK_READ, UPDATE, is_within
+from tessel.script.files.vigils import Vigils
+from tessel.script.link import Link
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS
 from tessel.values.tree import (
@@ -46,6 +54,7 @@ from tessel.values.tree import (
     WRITE,
     walk,
 )
+from tessel.wire.work import REPLACING
 
 Paths = list[tuple[int | str, int]]  #: The position or keyword of each, and its mode.
 Write = tuple[int, Name, int]
@@ -56,6 +65,7 @@ _MERGING = 32
 _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 # A link to anything larger, or to a folder, is taken to lead into an archive, and is read in place.
 _MAX_LINKED_BYTES = 256 * 2**20
+_MAX_PLACED = 500_000
 
 
 class UnusualPaths(BaseException):
@@ -92,6 +102,7 @@ class Describer:
 
     def __init__(
         self,
+        link: Link,
         table: Table,
         names: Names,
         snapshots: Snapshots,
@@ -99,15 +110,21 @@ class Describer:
         disk: Disk,
         publisher: Publisher,
         history: History,
+        looks: Looks,
         resolve: Callable[[object], object],
     ) -> None:
         self._table, self._names, self._snapshots, self._scratch = table, names, snapshots, scratch
         self._disk, self._publisher, self._history = disk, publisher, history
-        self._resolve, self._discard = resolve, snapshots.discard
+        self._looks, self._resolve, self._discard = looks, resolve, snapshots.discard
         self._entries, self._below, self._cache = table.entries, table.below, names.cache
+        self._link, self._grounds = link, Grounds(link, snapshots)
+        self._hidden = Hidden(table, disk)
+        self.vigils = Vigils(table, snapshots)
         self._inputs: list[int] = []
         self._directory = ""
+        self.task = ""  #: The name of the one whose call is being described.
         self._linked: list[str] = []
+        self._placed: set[str] = set()  # Where the script's operations may have set permissions.
         self._matched: list[tuple[str, int]] = []  # What the call's patterns need, with modes.
         self._writes: list[tuple[Name, int]] = []
         #: In the order to enter them: how far before the call's end its version is, name and mode.
@@ -119,6 +136,8 @@ class Describer:
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
         arguments, self._matched, self.is_repeatable = [], [], True
+        if self._grounds.bare:
+            self._grounds.clear()
         for key, mode in paths:
             value = args[key] if type(key) is int else kwargs[key]
             arguments.append(self._argument(mode, value))
@@ -135,6 +154,12 @@ class Describer:
         if count > 1:  # A folder goes before the paths inside it.
             self.writes.sort(key=lambda write: len(write[1].real))
         description = dumps((self._disk.umask, self._directory, arguments))
+        if count and self._spares_replaces:
+            digits = [b"1" if mode & REPLACES else b"0" for _, mode in self._writes]
+            description += (replacing := REPLACING % b"".join(digits))
+            if (grounds := self._grounds).bare and not grounds.is_plain:
+                bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
+                description = grounds.attach(description, bare + replacing, self._inputs)
         return description, self._inputs, count
 
     def enter(self, name: Name, version: int, ticket: int, mode: int) -> None:
@@ -150,6 +175,9 @@ class Describer:
             self._publisher.overwriting[path] = ticket, _calling_line()
             with unwatched:
                 entry.guarded = self._disk.guard(path, is_linked=bool(mode & LINKED))
+        if entry.guarded and (path in self._publisher.overwriting or self._disk.has_leftovers):
+            with unwatched:
+                self._disk.offer_old(path, version)
 
     def items_of(self, iterator: Iterator[object]) -> list[object]:
         """Return the same items for as long as one call is described, which may be many times."""
@@ -158,6 +186,7 @@ class Describer:
             state = self._inputs, self._writes, self._linked, self._directory, self.drawn
             matched, self.drawn = self._matched, {}
             items = list(iterator)
+            self._grounds.clear()
             self._matched = matched
             self._inputs, self._writes, self._linked, self._directory, self.drawn = state
             self.drawn[id(iterator)] = iterator, items
@@ -173,10 +202,17 @@ class Describer:
         ]
 
     def clear_inside(self, folder: str, ticket: int) -> None:
-        for path in list(self._table.inside(folder)):
-            self._discard(version := self._table.remove(path).version)
-            self._history.add(ticket, path, version)
-            with unwatched:
+        with self._disk.lock, unwatched:
+            paths = list(self._table.inside(folder))
+            # What was only shown must not be taken for an earlier run's, and come back at the end.
+            shown = filter(self._publisher.is_placed, paths)
+            for trace in {each for path in shown for each in (path, *parents(path))}:
+                if is_within(trace, folder) and trace in self._hidden:
+                    self._disk.journal.record("written", trace)
+            for path in paths:
+                self._history.add(ticket, path, version := self._table.remove(path).version)
+                self._publisher.forget(path)
+                self._publisher.staging.drop([version])
                 self._disk.unguard(path)
 
     def _argument(self, mode: int, value: Any) -> object:
@@ -196,6 +232,8 @@ class Describer:
             return mode, PATH, text, None, ()
         if value is None:
             return None
+        if kind is Operand:
+            return self._operand(value)
         if kind in (list, tuple):
             return [kind.__name__, *[self._argument(mode, item) for item in value]]
         if kind in (set, frozenset):
@@ -217,6 +255,18 @@ class Describer:
             return self._argument(mode, list(value))
         raise TypeError(f"a file or directory parameter takes a str or Path, not {kind.__name__}")
 
+    def _operand(self, operand: Operand) -> object:
+        """An operation that changes a path does not read what the links in it lead to."""
+        name, count = self.name(operand.spelling), len(self._linked)
+        self._directory = name.directory or self._directory
+        described = self._general_path(operand.mode, STR, operand.spelling, name)
+        if operand.mode & WRITE:
+            del self._linked[count:]
+            if len(self._placed) > 2 * len(self._entries) + _MAX_PLACED:
+                self._placed = set(filter(self._table.covers, self._placed))
+            (self._placed.discard if operand.mode & (GONE | NEW) else self._placed.add)(name.real)
+        return described
+
     def _path(self, mode: int, form: int, spelling: str, name: Name | None) -> object:
         if name is None:
             if not spelling or spelling.startswith(_STREAMS):
@@ -225,7 +275,12 @@ class Describer:
         self._directory = name.directory or self._directory
         path = name.real
         entry = self._entries.get(path)
-        if entry is None or path in self._below or entry.ticket in self._publisher.caught:
+        if (
+            entry is None
+            or entry.mode & BY_SCRIPT
+            or path in self._below
+            or entry.ticket in self._publisher.caught
+        ):
             if mode & (WRITE | DATED) or (version := self._unchanged_file(name)) is None:
                 return self._general_path(mode, form, spelling, name)
         else:
@@ -235,11 +290,23 @@ class Describer:
             if mode & WRITE:
                 mode |= REPLACES | entry.mode & _PERMISSIONS
                 mode |= entry.mode & _MERGING and _MERGING | READ
-                self._writes.append((name, mode))
+                mode = self._note_write(name, mode)
                 if not mode & READ:
                     return mode, form, spelling, name.route, ()
         self._inputs.append(version)
         return mode, form, spelling, name.route, _WHOLE
+
+    def _note_write(self, name: Name, mode: int) -> int:
+        """Return the mode to describe. A task that writes all of a file can't tell REPLACES."""
+        self._writes.append((name, mode))
+        mode &= ~(BY_SCRIPT | KNOWN)
+        is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
+        return mode & ~REPLACES if is_plain and self._spares_replaces else mode
+
+    @cached_property
+    def _spares_replaces(self) -> bool:
+        """Whether that flag goes after the description, where no fingerprint includes it."""
+        return not self._link.began_by_position
 
     def name(self, spelling: str) -> Name:
         """Resolve a spelling that the script has as text."""
@@ -256,12 +323,21 @@ class Describer:
 
     def _general_path(self, mode: int, form: int, spelling: str, name: Name) -> object:
         path, table, entries = name.real, self._table, self._entries
-        self.is_repeatable = False
+        self.is_repeatable, declared = False, mode
         if caught := self._publisher.caught:
             related = [*table.above(path), *table.inside(path)]
             with unwatched:
                 self._publisher.publish([p for p in related if entries[p].ticket in caught])
-        if mode & WRITE and (above := table.above(path)) and above[-1] != path:  # noqa: SIM102
+        if bare := [each for each in table.inside(path) if table.is_last_trace(each)]:
+            with unwatched:  # No version has the empty folders.
+                self._publisher.publish(bare)
+        is_scripts, above = mode & BY_SCRIPT, table.above(path)
+        if not is_scripts and any(entries[each].mode & LINK for each in above):
+            with unwatched:  # Only the disk can resolve a spelling.
+                self._publisher.publish(above)
+            return self._path(mode, form, spelling, None)
+        nearest = entries[above[0]].mode if above else 0
+        if mode & WRITE and above and above[-1] != path and not (mode | nearest) & BY_SCRIPT:  # noqa: SIM102
             # Only the pending folder can tell whether that file is still there.
             if self._old_permissions(path, above[-1]):
                 with unwatched:
@@ -269,35 +345,72 @@ class Describer:
         top = path if path in entries else None
         if top is None and not entries.keys().isdisjoint(name.parents):
             top = table.above(path)[0]
+        is_used = top is None and mode & (READ | DIRECTORY)
+        waits_again = False
+        if is_used and not path.startswith(self._scratch.root):
+            with unwatched:
+                may_wait = not is_scripts or exists(path)
+                waits_again = bool(mode & READ) and self._looks.before(
+                    How.DECLARE, path, may_wait=may_wait
+                )
+                self._disk.usage.saw_use(UPDATE if mode & WRITE else TASK_READ, path, self.task)
         if not mode & WRITE and top != path and has_magic(spelling) and not exists(path):
             with unwatched:
                 self._matched += matches(spelling, self.name, table, self._disk)
         if top is None:
+            if mode & WRITE and name.parents and not exists(name.parents[0]):
+                self._await_folder(name.parents[0])
             if (found := self._mode_on_disk(mode, name)) is None:
                 return ["device", form, spelling]
             mode = found
+        elif entries[top].mode & GONE:
+            is_orphan = top != path and name.parents[0] not in self._below
+            mode |= READ | (NO_FOLDER if is_orphan else 0)
         elif mode & WRITE:
             mode |= REPLACES | entries[top].mode & _MERGING
+            is_placed = not self._placed.isdisjoint((path, *name.parents))
+            if (is_placed or entries[top].mode & BY_SCRIPT) and not is_scripts:
+                # A file may have permissions of its own, for as long as it is overwritten.
+                mode |= READ | (_MERGING if is_placed and not mode & DIRECTORY else 0)
+            mode |= READ if top == path and mode & _MERGING else 0
             mode |= self._old_permissions(path, table.above(path)[-1]) << PERMISSIONS_SHIFT
             mode |= entries[top].mode & _PERMISSIONS if top == path else 0
         # Line by line, the task would find other tasks' files in its folder, and might leave them.
-        if path in self._below or (mode & DIRECTORY and top not in (None, path)):
+        is_inside = top not in (None, path) and not nearest & GONE
+        if path in self._below or (mode & DIRECTORY and is_inside):
             mode |= READ | (mode & WRITE and REPLACES)
+        if is_scripts and mode & _PERMISSIONS:  # The operation itself decides what becomes of them.
+            mode = mode & ~_PERMISSIONS | READ
         sources = self._sources(path, top) if mode & READ else ()
+        if waits_again:
+            self._snapshots.distrust(path)
         if mode & WRITE:
-            self._writes.append((name, mode))
+            mode = self._note_write(name, mode)
         if mode & DATED and top is None and sources:
             with unwatched:
-                times = tuple((part, status.st_mtime_ns) for part, status in walk(path, entries))
+                times = tuple(
+                    (part, status.st_mtime_ns) for part, status in walk(path, self._hidden)
+                )
             return mode, form, spelling, name.route, sources, times
-        return mode, form, spelling, name.route, sources
+        described = mode, form, spelling, name.route, sources
+        if self._link.is_reusable and declared & (READ | WRITE | BY_SCRIPT) == WRITE:  # noqa: SIM102
+            if top is None and path not in self._below and not path.startswith(self._scratch.root):
+                self._grounds.add(declared, path, described, len(self._inputs))
+        return described
+
+    def _await_folder(self, folder: str) -> None:
+        if folder not in self._below and not folder.startswith(self._scratch.root):
+            with unwatched:
+                self._looks.before(How.AWAIT, folder)
 
     def _old_permissions(self, path: str, outermost: str) -> int:
         """Return the unusual permissions of a file on disk that a pending path descends from."""
-        if self._entries[outermost].mode & (READ | _MERGING) != READ:
+        entry, name = self._entries[outermost], path[len(outermost) :]
+        if entry.mode & (READ | _MERGING) != READ:
             return 0
-        old = self._disk.old_content(outermost) + path[len(outermost) :]
-        return self._disk.unusual_permissions(old)
+        found = self._disk.unusual_permissions(self._disk.old_content(outermost) + name)
+        # Looked at last, since it is set before a shown version takes the old content's place.
+        return found if entry.permissions is None else entry.permissions.get(name, 0)
 
     def _mode_on_disk(self, mode: int, name: Name) -> int | None:
         """Adjust a mode to what is at a path that is not pending. None for a device."""
@@ -312,7 +425,7 @@ class Describer:
         )
         if is_new and folder not in self._below:
             return mode | NO_FOLDER
-        if not exists(path):
+        if not self._hidden.exists(path):
             if folder and folder not in self._below and not exists(folder):
                 number = self._scratch.number(path)
                 if number is None or folder != f"{self._scratch.root}{number}":
@@ -330,28 +443,38 @@ class Describer:
             if S_ISDIR(kind) and not mode & READ and path not in made_earlier:
                 # Line by line, the task would find the old files, and might leave some.
                 with unwatched:
-                    mode |= READ | (_MERGING if os.listdir(path) else 0)
+                    mode |= READ | (_MERGING if self._hidden.has_others(path) else 0)
             with unwatched:  # Only a task that finds such a file can show if it replaces it.
-                mode |= READ | LINKED if has_links(path) else 0
+                mode |= (
+                    READ | LINKED
+                    if has_links(path, self._hidden) or self._disk.usage.is_followed(path)
+                    else 0
+                )
         return mode
 
     def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:
         sources, entries = [], self._entries
         if top is not None:
-            self._inputs.append(entries[top].version)
-            self._linked += entries[top].links
-            sources.append((path[len(top) :], ""))
-        elif path not in self._disk.made_earlier or path not in self._below:
+            if not entries[top].mode & GONE:
+                self._inputs.append(entries[top].version)
+                self._linked += entries[top].links
+                sources.append((path[len(top) :], ""))
+        elif path not in self._below or (
+            path not in self._disk.made_earlier and self._hidden.exists(path)
+        ):
             with unwatched:
-                version = self._snapshots.take(path, entries)
+                version = self.vigils.take(path, self._hidden)
             if not path.startswith(self._scratch.root):
-                self._disk.saw_read(path, by_task=True)
+                self._disk.usage.saw_read(path, by_task=True)
             if version is not None:
                 self._linked += self._snapshots.known[path].links
                 self._inputs.append(version)
                 sources.append(("", ""))
         for inside in self._table.inside(path):
-            self._disk.saw_write(inside)  # What the disk has there is no part of the snapshot.
+            self._disk.usage.firsts.note_write(
+                inside
+            )  # What the disk has there is no part of the snapshot.
             self._inputs.append(entries[inside].version)
+            self._linked += entries[inside].links
             sources.append(("", inside[len(path) :]))
         return tuple(sources)

@@ -6,168 +6,142 @@ cannot overwrite its successor's files.
 """
 
 import os
-import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, suppress
-from functools import cached_property, partial
+from contextlib import contextmanager
+from functools import partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
-from stat import S_IMODE, S_ISDIR, S_ISREG
-from typing import NamedTuple
+from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 
-from tessel.script.files.dates import set_times, times_in
-from tessel.script.files.homes import home_of, locked, remove_if_unused
+from tessel.script.files.homes import locked
 from tessel.script.files.journal import Journal
-from tessel.script.files.leases import Leases
 from tessel.script.files.merge import (
     changed_meanwhile,
     is_folder,
-    merge,
-    open_paths,
-    outside_changes,
+    is_in_use,
 )
 from tessel.script.files.names import parents
-from tessel.script.files.receipts import Receipts
-from tessel.script.files.recovery import Recovery, stop_earlier_runs
+from tessel.script.files.originals import Originals
+from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, merge_in
 from tessel.script.files.stashes import (
-    MAX_SEPARATE_SYNCS,
+    copy_tree,
     exists,
     is_placeholder,
-    sync_file_system,
     sync_tree,
+    sync_trees,
 )
-from tessel.script.files.trail import Trail
-from tessel.script.link import JobStopped, Link
+from tessel.script.files.usage import Usage
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
-# What first happened to the content that a path had when the run started.
-_REPLACED, _READ_BY_SCRIPT, _READ_BY_TASK = range(3)
 
-
-class Layer(NamedTuple):
-    place: str  #: Under the path.
-    content: tree.Tree
-    span: range | None = None  #: The times for its files.
+def _nearest(path: str) -> str:
+    """Return the nearest folder above a path that is there."""
+    return next(filter(exists, parents(path)), "/")
 
 
 class Disk:
     """The user's file system, as one run of one job changes it."""
 
-    def __init__(self, link: Link, name: str, *, may_resume: bool) -> None:
-        """Undo what earlier runs did. That waits for the master, unless there can be none."""
-        self._link = link
-        self._home = home_of(name)
+    def __init__(self, originals: Originals) -> None:
+        self.originals = originals
+        self.lock = originals.lock
+        self.moving_aside, self.is_kept = originals.moving_aside, originals.is_kept
+        self.usage, self.loans = Usage(originals), originals.loans
         self.umask = os.umask(0o077)
         os.umask(self.umask)
-        self._started_ns = time.time_ns()
         #: Folders, and files with unusual permissions, that an earlier run published. This run's
         #: calls must not know of them, or they would differ from that run's and be run again.
         self.made_earlier: set[str] = set()
+        self.made_ahead: set[str] = set()  #: The same, for folders of paths that are only shown.
         #: Folders made for outputs by a run that died unseen. The user may have added to them.
         self.parents_made_earlier: set[str] = set()
-        self._first_use: dict[int, int] = {}  # By the hash of a path.
-        self._looks: set[int] = set()
-        self._opened = set(map(hash, open_paths()))  # Files that the script may be writing to.
-        #: Told of a task's write to such a file, which must be there before the script's next.
+        #: Those that the script has made in this run, by hash. An ensemble may have one for each
+        #: task, so they get no sync of their own.
+        self.new_folders: set[int] = set()
+        #: Told of a task's write to a file that the script holds open, and may write next.
         self.on_open_file: Callable[[str], None] = lambda path: None
         self._unguarded: dict[str, tree.Signature] = {}  # As they were when they became pending.
-        self._unsynced: set[str] = set()
-        self._devices: dict[int, str] = {}
-        self._receipts = Receipts(link)
-        self._trail = Trail(link, self._receipts.directory)
-        if may_resume or exists(self._home):
-            try:
-                self._recover()
-            except RuntimeError as error:
-                raise JobStopped(str(error)) from None
+        self._unsynced = Unsynced()
+        self._prepared: dict[str, str] = {}  # Where paths' versions wait, with their states synced.
+        #: Folders that earlier runs published, and the tickets of the tasks that they came from.
+        self.awaited: dict[str, set[int]] = {}
 
-    @cached_property
+    @property
     def journal(self) -> Journal:
-        ready = self._link.ready()
-        journal = Journal(f"{self._home}/{ready.job_id}.{ready.epoch:06}.log")
-        journal.on_sync = partial(self._trail.extend, journal.file)
-        return journal
+        return self.originals.journal
 
-    @cached_property
-    def _leases(self) -> Leases:
-        return Leases(self._link, self.journal)
-
-    def saw_read(self, path: str, *, by_task: bool) -> None:
-        if self._first_use.setdefault(key := hash(path), _READ_BY_SCRIPT) and by_task:
-            self._first_use[key] = _READ_BY_TASK
-        self._looks.update(map(hash, parents(path)))  # Replacing a folder replaces this too.
-
-    def saw_look(self, path: str) -> None:
-        """The script has asked about a path itself, or (with a final slash) listed a folder."""
-        self._looks.update(map(hash, (path, *parents(path))))
-
-    def saw_write(self, path: str) -> None:
-        self._first_use.setdefault(hash(path), _REPLACED)
-
-    def saw_opened_to_write(self, path: str) -> None:
-        self._opened.add(hash(path))
+    @property
+    def has_leftovers(self) -> bool:
+        return self.originals.replay is not None
 
     def saw_folder_made(self, path: str) -> None:
+        self.made_ahead.discard(path)
         self.made_earlier.discard(path)
         self.parents_made_earlier.discard(path)
 
-    def saw_change(self, path: str) -> None:
-        """The script, or a library or program that it calls, may change what is at or in `path`."""
-        if "journal" not in self.__dict__:
-            return
-        made = [folder for folder in parents(path) if folder in self.journal.made]
-        if made := [folder for folder in made if folder in self.journal.states]:
-            self.journal.expect_change(made)
-            self.journal.sync()
-        if not (originals := self.journal.originals):
-            return
-        affected = originals.keys() & {path, *parents(path)}
-        if len(self.journal.touched) < len(originals) and is_folder(path or "/"):
-            affected.update(each for each in list(originals) if each.startswith(path + "/"))
-        for each in affected - self.journal.touched:
-            self.journal.record("touched", each)
+    def expect_ahead(self, path: str) -> None:
+        """A path is about to be published, and will stay pending."""
+        for folder in parents(path):
+            if exists(folder):
+                break
+            self.made_ahead.add(folder)
 
-    def is_task_input(self, path: str) -> bool:
-        return self._use(path) == _READ_BY_TASK
+    def saw_published(self, path: str, *, leaves_folder: bool = False) -> None:
+        """From now on, calls may know of a path and of the folders above it."""
+        is_any = self.made_ahead or self.made_earlier or self.parents_made_earlier
+        if is_any and (leaves_folder or exists(path)):
+            for each in path, *parents(path):
+                self.saw_folder_made(each)
 
-    def keep_from_script(self, path: str, *, leaving: bool) -> None:
-        """Keep a file that tasks have read, and that running the script again would not remake."""
-        if not self.is_task_input(path) or self._is_kept(path):
-            return
-        if any(0 < item[4] < self._started_ns for item in tree.signature(path)):
-            with self.publishing():
-                self._keep([path], leaving=leaving)
-        self._first_use[hash(path)] = _REPLACED
+    def may_give_back(self, path: str) -> bool:
+        """Whether what an earlier run left may yet take the place of what is at a path."""
+        return self.has_leftovers and self.is_kept(path)
+
+    def reach(self, path: str, ticket: int) -> bool:
+        """This run has come to a path's version. Return whether that was `awaited`."""
+        with self.lock:
+            tickets = self.awaited.get(path, set())
+            if later := {each for each in tickets if each > ticket}:
+                self.awaited[path] = later
+            else:
+                self.awaited.pop(path, None)
+            return later != tickets
+
+    def offer_old(self, path: str, version: int) -> None:
+        """An earlier run may have published this very version, and freed it."""
+        if self.originals.is_resumed:
+            leftover = self.journal.leftovers.get(path)
+            old = leftover.item if leftover else self.old_content(path)
+            if not self.loans.has(old):
+                self.loans.offer(old, version, is_guess=True)
 
     def guard(self, path: str, *, is_linked: bool) -> bool:
         """See that nothing can read the old content of `path`. Return False if that cannot be."""
         status = lstat(path)
-        if hash(path) in self._opened and path in open_paths(to_write=True):
+        if self.usage.is_open_to_write(path):
             self._unguarded[path] = tree.signature(path)
             self.on_open_file(path)
             return False
         if S_ISDIR(status.st_mode):
-            movable = not is_linked and not any(
-                f"{busy}/".startswith(path + "/") for busy in {self._home, *open_paths()}
-            )
+            movable = not is_linked and not is_in_use(path, self.originals.home)
         else:
-            movable = status.st_nlink == 1
+            movable = status.st_nlink == 1 and not is_linked
         if movable:
-            with self._leases.held(ask=False):
-                if self.journal.set_aside(path):
+            with self.moving_aside(), self.loans.moving(path, partial(self.old_content, path)):
+                if self.journal.set_aside(path, is_new=hash(path) in self.new_folders):
                     return True
         self._unguarded[path] = tree.signature(path)
         return False
 
     def unguard(self, path: str) -> None:
         self._unguarded.pop(path, None)
-        if self.old_content(path) != path:
-            with locked(self._home):
+        if (old := self.old_content(path)) != path:
+            with self.lock, locked(self.originals.home), self.loans.moving(old, lambda: path):
                 self.journal.put_back(path)
 
     def old_content(self, path: str) -> str:
         """Return where the content is that `path` had before it became pending."""
-        return self.journal.aside.get(path, path) if "journal" in self.__dict__ else path
+        return self.journal.aside.get(path, path) if self.originals.has_journal else path
 
     def unusual_permissions(self, path: str) -> int:
         """Return the permissions of a file that has not got those of a new one, or else 0."""
@@ -175,20 +149,29 @@ class Disk:
         return S_IMODE(mode) if S_ISREG(mode) and S_IMODE(mode) != 0o666 & ~self.umask else 0
 
     @contextmanager
-    def publishing(self, paths: Sequence[str] = ()) -> Iterator[None]:
+    def publishing(self, paths: Sequence[str] = (), *, has_asked: bool = False) -> Iterator[None]:
         """Hold the right to change files, and keep the originals among `paths`."""
-        with self._leases.held(ask=True):
+        with self.originals.changing(has_asked=has_asked):
             originals = self.journal.originals
-            self._keep([path for path in paths if not self._is_kept(path) and self._was_seen(path)])
+            for path in paths if self.originals.replay else ():
+                self.originals.before_write(path)
+            self.originals.keep(
+                [path for path in paths if not self.is_kept(path) and self._was_seen(path)]
+            )
+            one_a_folder = {path.rpartition("/")[0]: path for path in paths}.values()
             above = {
-                folder for path in paths for folder in parents(path) if self._has_state(folder)
-            }
+                folder
+                for path in one_a_folder
+                for folder in parents(path)
+                if self._has_state(folder)
+            } - self.journal.created
             # These change in several steps, so the run may die before their new state is noted.
             for path in {*above, *(self._unguarded.keys() & paths)} - self.journal.touched:
                 self.journal.record("touched", path)
-            self.journal.expect_change(above)
-            for folder in {os.path.dirname(path) for path in paths}:
-                self.journal.temporary(folder)
+            new = [path for path in paths if hash(path) in self.new_folders and path in originals]
+            self.journal.expect_change([*above, *new])
+            for path in one_a_folder:
+                self.journal.temporary(os.path.dirname(path))
             self.journal.sync()
             yield
             for folder in above:
@@ -198,185 +181,192 @@ class Disk:
                 for folder in {os.path.dirname(path) for path in replaced}:
                     sync_path(folder)
                 if replaced := [path for path in replaced if path in originals]:
-                    self._receipts.update(replaced)
+                    self.originals.receipts.update(replaced)
 
     def publish(self, path: str, layers: list[Layer], guarded: bool) -> None:
-        """Put the first tree at `path`, with the others at their places under it."""
-        journal, folder = self.journal, path.rpartition("/")[0]
-        old = journal.aside.get(path, path)
-        if guarded and (not is_placeholder(path) if old != path else exists(path)):
-            raise changed_meanwhile(path)
-        if not layers[0].content.items and len(layers) == 1 and not exists(path):
-            return
-        self._make_folders(folder)
-        staged = journal.temporary(folder if access(folder or "/", os.W_OK) else self._home)
+        self.put(path, layers, guarded)
+        self.saw_published(path)
+
+    @contextmanager
+    def preparing(self, versions: dict[str, list[Layer]]) -> Iterator[None]:
+        """These guarded paths are about to be `put`. Those that need syncs first share them."""
+        journal, needy = self.journal, dict[str, str]()
+        for path, layers in versions.items():
+            if self._is_told_by_state(path, layers) and access(_nearest(path), os.W_OK):
+                needy[path] = f"{os.path.dirname(path)}/{journal.tag}.new{len(needy)}"
+        if len(needy) < 2:
+            needy = {}
         try:
-            _build(staged, layers, old)
+            for staged in needy.values():
+                journal.litter(staged)
+            journal.sync()
+            for path, staged in needy.items():
+                self.make_folders(path.rpartition("/")[0])
+                build(staged, versions[path], self.old_content(path))
+            sync_trees(list(needy.values()))
+            for path, staged in needy.items():
+                self._note_if_made(path, staged)
+                if path in journal.originals or path in journal.made:
+                    journal.note_state(path, staged)
+            journal.sync()
+            self._prepared = needy.copy()
+            yield
+        finally:
+            self._prepared = {}
+            for staged in needy.values():
+                tree.remove(staged)
+
+    def put(self, path: str, layers: list[Layer], guarded: bool) -> None:
+        """Put the first tree at `path`, with the others at their places under it."""
+        old, first = self.journal.aside.get(path, path), layers[0]
+        is_new = guarded and old == path
+        is_plain = is_new and bool(first.content.items) and not self._is_told_by_state(path, layers)
+        if is_plain and first.spare and adopt(first, path):
+            self._note_replaced(path)
+        elif guarded and (exists(path) if is_new else not is_placeholder(path)):
+            raise changed_meanwhile(path)
+        elif not first.content.items and len(layers) == 1 and not exists(path):
+            return
+        else:
+            self._build(path, layers, old, guarded=guarded, is_plain=is_plain)
+        self.reach(path, first.ticket)
+        self.originals.drop_remade(path)
+        self._unsynced.add(path, layers)
+
+    def _build(
+        self, path: str, layers: list[Layer], old: str, *, guarded: bool, is_plain: bool
+    ) -> None:
+        journal, folder = self.journal, path.rpartition("/")[0]
+        if not (is_open := access(folder or "/", os.W_OK)):
+            self.make_folders(folder)
+            is_open = access(folder or "/", os.W_OK)
+        staged = self._prepared.get(path) or journal.temporary(
+            folder if is_open else self.originals.home
+        )
+        try:
+            if path not in self._prepared:
+                build(staged, layers, old)
+            if is_plain:  # Most outputs are plain new files, and cost few system calls.
+                self._note_replaced(path)
+                create(staged, path)
+                return
             self._replace(path, staged, old, guarded, layers)
         finally:
             tree.remove(staged)
-        self._remember_to_sync(path, layers)
+        may_be_left = any(map(self._has_state, (path, *parents(path))))
+        may_be_left = may_be_left or bool(self.originals.created_around(path))
+        if layers[0].ticket and may_be_left and is_folder(path):
+            journal.record("ticket", path, layers[0].ticket)
+
+    def expect_folders(self, folders: list[str]) -> None:
+        """Record folders that are about to be made."""
+        for folder in folders:
+            if folder in self.journal.originals:
+                self.journal.record("touched", folder)
+            elif not self.is_kept(folder):
+                self.journal.record("made", folder)
+                self.originals.explain(folder)
+        if folders:
+            self.journal.sync()
+
+    def make_folders(self, folder: str) -> None:
+        """Create the folders that a task made for its output."""
+        if folder and not exists(folder):
+            self.make_folders(folder.rpartition("/")[0])
+            self.expect_folders([folder])
+            self._make_folder(folder, 0)
+
+    def make_folder(self, folder: str, mode: int = 0) -> None:
+        self.make_folders(folder.rpartition("/")[0])
+        self._make_folder(folder, mode)
+        self.saw_published(folder)
+
+    def _make_folder(self, folder: str, mode: int) -> None:
+        os.mkdir(folder)
+        if mode:
+            os.chmod(folder, S_IMODE(mode) | S_IRWXU | lstat(folder).st_mode & S_ISGID)
+        self._unsynced.add(folder, [])
+        if folder in self.journal.originals:
+            self.journal.note_state(folder)
 
     def flush(self) -> None:
         """Make what was published durable."""
-        if len(self._unsynced) > MAX_SEPARATE_SYNCS:
-            for folder in self._devices.values():
-                sync_file_system(folder)
-            return
-        for path in self._unsynced:
-            if exists(path) and not os.path.islink(path) and access(path, os.R_OK):
-                sync_path(path)
-
-    def close(self, finished: bool) -> None:
-        if "journal" not in self.__dict__:
-            return
-        journal = self.journal
-        with locked(self._home):
-            journal.seal()
-            journal.close(delete=finished or not journal.needed())
-            remove_if_unused(self._home)
-
-    def _recover(self) -> None:
-        """This comes before the script's next line, since compiled code may read files unseen."""
-        job, runs = self._link.ready().job_id, self._trail.earlier()
-        if not (runs or self._receipts.exist() or exists(self._home)):
-            return
-        stop_earlier_runs(runs)
-        recovery = Recovery(self.journal, self._trail, self.made_earlier, self.parents_made_earlier)
-        with locked(self._home):
-            self._link.fence()
-            recovery.from_home(job)
-        if runs or self._receipts.exist():
-            with self.publishing(), recovery.from_elsewhere(self._receipts.directory):
-                originals = self._receipts.overwritten(recovery.settled, recovery.ours)
-                for path, original in originals.items():
-                    self.publish(path, [Layer("", original)], guarded=False)
-                self.flush()
-                self._receipts.clear()
-            self._first_use.clear()
-
-    def _use(self, path: str) -> int:
-        """Return how the content at `path` was first used, alone or as part of a folder."""
-        uses = (self._first_use.get(hash(each)) for each in (path, *parents(path)))
-        return next((use for use in uses if use is not None), _REPLACED)
-
-    def _is_kept(self, path: str) -> bool:
-        """Whether the original of `path` is kept, alone or in that of a folder above it."""
-        return not self.journal.originals.keys().isdisjoint((path, *parents(path)))
+        self._unsynced.flush()
 
     def _has_state(self, path: str) -> bool:
         """Whether a later run must recognise what this one leaves at `path`."""
         return path in self.journal.originals or path in self.journal.states
 
-    def _was_seen(self, path: str) -> bool:
-        """Whether the run would go differently if it found the new content of `path` at once."""
-        if self._use(path):
-            return True
-        if hash(path) in self._first_use:
-            return False
-        listed = hash(os.path.dirname(path) + "/") in self._looks
-        return hash(path) in self._looks or (listed and not exists(self.old_content(path)))
+    def _is_told_by_state(self, path: str, layers: list[Layer]) -> bool:
+        """Whether a later run may have to recognise this version, alone or in its folder."""
+        items, journal = layers[0].content.items, self.journal
+        is_plain = len(layers) == 1 and (not items or items[0][1] == S_IFREG | 0o666 & ~self.umask)
+        around = path, *parents(path)
+        is_unknown = journal.originals.keys().isdisjoint(around) and path not in journal.made
+        return bool(items) and not (
+            is_plain and is_unknown and journal.states.keys().isdisjoint(around)
+        )
 
-    def _keep(self, paths: list[str], *, leaving: bool = False) -> None:
-        if paths:
-            for path in paths:
-                self.journal.keep(path, leaving=leaving)
-            originals = {path: self.journal.originals[path] for path in paths}
-            for stash in {os.path.dirname(item) for item in originals.values() if item}:
-                sync_path(stash)
-                sync_path(os.path.dirname(stash))
-            self.journal.sync()
-            self._receipts.add(originals)
+    def _note_if_made(self, path: str, staged: str) -> None:
+        telling = is_folder(staged) or self.unusual_permissions(staged)
+        if telling and path not in self.journal.originals and not exists(self.old_content(path)):
+            self.journal.record("made", path)
+            self.originals.explain(path)
+
+    def _note_replaced(self, path: str) -> None:
+        if path not in self.usage.firsts.only_appended:
+            self.usage.firsts.note_replaced(path)
 
     def _replace(
         self, path: str, staged: str, old: str, guarded: bool, layers: list[Layer]
     ) -> None:
-        journal = self.journal
-        telling = is_folder(staged) or self.unusual_permissions(staged)
-        if telling and path not in journal.originals and not exists(old):
-            journal.record("made", path)
-        self._first_use[hash(path)] = _REPLACED
-        self.saw_folder_made(path)
-        if (
+        journal, is_prepared = self.journal, path in self._prepared
+        if not is_prepared:
+            self._note_if_made(path, staged)
+        # A folder that an earlier run made, and that no task has seen, may have more than this has.
+        is_unseen = self.usage.firsts.is_untouched(path)
+        left = ""
+        if is_unseen and is_folder(old) and path not in journal.leftovers:
+            if old != path:
+                left = journal.expect_leftover(path, is_doubtful=False, near=old)
+                journal.sync()
+            elif not self.originals.is_recovering:
+                journal.expect_leftover(path, is_doubtful=False)
+                journal.displace(path)
+        self._note_replaced(path)
+        if not is_prepared and (
             any(map(self._has_state, parents(path)))
             or self._has_state(path)
             or path in journal.made
         ):
             # After a power cut, the next run must be able to tell this content from a user's edit.
             sync_tree(staged)
-        if path in journal.originals or path in journal.made:
+        if not is_prepared and (path in journal.originals or path in journal.made):
+            is_expected = path in journal.changing and hash(path) in self.new_folders
             journal.note_state(path, staged)
-            journal.sync()
+            if not is_expected:
+                journal.sync()
         if guarded and old == path and exists(staged):
-            _create(staged, path)
+            create(staged, path)
         elif guarded:
             if old != path and (is_folder(staged) or not exists(staged)):
                 os.unlink(path)
             if exists(staged):
                 os.rename(staged, path)
         else:
-            self._merge(path, staged, layers)
+            merge_in(path, staged, layers, self._unguarded.get(path))
+            self._unguarded.pop(path, None)
         if old != path:
+            is_original = journal.originals.get(path) == old
+            if left and not is_original:
+                tree.move(old, left)
+            elif left:
+                copy_tree(old, left)
             journal.record("settled", path)
-            if journal.originals.get(path) != old:
-                tree.remove(old)
+            if not is_original:
+                journal.delete(old, path)
         if self._has_state(path) and not guarded:
             journal.note_state(path)
 
-    def _merge(self, path: str, staged: str, layers: list[Layer]) -> None:
-        before = self._unguarded.get(path)
-        spared = outside_changes(staged, path, before) if before else set()
-        stamps = {path + name: stamp for name, stamp in layers[0].content.stamps.items()}
-        stamps = stamps if len(layers) == 1 else {}
-        # A file that no task wrote may be another name of one that they did.
-        for file, stamp in stamps.items():
-            if not stamp.rank and exists(file) and lstat(file).st_nlink > 1:
-                os.chmod(file, S_IMODE(lstat(staged + file[len(path) :]).st_mode))
-                spared.add(file)
-        times = {name: s.st_mtime_ns for name, s in tree.walk(staged) if S_ISREG(s.st_mode)}
-        replaced = {file for file, stamp in stamps.items() if stamp.is_replaced}
-        merge(staged, path, spared, open_paths(to_write=True), replaced)
-        for name, when in times.items():
-            with suppress(PermissionError):  # Only a file's owner can set its time.
-                if path + name not in spared and lstat(path + name).st_mtime_ns != when:
-                    set_times(path, {name: when})
-        self._unguarded.pop(path, None)
-
-    def _make_folders(self, folder: str) -> None:
-        """Create the folders that a task made for its output."""
-        self.saw_folder_made(folder)
-        if folder and not exists(folder):
-            self._make_folders(folder.rpartition("/")[0])
-            self.journal.record("made", folder)
-            self.journal.sync()
-            os.mkdir(folder)
-            self._unsynced.add(os.path.dirname(folder))
-
-    def _remember_to_sync(self, path: str, layers: list[Layer]) -> None:
-        folder = os.path.dirname(path)
-        self._devices[lstat(folder).st_dev] = folder
-        if len(self._unsynced) <= MAX_SEPARATE_SYNCS:
-            self._unsynced.add(folder)
-            for place, layer, _ in layers:
-                self._unsynced.update(path + place + name for name, _, _ in layer.items)
-
-
-def _build(path: str, layers: list[Layer], old: str) -> None:
-    for place, layer, span in layers:
-        if place:
-            tree.remove(path + place)
-            if layer.items:
-                os.makedirs(os.path.dirname(path + place), exist_ok=True)
-        layer.extract(path + place, time_ns=span[-1] if span else None)
-        if span and layer.stamps:
-            set_times(path + place, times_in(layer, span, path + place, old + place))
-
-
-def _create(staged: str, path: str) -> None:
-    """Put something where nothing is. A later run that can reach no lease may have come first."""
-    try:
-        os.link(staged, path, follow_symlinks=False)
-    except FileExistsError:
-        raise changed_meanwhile(path) from None
-    except OSError:  # It is a folder, or the file system has no links.
-        os.rename(staged, path)
+    def _was_seen(self, path: str) -> bool:
+        return self.usage.firsts.was_seen(path, self.old_content(path))

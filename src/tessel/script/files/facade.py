@@ -7,26 +7,45 @@ import sys
 import threading
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-from tessel.script.files import hooks
+from tessel.script.files import grounds, hooks
 from tessel.script.files.describe import Describer, Paths
-from tessel.script.files.disk import Disk
+from tessel.script.files.guards import Guards
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.names import Names
+from tessel.script.files.names import Name, Names, parents
+from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.repeats import Describe, Repeats
+from tessel.script.files.run import Run
 from tessel.script.files.scratch import Scratch
+from tessel.script.files.showing import Shower
 from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.spares import Spares
+from tessel.script.files.staging import Staging
 from tessel.script.files.table import Table
+from tessel.script.files.temporaries import Temporaries
+from tessel.script.files.undeclared.checks import Written
+from tessel.script.files.undeclared.gifts import Gifts
+from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.undeclared.looks import Looks
+from tessel.script.files.undeclared.past import Past
+from tessel.script.files.undeclared.retirer import Retirer
+from tessel.script.files.undeclared.writes import Writes
 from tessel.script.files.watcher import Watcher
+from tessel.script.files.whereabouts import Whereabouts
 from tessel.script.link import Link
+from tessel.script.sites import Sites
 from tessel.values import tree
 from tessel.values._guard import Guard
+from tessel.wire.peeks import Layer
 from tessel.wire.script import Report
+from tessel.wire.work import SCRATCH_MARK
 
+_SCRATCH = SCRATCH_MARK.decode()
 _MAX_LISTINGS = 100_000
 # A pending path takes about 400 bytes. Past this many, the script waits for the oldest.
 _MAX_PENDING = 500_000
@@ -39,16 +58,23 @@ class Files:
         self,
         link: Link,
         name: str,
+        cluster: str,
         resolve: Callable[[object], object],
         fail: Callable[[Report], None],
+        sites: Sites,
+        settle: Callable[[int, list[Report]], None],
+        cleared: Callable[[], int],
         *,
         may_resume: bool,
+        is_fresh: bool,
     ) -> None:
         """Undo what an earlier run of the job `name` overwrote, and start watching the script.
 
         `resolve` gives the value of a future, and `fail` raises a failed task's exception.
+        `settle` takes the progress that the `retirer` has put off. `cleared` gives the first task
+        whose files may not appear yet.
         """
-        self.active = False  #: Whether any path has ever been pending.
+        self.active = True  #: Whether the script's uses of paths are watched.
         self._link, self._resolve = link, resolve
         self._lock = threading.RLock()
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
@@ -59,52 +85,89 @@ class Files:
         self._fault: str | None = None
         self._checked = False
         self._listings: OrderedDict[str, bytes] = OrderedDict()  # Hashes of the names in folders.
+        self._unlisted: dict[int, str] = {}  # Scratch folders that tasks write, by version.
         discard = self._unneeded.append
         self._table = table = Table()
         names = Names(table.covers)
-        self._snapshots = snapshots = Snapshots(link, discard)
         with unwatched:
-            self._disk = disk = Disk(link, name, may_resume=may_resume)
-            self._publisher = publisher = Publisher(link, table, names, snapshots, disk, fail)
-        self._scratch = scratch = Scratch(link, table, disk)
-        self._history = history = History(link, table, disk, publisher.caught)
-        self._describer = describer = Describer(
-            table, names, snapshots, scratch, disk, publisher, history, resolve
+            self._run = Run(link, name, cluster, may_resume=may_resume, is_fresh=is_fresh)
+        self._disk = disk = self._run.disk
+        self._snapshots = snapshots = Snapshots(link, table, disk, discard)
+        staging = Staging(link, disk)
+        #: Whether any path has ever been pending, or has a leftover.
+        self.has_pending = disk.has_leftovers
+        self._history = history = History(link, table, disk, hints := Hints(sites))
+        past, written = Past(link, table, disk, history, sites), Written()
+        self._publisher = publisher = Publisher(
+            link, table, names, snapshots, disk, staging, past, history.caught, fail
         )
+        self._shower = Shower(
+            link, table, disk, staging, publisher, lambda: cleared() * (not self._fault)
+        )
+        looks = Looks(link, disk, snapshots, past, written, hints)
+        self.open_files = looks.open_files
+        writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites)
+        gifts = Gifts(link, past, sites)
+        self.retirer = Retirer(link, disk, past, written, hints, gifts, writes, settle)
+        self._scratch = scratch = Scratch(link, table, disk)
+        self._describer = describer = Describer(
+            link, table, names, snapshots, scratch, disk, publisher, history, looks, resolve
+        )
+        self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
+        self.temporaries = Temporaries(link, disk)
+        self.spares = Spares(link, table, disk, history)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
+        self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
         self._watcher = Watcher(
-            self._lock, table, names, snapshots, scratch, disk, publisher, describer
+            self._lock, table, names, snapshots, scratch, disk, publisher, describer, looks, guards
         )
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
+        self._doubting: dict[str, hooks.Handler]
+        self._doubting = dict.fromkeys((*hooks.SPAWNS, "os.link"), self._doubt_watches)
+        hooks.listen(self._doubting)
 
-    def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
+    def describe(
+        self, task: str, paths: Paths, args: Any, kwargs: Any
+    ) -> tuple[bytes, list[int], int]:
         """Return a call's description, its file inputs and its number of file outputs."""
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
+            self._describer.task = task
             return self._describer.describe(paths, args, kwargs)
 
-    def describer(self, paths: Paths) -> Describe:
+    def describer(self, paths: Paths, task: str) -> Describe:
         """Return a function that does as `describe`, for a site whose paths may recur."""
-        return self._repeats.describer(paths, self.describe)
+        return self._repeats.describer(paths, partial(self.describe, task))
 
-    def commit(self, ticket: int, end: int) -> None:
+    def commit(self, task: str, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""
         describer, table, drop = self._describer, self._table, self._link.drop
         with self._lock:
             for back, name, mode in describer.writes:
+                if self._disk.usage.firsts.updated and mode & (tree.READ | tree.DIRECTORY):
+                    self._note_update(task, name)
+                if _SCRATCH not in name.real:
+                    self._guards.saw_output(ticket, name.real, is_update=bool(mode & tree.READ))
+                if mode & tree.DIRECTORY and _SCRATCH in name.real:
+                    self._unlisted[end - back] = name.real
                 if (path := name.real) in table.below:
                     describer.clear_inside(path, ticket)
                 if (entry := table.entries.get(path)) is None:
-                    self.active = True
+                    self.has_pending = True
                     describer.enter(name, end - back, ticket, mode)
+                    if not path.startswith(self._scratch.root) and path in table.entries:
+                        with unwatched:
+                            self._shower.entered(path, table.entries[path])
                     if mode & tree.LINKED:
                         self._linked.append(path)
                 else:
-                    drop(entry.version)
-                    self._history.add(ticket, path, entry.version)
+                    self._history.add(ticket, path, old := entry.version)
                     entry.version, entry.ticket, entry.mode = end - back, ticket, mode
+                    if entry.is_noticed:
+                        with unwatched:
+                            self._shower.replaced(path, entry, old)
             if self._linked:
                 self._publish_linked(ticket)
             if len(table.entries) > self._publish_at:
@@ -120,7 +183,7 @@ class Files:
         return self._describer.items_of(value) if isinstance(value, Iterator) else value
 
     def scratch(self, name: str = "data") -> Path:
-        self.active = True
+        self.has_pending = True
         if len(self._scratch.due) > _MAX_PENDING:
             self._link.wait(self._scratch.due[_MAX_PENDING // 8][0] - 1)
         with self._lock, unwatched:
@@ -129,10 +192,21 @@ class Files:
     def sync(self, path: object) -> None:
         self.sync_many([path])
 
-    def sync_many(self, paths: list[object]) -> None:
+    def await_undeclared(self, path: object) -> None:
+        with unwatched:
+            self._watcher.await_undeclared(path)
+
+    def sync_many(
+        self, paths: list[object], *, for_library: bool = False, explicit: bool = False
+    ) -> None:
         """Wait for what tasks write at or under these paths, and put it there."""
         with unwatched:
-            self._watcher.sync(paths)
+            if self.has_pending:
+                self._watcher.sync(paths, explicit=explicit)
+            else:
+                self._watcher.see_passed(paths)
+            if for_library and self._link.settled < self._link.next_ticket:
+                self._watcher.pass_on(paths)
 
     def explain(self, error: BaseException) -> None:
         """Add the fix to an error about a missing file that tasks are writing."""
@@ -152,6 +226,7 @@ class Files:
     def caught(self, ticket: int) -> None:
         """The script has seen this task's exception, so its files are as it left them."""
         self._publisher.caught.add(ticket)
+        self.retirer.caught(ticket)
 
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
@@ -164,7 +239,7 @@ class Files:
                 if kind == "incomplete":
                     fault = self._publisher.incomplete(ticket, *subject)
                 else:
-                    fault = self._left_out(*subject)
+                    fault = self._left_out(ticket, *subject)
                 if fault and not self._fault:
                     self._fault, self._checked = fault, False
         if self._scratch.ended and self._lock.acquire(blocking=False):
@@ -176,20 +251,48 @@ class Files:
             self._freed += freed
             self._checked = False
 
+    def stop_showing(self) -> None:
+        self._shower.close()
+
+    @property
+    def carried_bytes(self) -> int:
+        """Of the files that this process has copied for tasks, or written for them."""
+        return self._snapshots.copied_bytes + self._publisher.fetched_bytes
+
+    @property
+    def hashed_bytes(self) -> int:
+        """Of the inputs that it has only read, for their checksums."""
+        return self._snapshots.hashed_bytes
+
     def publish_all(self, before: int | None = None) -> None:
         """Put every pending file but scratch on disk, if its task is earlier than `before`."""
         with self._lock, unwatched:
             root = self._scratch.root
             paths = [path for path in self._table.entries if not path.startswith(root)]
+            if before is None:
+                self._describer.vigils.settle()
             if before is None and self._fault:
                 self._catch_up()
             self._publisher.publish(paths, before)
             self._stopped_at = before or 0
 
-    def flush(self) -> None:
-        """End the publishing: catch up with a failure, if any, and make the files durable."""
+    def flush(self, *, has_raised: bool) -> None:
+        """End the publishing: catch up with a failure, if any, and make the files durable.
+
+        `has_raised` says that it is a task's own exception, so that the task leaves its files.
+        """
+        self._shower.close()
+        with self._lock, self._disk.lock:  # What is being shown gets there first.
+            pass
         with self._lock, unwatched:
-            paths, rewound = self._history.rewind(self._stopped_at, self._scratch.root)
+            failure, root, old = self._stopped_at, self._scratch.root, self._publisher.overwriting
+            found = self._history.left_by(failure, root) if failure and has_raised else {}
+            left = {
+                path: version
+                for path, (version, content) in found.items()
+                if content.items and not (content.appended and path in old)
+            }
+            paths, rewound = self._history.rewind(failure, left, root)
             if rewound:
                 self._publisher.publish(paths)
             elif paths:
@@ -201,12 +304,43 @@ class Files:
                 )
             self._disk.flush()
 
+    def layers_of(self, path: str) -> list[Layer]:
+        """Say what a pending path holds. Any thread may ask, so this only takes a copy."""
+        entries = self._table.entries.copy()
+        above = [each for each in (path, *parents(path)) if each in entries][:1]
+        inside = sorted(each for each in entries if each.startswith(path + "/")) if above else []
+        return [
+            Layer(
+                0 if entries[each].mode & GONE else entries[each].version,
+                os.fsencode(path[len(each) :]),
+                os.fsencode(each[len(path) :]),
+            )
+            for each in above + inside
+        ]
+
+    def left(self) -> list[tuple[int, int]]:
+        """Return the published versions that a later run's calls will find as their ground."""
+        with self._lock, unwatched:
+            return list(grounds.left(self._snapshots, self._disk))
+
+    def prepare_to_finish(self) -> None:
+        with self._lock, unwatched:
+            self._guards.finish()
+            self._run.prepare_to_finish()
+
     def close(self, finished: bool) -> None:
         """Stop watching, and put back the old content of paths that were never published."""
         hooks.stop_listening(self._handlers)
+        hooks.stop_listening(self._doubting)
         self.active = False
         with unwatched:
-            self._disk.close(finished)
+            self.spares.close(self._stopped_at)
+            self._run.close(finished)
+
+    def _doubt_watches(self, _: tuple[Any, ...]) -> None:
+        if self._describer.vigils:
+            with self._lock:
+                self._describer.vigils.doubt()
 
     def _expect_calm(self, guard: Guard) -> None:
         """Have a guard test all that any description depends on, apart from its own paths."""
@@ -215,8 +349,20 @@ class Files:
         guard.expect_empty(self._publisher.caught)
         guard.expect_empty(self._scratch.ended)
 
+    def _note_update(self, task: str, name: Name) -> None:
+        disk, path = self._disk, name.real
+        if path in disk.usage.firsts.updated or not disk.usage.firsts.updated.isdisjoint(
+            name.parents
+        ):
+            disk.usage.saw_update(path, task)
+        # What an earlier run published is being made again, and some of it may then be removed.
+        entry = self._table.entries.get(path) if path in disk.awaited else None
+        if entry and disk.reach(path, entry.ticket):  # noqa: SIM102
+            if not isinstance(value := self._link.fetch([entry.version])[0], Report):
+                disk.usage.saw_version(path, tree.Tree(value))
+
     def _publish_linked(self, ticket: int) -> None:
-        """A file's other names may be used at any time, so the call waits for its write."""
+        """The script may use a file's other names or handles at any time, so the call waits."""
         paths, self._linked = self._linked, []
         self._link.wait(ticket)
         if self._history.safe_until() > ticket:
@@ -235,12 +381,16 @@ class Files:
                     self._publisher.publish(oldest, last + 1)
         self._publish_at = max(_MAX_PENDING, len(entries) + _MAX_PENDING // 4)
 
-    def _left_out(self, folder: str, names: bytes, overlaid: bool) -> str | None:
+    def _left_out(
+        self, ticket: int, folder: str | int, names: bytes, overlaid: bool, are_more: bool = False
+    ) -> str | None:
         """Say what is wrong if a WriteDir lacks files that an earlier task left in the folder."""
+        if isinstance(folder, int) and not (folder := self._unlisted.pop(ticket + folder, "")):
+            return None
         earlier = self._listings.pop(folder, b"")
         if len(self._listings) >= _MAX_LISTINGS:
             self._listings.popitem(last=False)
-        self._listings[folder] = names
+        self._listings[folder] = earlier + names if are_more else names
         if not overlaid or earlier == names:
             return None
         if set(memoryview(earlier).cast("Q")) <= set(memoryview(names).cast("Q")):

@@ -1,22 +1,28 @@
 """The files as they were when a task failed.
 
-A failed run should leave at each path the last version from before the failure. But the script has
-usually run ahead and written the path again, which freed that version. Keeping replaced versions
-until every earlier task is done would fill the store with whole histories, so only their numbers
-are kept, and the master makes the few that are needed again. That delays the error, so it gets a
-limited time.
+A failed run should leave at each path what the failed task left, or else the last version from
+before the failure. But the script has usually run ahead and written the path again, which freed
+that version. Keeping replaced versions until every earlier task is done would fill the store with
+whole histories, so only their numbers are kept, and the master makes the few that are needed again.
+That delays the error, so it gets a limited time.
 """
 
 import threading
 import time
 from array import array
 from bisect import bisect_left
+from collections.abc import Container, Iterator
 from contextlib import suppress
+from itertools import chain
 
 from tessel.script.files.disk import Disk
+from tessel.script.files.names import parents
+from tessel.script.files.operands import BY_SCRIPT, KNOWN
 from tessel.script.files.table import Entry, Table
+from tessel.script.files.undeclared.hints import Hints
 from tessel.script.link import JobStopped, Link
-from tessel.values.tree import WRITE
+from tessel.values.tree import READ, WRITE, Tree
+from tessel.wire.script import Distrust, Report
 
 _TRIM_STEP = 65536
 _MIN_SECONDS, _SHARE_OF_RUN = 20.0, 0.1
@@ -25,8 +31,9 @@ _MIN_SECONDS, _SHARE_OF_RUN = 20.0, 0.1
 class History:
     """Versions that were replaced by tasks which may yet turn out to follow a failure."""
 
-    def __init__(self, link: Link, table: Table, disk: Disk, caught: set[int]) -> None:
-        self._link, self._table, self._disk, self._caught = link, table, disk, caught
+    def __init__(self, link: Link, table: Table, disk: Disk, hints: Hints) -> None:
+        self._link, self._table, self._disk, self._hints = link, table, disk, hints
+        self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
         self.failed: list[int] = []
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
@@ -34,31 +41,65 @@ class History:
         self._began = time.monotonic()
 
     def add(self, ticket: int, path: str, version: int) -> None:
-        """The task `ticket` replaces this version of a path."""
+        """The task `ticket` replaces this version of a path, which the script gives up."""
+        if ticket - version == 1:  # No task came between.
+            self._link.drop(version)
+        else:
+            for site in self._hints.new_readers(path):
+                self._link.tell(Distrust(site))
+            self._link.replace((version, ticket))
         self._tickets.append(ticket)
         self._versions.append(version)
         self._paths.append(path)
         if len(self._paths) > self._trim_at:
             count = bisect_left(self._tickets, self.safe_until())
-            del self._tickets[:count], self._versions[:count], self._paths[:count]
+            with self._disk.lock:
+                del self._tickets[:count], self._versions[:count], self._paths[:count]
             self._trim_at = len(self._paths) + _TRIM_STEP
+
+    def replaced_after(self, ticket: int, paths: Container[str]) -> list[tuple[int, str]]:
+        """Return the versions of these paths that later tasks replaced. Hold the disk's lock."""
+        start = bisect_left(self._tickets, ticket)
+        pairs = zip(self._versions[start:], self._paths[start:], strict=False)
+        return [pair for pair in pairs if pair[1] in paths]
 
     def safe_until(self) -> int:
         """Return a ticket before which no failure can end the script."""
         settled = self._link.settled
-        return min([settled, *(ticket for ticket in self.failed if ticket not in self._caught)])
+        return min([settled, *(ticket for ticket in self.failed if ticket not in self.caught)])
 
-    def rewind(self, failure: int, scratch_root: str) -> tuple[list[str], bool]:
-        """Set the table back to before `failure`. Return the paths that need it, and success."""
-        table, wanted = self._table, {}
-        for ticket, version, path in zip(self._tickets, self._versions, self._paths, strict=True):
-            if not version < failure <= ticket or path.startswith(scratch_root):
-                continue
-            # Otherwise a sync has put something newer on disk since.
-            if any(table.entries[each].first <= ticket for each in table.above(path)):
-                wanted[path] = version
-        if not wanted or not self._arrives(list(wanted.values())):
-            return list(wanted), False
+    def left_by(self, failure: int, scratch_root: str) -> dict[str, tuple[int, Tree]]:
+        """Return the versions in which a task that raised left its files, by path."""
+        entries, start = self._table.entries, bisect_left(self._tickets, failure)
+        # Its versions lie between its ticket and the next.
+        tickets = chain(self._tickets[start:], (entry.first for entry in entries.values()))
+        end = min(
+            (ticket for ticket in tickets if ticket > failure), default=self._link.next_ticket
+        )
+        pending = ((entry.version, path) for path, entry in entries.items())
+        left = {}
+        for version, path in chain(self._replaced_since(failure), pending):
+            if failure < version < end and not path.startswith(scratch_root):
+                (report,) = self._link.fetch([version])
+                if isinstance(report, Report) and report.ticket == failure:  # noqa: SIM102
+                    if not isinstance(data := self._link.fetch([version], partial=True)[0], Report):
+                        left[path] = version, Tree(data)
+        return left
+
+    def rewind(
+        self, failure: int, left: dict[str, int], scratch_root: str
+    ) -> tuple[list[str], bool]:
+        """Set the table back to `failure`, which `left` these. Return the paths, and success."""
+        table = self._table
+        wanted = {
+            path: version
+            for version, path in self._replaced_since(failure)
+            if version < failure and not path.startswith(scratch_root)
+            if left.keys().isdisjoint((path, *parents(path)))
+        }
+        if not (wanted or left) or not self._arrives(list(wanted.values())):
+            return [*wanted, *left], False
+        wanted |= left
         for path in [path for path, entry in table.entries.items() if entry.ticket >= failure]:
             if path not in wanted:
                 table.remove(path)
@@ -67,8 +108,20 @@ class History:
             if path not in table.entries:
                 table.add(path, Entry(version, failure, WRITE, guarded=False))
             entry = table.entries[path]
-            entry.version, entry.ticket = version, entry.first
+            entry.mode = entry.mode & ~(BY_SCRIPT | KNOWN) | READ  # It was a later write's.
+            entry.version, entry.ticket = version, failure if path in left else entry.first
+        if left:
+            self.caught.add(failure)
         return list(wanted), True
+
+    def _replaced_since(self, failure: int) -> Iterator[tuple[int, str]]:
+        table = self._table
+        for ticket, version, path in zip(self._tickets, self._versions, self._paths, strict=True):
+            # Otherwise a sync has put something newer on disk since.
+            if failure <= ticket and any(
+                table.entries[p].first <= ticket for p in table.above(path)
+            ):
+                yield version, path
 
     def _arrives(self, versions: list[int]) -> bool:
         arrived: list[bool] = []
@@ -76,7 +129,7 @@ class History:
         def fetch() -> None:
             with suppress(JobStopped):
                 for start in range(0, len(versions), 256):
-                    values = self._link.fetch(versions[start : start + 256])
+                    values = self._link.fetch(versions[start : start + 256], most=0, optional=True)
                     if not all(isinstance(value, bytes | memoryview) for value in values):
                         return
                 arrived.append(True)

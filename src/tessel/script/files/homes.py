@@ -1,32 +1,91 @@
 """A job's *home*: the folder for its runs' journals, and the lock by which they take turns."""
 
+import ctypes
 import fcntl
 import os
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from os import lstat  # By name, because the one in `os` gets wrapped.
+from pathlib import Path
 
 import xxhash
 
+from tessel.script.files import waking
+from tessel.wire.durable import write_durably
+from tessel.wire.locks import lock_if_supported, no_locks
 
-def home_of(name: str) -> str:
-    """Return the folder for the journals of the job `name`, which also names its cluster."""
+_holders: set[tuple[str, int, int]] = set()  # Of locks: the home, the process and the thread.
+
+
+def home_of(name: str, cluster: str) -> str:
+    """Return the folder for a job's journals."""
+    key = xxhash.xxh3_64_hexdigest(os.fsencode(f"{name} {cluster}"))
     home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
-    return os.path.realpath(f"{home}/originals/{xxhash.xxh3_64_hexdigest(os.fsencode(name))}")
+    return os.path.realpath(f"{home}/originals/{key}")
+
+
+class EndMark:
+    """Says that a job which has overwritten its inputs was about to finish.
+
+    It lasts from before the heads finish the job until the last moment of the process. A run that
+    finds it, and is another job, knows that the last one finished and could not say so.
+    """
+
+    def __init__(self, home: str) -> None:
+        self._file = Path(f"{home}.ending")
+
+    def job(self) -> str:
+        with suppress(FileNotFoundError):
+            return self._file.read_text()
+        return ""
+
+    def set(self, job: str) -> None:
+        write_durably(self._file, job.encode())
+
+    def clear(self) -> None:
+        self._file.unlink(missing_ok=True)
+
+    def clear_at_exit(self) -> None:
+        at_last("unlink", bytes(self._file))
+
+
+class _StreamFunctions(ctypes.Structure):
+    _fields_ = [(name, ctypes.c_void_p) for name in ("read", "write", "seek", "close")]
+
+
+def at_last(function: str, path: bytes, name: bytes = b"") -> None:
+    """Have the C library call `function(path, name)` as the last thing that this process does.
+
+    Finalizers, exit handlers and destructors can take any time, and a kill among them must find the
+    step not taken. Only the flushing of streams comes after those, so this is a stream's `write`.
+    """
+    library = ctypes.CDLL(None)
+    library.strdup.restype = library.fopencookie.restype = ctypes.c_void_p
+    functions = _StreamFunctions(write=ctypes.cast(library[function], ctypes.c_void_p))
+    stream = library.fopencookie(ctypes.c_void_p(library.strdup(path)), b"w", functions)
+    size = ctypes.c_size_t(len(name) + 1)
+    library.fwrite(name, ctypes.c_size_t(1), size, ctypes.c_void_p(stream))
 
 
 @contextmanager
 def locked(home: str) -> Iterator[None]:
-    """Exclude the job's other runs."""
+    """Exclude the job's other runs, and this one's other threads."""
+    if (holder := (home, os.getpid(), threading.get_ident())) in _holders:
+        yield
+        return
     while True:
         descriptor = open_in_home(f"{home}/lock", os.O_RDWR)
         try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            if not waking.lock(descriptor):
+                raise no_locks(home, "TESSEL_HOME")
             if _is_still_named(descriptor, f"{home}/lock"):
+                _holders.add(holder)
                 yield
                 return
         finally:
-            fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+            _holders.discard(holder)
+            lock_if_supported(descriptor, fcntl.LOCK_UN)  # A forked child may share it.
             os.close(descriptor)
 
 

@@ -1,16 +1,19 @@
 """Seeing what the standard library does with paths.
 
 One audit hook reports nearly everything, just before it happens. The few functions that raise no
-audit event (`os.stat` above all) or too vague a one (`os.open`) are wrapped.
+audit event (`os.stat` above all) or too vague a one (`os.open`) are wrapped. Compiled libraries are
+made to raise the same events, by `_compiled`.
 """
 
+import _imp
 import os
 import sys
 import threading
 from collections.abc import Callable
 from typing import Any
 
-from tessel.script.files import _audit
+from tessel.script.files import _compiled, commands
+from tessel.values import _audit
 
 Handler = Callable[[tuple[Any, ...]], object]
 
@@ -27,6 +30,9 @@ SPAWNS = (
 
 #: Brings a path up to date for a task to read, and says whether it may change again unseen.
 before_snapshot: Callable[[str], bool] = lambda path: False  # noqa: E731
+
+#: Open files that hold pending text, which a flush waits for.
+queued_files: set[Any] = set()
 
 _handlers: dict[str, list[Handler]] = {}
 
@@ -53,8 +59,10 @@ def _report(
     # The hook outlives this module's globals, at the interpreter's exit.
     if event in handlers and not unwatched.depth:
         with unwatched:
-            for handler in handlers[event]:
-                handler(arguments)
+            known = commands.started_by(event, arguments) if event in SPAWNS else None
+            for name, given in commands.events_of(known) if known else ((event, arguments),):
+                for handler in tuple(handlers.get(name, ())):
+                    handler(given)
 
 
 def is_asked_by_tooling(depth: int) -> bool:
@@ -87,8 +95,17 @@ class _Wrapped:
         return self.__name__
 
 
+def _watch_and_run(module: Any, run: Any = _imp.exec_dynamic) -> Any:
+    _compiled.watch()
+    return run(module)
+
+
 def _install() -> None:
     _audit.install(_report)
+    _compiled.watch()
+    _imp.exec_dynamic = _watch_and_run
+    _audit.want("ctypes.dlsym")
+    _handlers["ctypes.dlsym"] = [lambda _: _compiled.watch()]
     os.register_at_fork(after_in_child=_handlers.clear)
     # Scripts, and `glob` from Python 3.13, may have taken the functions by name already.
     holders = [

@@ -5,6 +5,8 @@ the lock in TESSEL_HOME, which two runs need not share. So a run changes files o
 locked its *leases*: an empty file beside its journal, and one in each of its stashes, which are on
 the same file systems as the user's files. A lease is in the ledger before it is first used. The
 next run reads of them there, and removes under its lock each one that it can reach.
+
+A stash may be on a file system with no locks. Its lease then rests on the lock of the first.
 """
 
 import fcntl
@@ -13,10 +15,12 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
+from tessel.script.files import waking
 from tessel.script.files.homes import locked
 from tessel.script.files.journal import Journal
 from tessel.script.files.stashes import exists
 from tessel.script.link import Link
+from tessel.wire.cluster import ClusterError
 
 # A run with --fresh is another job, and has no record of these leases. It is noticed by asking.
 _ASK_SECONDS = 1.0
@@ -39,9 +43,14 @@ class Leases:
                 if not _lock(path, self._locks):
                     self._claim(path)
             if ask or _now() - self._asked_at > _ASK_SECONDS:
-                self._asked_at = _now()
-                self._link.fence()
+                self.ask()
             yield
+
+    def ask(self) -> None:
+        """Raise JobStopped if the heads know of a later run."""
+        asked_at = _now()
+        self._link.fence()
+        self._asked_at = asked_at
 
     def _add(self, stash: str) -> None:
         if os.path.dirname(stash) != self._home:
@@ -59,20 +68,26 @@ class Leases:
             raise
 
 
-def revoke(path: str) -> None:
+def revoke(path: str, journal: str) -> None:
     """Take a lease from an earlier run, once that has finished the step that it is in."""
     with ExitStack() as locks:
-        if _lock(path, locks):
+        if _lock(path, locks, needs_lock=not exists(journal)):
             os.unlink(path)
 
 
-def _lock(path: str, locks: ExitStack, flags: int = 0) -> bool:
+def _lock(path: str, locks: ExitStack, flags: int = 0, *, needs_lock: bool = False) -> bool:
     """Lock a lease until `locks` is closed. Return False if it is gone."""
     with suppress(FileNotFoundError, PermissionError):
         descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW | flags, 0o600)
         locks.callback(os.close, descriptor)
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        locks.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may share it.
+        if waking.lock(descriptor):
+            locks.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child may share it.
+        elif needs_lock:
+            raise ClusterError(
+                "an earlier run of this job, whose TESSEL_HOME is out of reach, may still be"
+                " changing its files, and their file system has no locks. Once that run has"
+                f" ended, delete {path} and run this again"
+            )
         return exists(path)
     return False
 

@@ -4,6 +4,7 @@ import fcntl
 import filecmp
 import os
 import shutil
+from collections.abc import Container
 from contextlib import suppress
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISDIR, S_ISREG
@@ -16,9 +17,9 @@ def is_folder(path: str) -> bool:
     return exists(path) and S_ISDIR(lstat(path).st_mode)
 
 
-def has_links(path: str) -> bool:
+def has_links(path: str, skip: Container[str] = ()) -> bool:
     """Whether any file at or under `path` has another name."""
-    return any(S_ISREG(status.st_mode) and status.st_nlink > 1 for _, status in tree.walk(path))
+    return any(S_ISREG(s.st_mode) and s.st_nlink > 1 for _, s in tree.walk(path, skip))
 
 
 def open_paths(*, to_write: bool = False) -> set[str]:
@@ -29,6 +30,12 @@ def open_paths(*, to_write: bool = False) -> set[str]:
             if not to_write or (name.isdigit() and _is_writable(int(name))):
                 paths.add(readlink(f"/proc/self/fd/{name}"))
     return paths
+
+
+def is_in_use(path: str, *others: str) -> bool:
+    """Whether a folder holds one of `others`, or anything that this process has open."""
+    busy = {*others, *open_paths()} if is_folder(path) else ()
+    return any(f"{each}/".startswith(path + "/") for each in busy)
 
 
 def _is_writable(descriptor: int) -> bool:

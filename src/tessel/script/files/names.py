@@ -7,7 +7,7 @@ from functools import lru_cache
 from os import access, readlink  # By name, because the ones in `os` get wrapped.
 
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.journal import put_back_if_abandoned
+from tessel.script.files.sealing import put_back_if_abandoned
 from tessel.script.files.stashes import PLACEHOLDER
 from tessel.values import origin
 
@@ -33,6 +33,11 @@ def parents(path: str) -> tuple[str, ...]:
 def from_start(path: str) -> str:
     """Spell a real path from where the script started, so a job can resume in a moved folder."""
     return os.path.relpath(path or "/", origin.directory)
+
+
+def shown(path: str) -> str:
+    """Spell a real path for a message."""
+    return path if (short := from_start(path)).startswith(os.pardir) else short
 
 
 class Name:
@@ -69,6 +74,8 @@ class Names:
         return directory
 
     def resolve(self, spelling: str) -> Name:
+        if known := self.cache.get(spelling):
+            return known
         start = "" if spelling.startswith("/") else self.directory()
         folder, slash, last = spelling.rpartition("/")
         links: list[tuple[str, str]] = []
@@ -110,8 +117,8 @@ class Names:
         return at
 
     def _target(self, path: str) -> str | None:
-        if not access(path, os.F_OK, follow_symlinks=False):
-            return self._home(path) if "/~" in path else None
+        if "/~" in path and not access(path, os.F_OK, follow_symlinks=False):
+            return self._home(path)
         if self._is_pending(path):
             return None
         try:

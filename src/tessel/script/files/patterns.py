@@ -21,7 +21,7 @@ def matches(
     folder, wanted = resolve(start or ".").real, [part for part in parts[len(plain) :] if part]
     if table.covers(folder):
         return [(start or ".", READ | DIRECTORY)]
-    disk.saw_look(folder + "/")
+    disk.usage.saw_look(folder + "/")
     found = {path.rstrip("/") for path in glob.glob(pattern, recursive=True)}
     pending = (path[len(folder) + 1 :] for path in table.inside(folder))
     found.update(start + path for path in pending if _may_match(path.split("/"), wanted))

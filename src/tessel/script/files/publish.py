@@ -1,19 +1,54 @@
-"""Bringing pending paths to the disk: which entries go together, and what a failure leaves."""
+"""Bringing pending paths to the disk: which entries go together, and what a failure leaves.
 
-from collections.abc import Callable, Iterable
+That has two halves. Putting a path on disk may be done early: see `tessel.script.files.showing`.
+Taking it out of the table is done only where the script asks, so it is the same in every run.
+"""
+
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import nullcontext
+from functools import partial
+from os import lstat  # By name, because the one in `os` gets wrapped.
+from stat import S_ISDIR, S_ISREG
+from typing import NamedTuple
 
 from tessel.script.files.dates import Dates, last_rank
-from tessel.script.files.disk import Disk, Layer
+from tessel.script.files.disk import Disk
+from tessel.script.files.merge import changed_meanwhile
 from tessel.script.files.names import Names, parents
+from tessel.script.files.operands import BY_SCRIPT, LEAVES_FOLDER
+from tessel.script.files.placing import Layer
 from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.staging import StagedTree, Staging, checksum_of
+from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
+from tessel.script.files.undeclared.past import Past
 from tessel.script.link import Link, Value
-from tessel.store.parts import checksum_all
-from tessel.values.tree import READ, REPLACES, Tree
-from tessel.wire.script import Report
+from tessel.values.tree import READ, REPLACES, Tree, tail_of, walk
+from tessel.wire.durable import sync_path
+from tessel.wire.files import STAGED_BYTES
+from tessel.wire.script import TOO_LARGE, Report
+from tessel.wire.work import LARGE_BYTES
 
-# Each large value that is fetched holds a descriptor until it has been written out.
 _BATCH = 256
+_WRITTEN = b"written"  # In place of a small version that has been staged. No tree has these bytes.
+_NONE: Mapping[str, int] = {}
+
+
+class Pending(NamedTuple):
+    """An entry as it was at one moment."""
+
+    path: str
+    version: int
+    ticket: int
+    mode: int
+
+
+Group = list[Pending]  #: An outermost entry, and those inside it.
+
+
+class _Shown(NamedTuple):
+    checksum: int
+    files: tuple[tuple[str, int, int], ...]  #: The name, size and time of each, if it is outermost.
 
 
 class Publisher:
@@ -26,20 +61,28 @@ class Publisher:
         names: Names,
         snapshots: Snapshots,
         disk: Disk,
+        staging: Staging,
+        past: Past,
+        caught: set[int],
         fail: Callable[[Report], None],
     ) -> None:
         self._link, self._table, self._names = link, table, names
         self._snapshots, self._disk, self._fail = snapshots, disk, fail
-        self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
+        self._past, self.staging = past, staging
+        self.caught = caught  #: Failed tasks whose exception the script has seen.
         self.spoiled: dict[str, str] = {}  #: Paths that must not be published, and why.
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
-        self._dates = Dates()
+        self.dates = Dates()
+        self.fetched_bytes = 0  #: Of the versions that were not staged.
+        # The disk's lock guards these two.
+        self._shown: dict[str, _Shown] = {}
+        self._claimed: set[str] = set()  # The script's thread is putting them on disk.
         disk.on_open_file = self._publish_at_once
 
     def _publish_at_once(self, path: str) -> None:
         """A failure is left for a sync to raise, since a call is being entered."""
-        (value,) = self._link.fetch([self._table.entries[path].version])
+        (value,) = self._link.fetch([self._table.entries[path].version], most=0)
         if not isinstance(value, Report):
             self.publish([path])
 
@@ -65,71 +108,271 @@ class Publisher:
         if batch:
             self._publish_batch(batch)
 
-    def _publish_batch(self, groups: list[list[str]]) -> None:
-        paths = [path for group in groups for path in group]
+    def is_placed(self, path: str) -> bool:
+        return path in self._shown
+
+    def showable(self, top: str, cleared: int) -> Group | None:
+        """Return an outermost entry's group, if its turn has come and it can simply be renamed."""
         entries = self._table.entries
-        fetched = self._link.fetch([entries[path].version for path in paths])
-        values = {
-            path: self._usable(path, value) for path, value in zip(paths, fetched, strict=True)
-        }
-        failures = [value for value in values.values() if isinstance(value, Report)]
-        if failures:
-            self._fail(min(failures, key=lambda report: report.ticket))
-        undone = [group for group in groups if values[group[0]] is None]
-        if len(undone) < len(groups):
-            trees = (Tree(each) for each in values.values() if isinstance(each, bytes | memoryview))
-            ranks = max(map(last_rank, trees))
-            self._dates.reach(max(entries[path].ticket for path in paths), ranks)
-            with self._disk.publishing([top for top, *_ in groups if values[top] is not None]):
-                for group in groups:
-                    if values[group[0]] is not None:
-                        self._place(group, values)
+        found = [(path, entries.get(path)) for path in (top, *self._table.inside(top))]
+        group = [
+            Pending(path, entry.version, entry.ticket, entry.mode)
+            for path, entry in found
+            if entry and entry.is_noticed and entry.version < cleared
+        ]
+        is_busy = self.is_placed(top) or top in self._claimed or top in self.spoiled
+        is_plain = (entry := found[0][1]) and entry.guarded and self._table.above(top) == [top]
+        return group if is_plain and len(group) == len(found) and not is_busy else None
+
+    def show(self, ready: list[tuple[Group, list[Tree]]], cleared: int) -> None:
+        """Put on disk those groups that are as they were. Hold the disk's lock."""
+        placed = [
+            (group, contents)
+            for group, contents in ready
+            if group == self.showable(group[0].path, cleared)
+            and not self._finds_fault(group[0], contents[0])
+        ]
+        # A resumed run fetches the folder that was last put at a path: see `Disk.awaited`.
+        entries = self._table.entries
+        if folders := [
+            group[0].version
+            for group, contents in placed
+            if contents[0].items and S_ISDIR(contents[0].items[0][1])
+            if entries[group[0].path].version == group[0].version
+        ]:
+            self._link.fetch(folders, early=True, most=0)
+        self._put(placed, is_ahead=True)
+
+    def write_ahead(self, contents: dict[int, Tree]) -> None:
+        """Stage small versions whose turn has not come. Hold the disk's lock."""
+        for version, content in contents.items():
+            self.fetched_bytes += sum(size for _, _, size in content.items)
+            self.staging.write(version, content)
+
+    def unshow(self, top: str) -> bool:
+        """An outermost entry, or one inside it, has changed. Return whether it had been shown."""
+        if not self.forget(top):
+            return False
+        for path in self._table.inside(top):
+            self.forget(path)
+        entry = self._table.entries[top]
+        entry.guarded = not exists(top) or self._disk.guard(top, is_linked=False)
+        return True
+
+    def forget(self, path: str) -> bool:
+        """A path has a new version, or is no longer an entry. Hold the disk's lock."""
+        if shown := self._shown.pop(path, None):
+            for name, size, time_ns in shown.files:
+                try:
+                    status = lstat(path + name)
+                except OSError:
+                    continue  # The user may take finished files away.
+                if (status.st_size, status.st_mtime_ns) != (size, time_ns):
+                    self.spoiled[path] = str(changed_meanwhile(path + name))
+        return shown is not None
+
+    def _publish_batch(self, tops: list[list[str]]) -> None:
+        entries = self._table.entries
+        groups = [
+            [Pending(path, (e := entries[path]).version, e.ticket, e.mode) for path in group]
+            for group in tops
+        ]
+        values = self._await([each for group in groups for each in group])
+        undone = [group for group in groups if values[group[0].path] is None]
+        groups = [group for group in groups if values[group[0].path] is not None]
+        with self._disk.lock:
+            waiting = [group for group in groups if group[0].path not in self._shown]
+            self._claimed.update(group[0].path for group in waiting)
+        try:
+            self._bring(waiting, values)
+        finally:
+            with self._disk.lock:
+                self._claimed.clear()
+        for group in groups:
+            self._take_out(group)
         for top, *inside in undone:
-            self._snapshots.discard(self._table.remove(top).version)
-            self._disk.unguard(top)
-            self.publish(path for path in inside if path in entries)
+            self._abandon(top.path)
+            self.publish(each.path for each in inside if each.path in entries)
+
+    def _await(self, pending: list[Pending]) -> dict[str, Value | None]:
+        """Wait for the versions, and raise the earliest failure. Only small ones are fetched."""
+        shown = {each.path: each.version for each in pending if each.path in self._shown}
+        values: dict[str, Value | None] = dict.fromkeys(shown, TOO_LARGE)
+        if shown:  # A resumed script will ask for them, so they are kept like any that it syncs.
+            self._link.fetch(list(shown.values()), most=0)
+        rest: dict[bool, list[Pending]] = {False: [], True: []}
+        for each in pending:
+            if each.path not in shown:
+                rest[each.version in self.staging.written].append(each)
+        for is_written, some in rest.items():
+            most, versions = 0 if is_written else STAGED_BYTES - 1, [each.version for each in some]
+            # A failure that has been caught is not raised again, so it must not stand for others.
+            fetched = self._link.fetch(versions, hasty=not self.caught, most=most) if some else []
+            for each, value in zip(some, fetched, strict=True):
+                is_bare = is_written and value == TOO_LARGE
+                values[each.path] = _WRITTEN if is_bare else self._usable(each.path, value)
+        if failures := [value for value in values.values() if isinstance(value, Report)]:
+            self._fail(min(failures, key=lambda report: report.ticket))
+        return values
 
     def _usable(self, path: str, value: Value) -> Value | None:
         """Return what a path holds after a failure that the script caught: None for no change."""
         if not isinstance(value, Report) or value.ticket not in self.caught:
             return value
         entry = self._table.entries[path]
+        if entry.mode & BY_SCRIPT:  # It is an operation on what that task did not finish.
+            return None
         if entry.ticket == value.ticket:
             left = self._link.fetch([entry.version], partial=True)[0]
             if not isinstance(left, Report) and (entry.mode & READ or Tree(left).items):
                 return left
         return value if entry.mode & REPLACES else None
 
-    def _place(self, group: list[str], values: dict[str, Value | None]) -> None:
-        top, table = group[0], self._table
-        layers = [
-            Layer(path[len(top) :], Tree(value), self._dates.of(table.entries[path].ticket))
-            for path in group
-            if isinstance(value := values[path], bytes | memoryview)
-        ]
-        entry = table.entries[top]
+    def _bring(self, groups: list[Group], values: dict[str, Value | None]) -> None:
+        """Put groups on disk. Any that could not be staged pass through TMPDIR, one at a time."""
+        large = [each for group in groups for each in group if values[each.path] == TOO_LARGE]
+        staged = self._stage({each.version: each.path for each in large})
+
+        def content(each: Pending) -> Tree | None:
+            if each.version in staged:
+                return staged[each.version]
+            value = values[each.path]
+            written = self.staging.written.get(each.version)
+            if written and isinstance(value, bytes | memoryview):
+                return written
+            if value is _WRITTEN or value == TOO_LARGE:
+                (value,) = self._link.fetch([each.version])
+            if isinstance(value, Report):
+                self._fail(value)
+            return Tree(value) if isinstance(value, bytes | memoryview) else None
+
+        unstaged = {each for each in large if each.version not in staged}
+        placed: list[tuple[Group, list[Tree]]] = []
+        for group in groups:
+            found = {each: tree for each in group if (tree := content(each))}
+            if self._finds_fault(top := group[0], found[top]):
+                break
+            self._snapshots.reclaim(self._disk.old_content(top.path), but=top.version)
+            placed.append((list(found), list(found.values())))
+            if not unstaged.isdisjoint(group):
+                self._put(placed, is_ahead=False)
+                placed = []
+        self._put(placed, is_ahead=False)
+
+    def _stage(self, paths: dict[int, str]) -> dict[int, StagedTree]:
+        """A second try is for a version that must be made again, or whose folder has gone."""
+        staging, staged = self.staging, dict[int, StagedTree]()
+        for is_again in (False, True):
+            if missing := {version: paths[version] for version in paths if version not in staged}:
+                if is_again:
+                    staging.drop(missing)
+                    self._link.fetch(list(missing), most=STAGED_BYTES - 1)
+                staging.ask(missing, is_due=True)
+                for version in missing:
+                    self._link.wait_until(partial(staging.has_answer, version))
+                    if content := staging.get(version):
+                        staged[version] = content
+        return staged
+
+    def _finds_fault(self, top: Pending, content: Tree) -> bool:
         # The task's note says the same, but only once every earlier task has settled.
-        if layers[0].content.appended:
-            self.incomplete(entry.ticket, top, "appended to")
-        elif not layers[0].content.items and not entry.mode & READ:
-            self.incomplete(entry.ticket, top, "did not write")
-        if fault := self.spoiled.pop(top, None):
-            self._snapshots.discard(table.remove(top).version)
-            self._disk.unguard(top)
-            raise RuntimeError(fault)
-        self._disk.publish(top, layers, entry.guarded)
+        if content.appended:
+            self.incomplete(top.ticket, top.path, "appended to")
+        elif not content.items and not top.mode & READ:
+            self.incomplete(top.ticket, top.path, "did not write")
+        return top.path in self.spoiled
+
+    def _put(self, placed: list[tuple[Group, list[Tree]]], *, is_ahead: bool) -> None:
+        if not placed:
+            return
+        disk, entries = self._disk, self._table.entries
+        tickets = {each.path: each.ticket for group, _ in placed for each in group}
+        ranks = max(last_rank(content) for _, contents in placed for content in contents)
+        lendable = []
+        with disk.publishing([group[0].path for group, _ in placed], has_asked=is_ahead):
+            self.dates.reach(tickets, self._tickets(), ranks)
+            layers = {group[0].path: self._layers(group, contents) for group, contents in placed}
+            for one in {top.rpartition("/")[0]: top for top in layers}.values() if is_ahead else ():
+                disk.expect_ahead(one)
+            with disk.preparing({top: layers[top] for top in layers if entries[top].guarded}):
+                for group, contents in placed:
+                    for each in group:
+                        self._past.before_publishing(each.path, entries[each.path])
+                    self._put_group(group, layers[group[0].path], is_ahead=is_ahead)
+                    # A resumed run takes the file for its first write there: see `Disk.offer_old`.
+                    top = group[0]
+                    is_first = entries[top.path].first == top.ticket and not top.mode & REPLACES
+                    if is_first and len(group) == 1 and _stands_for_itself(contents[0]):
+                        lendable.append(top)
+            self.staging.drop(each.version for group, _ in placed for each in group)
+            for folder in {each.path.rpartition("/")[0] for each in lendable}:
+                sync_path(folder or "/")
+            for each in lendable:
+                disk.loans.offer(each.path, each.version)
+
+    def _layers(self, group: Group, contents: list[Tree]) -> list[Layer]:
+        top, layers = group[0].path, []
+        for each, content in zip(group, contents, strict=True):
+            span = self.dates.of(top, each.ticket)
+            spare = content.spare if isinstance(content, StagedTree) else ""
+            layers.append(Layer(each.path[len(top) :], content, span, each.ticket, spare))
+            if not isinstance(content, StagedTree):
+                self.fetched_bytes += sum(size for _, _, size in content.items)
+            elif content.is_lent:
+                content.must_copy = content.path == self._disk.journal.originals.get(top)
+        return layers
+
+    def _put_group(self, group: Group, layers: list[Layer], *, is_ahead: bool) -> None:
+        disk, top = self._disk, group[0].path
+        old, first = disk.old_content(top), layers[0].content
+        if is_ahead and (entry := self._table.entries[top]).permissions is None:
+            found = {name: disk.unusual_permissions(old + name) for name, _ in walk(old)}
+            entry.permissions = {name: mode for name, mode in found.items() if mode} or _NONE
+        source = first.path if isinstance(first, StagedTree) and first.is_lent else None
+        with disk.loans.moving(source, lambda: top) if source else nullcontext():
+            disk.put(top, layers, self._table.entries[top].guarded)
+        if old != top and not exists(old):
+            disk.loans.forget(old)
         self.overwriting.pop(top, None)
-        for path in group:
-            version, value = table.remove(path).version, values[path]
-            if (
-                path == top
-                and isinstance(value, bytes | memoryview)
-                and entry.ticket not in self.caught
-            ):
-                self._snapshots.remember(path, version, checksum_all(Tree(value).unstamped()))
+        for each in group:
+            if each.mode & LEAVES_FOLDER:
+                disk.make_folders(each.path.rpartition("/")[0])
+        files = (
+            (name, status.st_size, status.st_mtime_ns)
+            for name, status in (walk(top) if is_ahead else ())
+            if S_ISREG(status.st_mode)
+        )
+        for each, layer in zip(group, layers, strict=True):
+            self._shown[each.path] = _Shown(checksum_of(layer.content), tuple(files))
+
+    def _tickets(self) -> Iterator[int]:
+        for entry in list(self._table.entries.values()):
+            yield entry.ticket
+
+    def _take_out(self, group: Group) -> None:
+        """The script now knows that the group is on disk, unless it is spoiled."""
+        table, top = self._table, group[0]
+        with self._disk.lock:
+            shown = self._shown.get(top.path)
+            for each in group:
+                self.forget(each.path)
+            if fault := self.spoiled.pop(top.path, None):
+                self._abandon(top.path)
+                raise RuntimeError(fault)
+            for each in group:
+                table.remove(each.path)
+        self._disk.saw_published(top.path, leaves_folder=bool(top.mode & LEAVES_FOLDER))
+        for each in group:
+            if each is top and shown and top.ticket not in self.caught:
+                self._snapshots.remember(top.path, top.version, shown.checksum)
             else:
-                self._snapshots.discard(version)
+                self._snapshots.discard(each.version)
         self._names.forget()  # There may be new links.
+
+    def _abandon(self, path: str) -> None:
+        self._snapshots.discard(version := self._table.remove(path).version)
+        self.staging.drop([version])
+        self._disk.unguard(path)
 
     def incomplete(self, ticket: int, path: str, deed: str) -> str | None:
         """Say what is wrong if this task's Write had an older file to replace, and did not."""
@@ -141,3 +384,11 @@ class Publisher:
             "to find that file, declare the parameter as ReadWriteFile"
         )
         return fault
+
+
+def _stands_for_itself(content: Tree) -> bool:
+    """Whether it is a large file, durable, from which all of its version's bytes can be told."""
+    if not isinstance(content, StagedTree) or len(content.items) != 1:
+        return False
+    _, mode, size = content.items[0]
+    return size >= LARGE_BYTES and content.tail() == tail_of(mode, size)

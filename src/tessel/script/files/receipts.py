@@ -8,6 +8,7 @@ run started are recorded relative to it, so the whole directory may move.
 
 import marshal
 import os
+from functools import cached_property
 from typing import Any
 
 import xxhash
@@ -28,6 +29,9 @@ class Receipts:
         self._link = link
         self.directory = os.getcwd().rstrip("/") + "/"
         self._room = _MAX_TOTAL_BYTES
+        self._added: dict[
+            str, list[Any]
+        ] = {}  # By name: the receipts that were noted with its own.
 
     def add(self, originals: dict[str, str]) -> None:
         """Record paths' originals, given where each is stashed: "" if there was nothing."""
@@ -41,6 +45,13 @@ class Receipts:
                 (path.removeprefix(self.directory), checksum_all(packed), item, content)
             )
         self._note(_ORIGINAL, receipts)
+        self._added |= {receipt[0]: receipts for receipt in receipts}
+
+    def withdraw(self, path: str) -> None:
+        """This run's receipt for a path is to be ignored."""
+        receipts = self._added.pop(name := path.removeprefix(self.directory), [])
+        receipts[:] = [(name, None, "", b"") if each[0] == name else each for each in receipts]
+        self._note(_ORIGINAL, receipts)
 
     def update(self, paths: list[str]) -> None:
         """The job has put something new at these paths."""
@@ -50,28 +61,43 @@ class Receipts:
     def exist(self) -> bool:
         return bool(self._read(_ORIGINAL))
 
-    def overwritten(self, skip: set[str], known: set[str]) -> dict[str, tree.Tree]:
-        """Return the originals of the paths that hold an earlier run's work, or are `known` to."""
-        originals, published = {}, set(self._read(_CURRENT))
+    def is_published(self, path: str) -> bool:
+        """Whether a path holds, whatever its times, what an earlier run put there."""
+        checksums = self._published.get(path.removeprefix(self.directory), ())
+        return bool(checksums) and checksum_all(tree.Packed(path)) in checksums
+
+    @cached_property
+    def _published(self) -> dict[str, set[int]]:
+        published: dict[str, set[int]] = {}
+        for name, checksum in self._read(_CURRENT):
+            published.setdefault(name, set()).add(checksum)
+        return published
+
+    def overwritten(self, skip: set[str], known: set[str]) -> dict[str, tuple[tree.Tree, bool]]:
+        """Return the originals to put back, and whether each path is sure to hold the job's work.
+
+        Those in `known` are. What is in doubt may go only from a path that the job began without.
+        """
+        originals = {}
         for name, checksum, item, content in self._read(_ORIGINAL):
             path = os.path.join(self.directory, name)
-            if path in skip or (now := checksum_all(tree.Packed(path))) == checksum:
+            if path in skip or checksum in (None, now := checksum_all(tree.Packed(path))):
                 continue
-            ours = path in known or (name, now) in published
+            ours = path in known or now in self._published.get(name, ())
             ours = ours or not exists(path) or is_placeholder(path)
-            if not ours or not (content or checksum_all(tree.Packed(item)) == checksum):
+            if item and not (ours and (content or checksum_all(tree.Packed(item)) == checksum)):
                 raise RuntimeError(
                     f"an earlier run of this job changed its input {path}, and its journal is not "
-                    f"on this machine. To resume, put the original there (it was kept as {item}); "
-                    "or start again with --fresh"
+                    f"on this machine. To resume, put the original there (it was kept as {item});"
+                    " or start again with --fresh"
                 )
-            originals[path] = tree.Tree(content or tree.Packed(item))
+            originals[path] = tree.Tree(content or tree.Packed(item)), ours
         return originals
 
     def clear(self) -> None:
-        """The originals are back in place."""
+        """The originals are back in place. What replaced them may yet come back, so that stays."""
         for key, value in self._link.ready().notes.items():
-            if key.startswith((_ORIGINAL, _CURRENT)) and value:
+            if key.startswith(_ORIGINAL) and value:
                 self._link.note(key, b"")
 
     def _note(self, kind: str, items: list[Any]) -> None:

@@ -7,47 +7,97 @@ Three sources are tried in turn.
 2. Other journals, or else the ledger's copies of them. They undo only what is provably theirs.
 3. Receipts, which go by content, and so serve for a folder that was copied. What is still
    unexplained stops the run.
+
+The journal of another job of this name counts as this job's, unless the run is `--fresh`: that job
+neither finished nor was discarded here, so the heads have lost it.
+
+Nothing is deleted for good. What an original displaces becomes a leftover of this run, and an
+original that does not go back is saved.
 """
 
 import os
+import shutil
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
-from tessel.script.files.journal import Journal, seal_dead_run
+from tessel.script.files import appends, databases
+from tessel.script.files.flags import Flag
+from tessel.script.files.homes import EndMark, home_of, locked, remove_if_unused
+from tessel.script.files.journal import Journal
 from tessel.script.files.leases import revoke
-from tessel.script.files.stashes import exists
+from tessel.script.files.merge import merge
+from tessel.script.files.receipts import Receipts
+from tessel.script.files.sealing import seal, seal_dead_run
+from tessel.script.files.stashes import (
+    copy_tree,
+    exists,
+    file_states,
+    folders_above,
+    is_placeholder,
+    state_of,
+    sync_tree,
+)
+from tessel.script.files.tails import Appenders
 from tessel.script.files.trail import EarlierRun, Trail
+from tessel.values import tree
 from tessel.wire.durable import sync_path
 
 
 class Recovery:
     """Use it under the lock of the journal's folder."""
 
-    def __init__(self, journal: Journal, trail: Trail, made: set[str], parents: set[str]) -> None:
-        """`made` and `parents` are filled with what earlier runs created."""
-        self._journal, self._trail, self._made, self._parents = journal, trail, made, parents
+    def __init__(self, journal: Journal, trail: Trail, receipts: Receipts) -> None:
+        self._journal, self._trail, self._receipts = journal, trail, receipts
         self._home = os.path.dirname(journal.file)
         self._read: set[str] = set()  # Journals' file names.
+        self._displaced: set[str] = set()
+        self.made: set[str] = set()  #: See `Disk.made_earlier`.
+        self.parents_made: set[str] = set()  #: See `Disk.parents_made_earlier`.
+        self.created: set[str] = set()  #: Paths that the script made, and that have gone.
         self.settled: set[str] = set()  #: Originals' paths on which a journal has the last word.
         self.ours: set[str] = set()  #: Those that hold what an earlier run put there.
 
-    def from_home(self, job: str) -> None:
-        """Clear up after earlier runs of this name, and restore the originals of this very job."""
-        for name in sorted(os.listdir(self._home), reverse=True):
-            if not name.endswith(".log"):
+    def from_home(self, job: str, *, is_fresh: bool) -> None:
+        """Clear up after earlier runs of this name, and restore this directory's originals."""
+        files = [f"{self._home}/{name}" for name in os.listdir(self._home) if name.endswith(".log")]
+        files.remove(self._journal.file)
+        files.sort(key=lambda file: (job in file, file), reverse=True)
+        for file in files:
+            name, earlier = os.path.basename(file), Journal.read(file)
+            seal(earlier, taking_over=True)
+            if not self._is_from_here(earlier, is_same_job=name.startswith(job)):
+                earlier.close(delete=not earlier.needed())
                 continue
-            earlier = Journal.read(f"{self._home}/{name}")
-            earlier.seal(taking_over=True)
-            if name.startswith(job):
+            if not is_fresh:
                 earlier.changing |= self._half_restored(name)
-                if self._trail.is_latest(name):
-                    earlier.refuse_unexplained()
+                if self._is_latest(name if name.startswith(job) else ""):
+                    earlier.unchanged.update(self._only_touched(earlier))
+                    _refuse_unexplained(earlier)
                     self.settled.update(earlier.originals)
+                if not name.startswith(job):
+                    appends.note_lost_job(self._journal, earlier)
                 self._restore(earlier)
                 self._read.add(name)
+            for path in earlier.shared() - self._journal.shared():
+                Appenders(path, file).leave()
+            earlier.save_originals()
             earlier.close(delete=True)
+
+    def displace(self, path: str, *, is_doubtful: bool = False) -> None:
+        """Clear the way for an original. What cannot be moved is copied, and left in place."""
+        journal = self._journal
+        if not exists(path) or is_placeholder(path):
+            return
+        if self._displaced.isdisjoint((path, *folders_above(path))):
+            if path not in journal.leftovers:
+                journal.expect_leftover(path, is_doubtful=is_doubtful)
+            journal.displace(path)
+            self._displaced.add(path)
+        elif is_doubtful:  # Otherwise it is a step on the way to that leftover.
+            copy_tree(path, spare := journal.temporary(self._home))
+            journal.save(spare, path)
 
     @contextmanager
     def from_elsewhere(self, directory: str) -> Iterator[None]:
@@ -59,20 +109,24 @@ class Recovery:
                     copy = self._copy(run)
                     copies[copy] = run
                     if run.directory != directory:
-                        self._adopt(copy.moved(run.directory, directory))
+                        self._remove_created(moved := copy.moved(run.directory, directory))
+                        self._adopt(moved)
                     elif os.path.basename(run.file) not in self._read:
-                        copy.seal(taking_over=True)
+                        seal(copy, taking_over=True)
                         copy.changing |= self._half_restored(os.path.basename(run.file))
                         self._restore(copy)
             yield
             for copy, run in copies.items():
                 if run.directory == directory:
-                    copy.close(delete=True)
-                    with suppress(FileNotFoundError):
-                        os.unlink(run.file)
+                    copy.save_originals()
+                    _delete(copy, run)
                     # Files that it had set aside go back as this run meets their placeholders.
                     for stash in filter(exists, copy.stashes):
                         self._journal.record("stash", stash)
+                elif not exists(run.directory):  # It has been moved here.
+                    for path, item in copy.originals.items():
+                        copy.save_if_other(item, path.replace(run.directory, directory, 1))
+                    _delete(copy, run)
             self._journal.sync()
             self._trail.mark_inherited()
         finally:
@@ -85,18 +139,54 @@ class Recovery:
         file.write_bytes(Path(run.file).read_bytes() if exists(run.file) else run.lines)
         return Journal.read(str(file), written_as=run.file)
 
+    def _is_latest(self, name: str) -> bool:
+        """Whether no run has changed files since the one whose journal has this file name."""
+        later = (run for run in self._trail.earlier() if os.path.basename(run.file) > name)
+        return all(Journal.parse(run.file, run.lines).is_idle for run in later)
+
     def _half_restored(self, name: str) -> set[str]:
         """Return the paths of a journal that a later run may have been cut off while restoring."""
         later = (run for run in self._trail.earlier() if os.path.basename(run.file) > name)
         return {path for run in later for path in Journal.parse(run.file, run.lines).restoring}
 
+    def _is_from_here(self, earlier: Journal, *, is_same_job: bool) -> bool:
+        here = self._journal.directory
+        if earlier.directory:
+            return earlier.directory == here
+        return is_same_job or any(path.startswith(here) for path in earlier.originals)
+
+    def _only_touched(self, earlier: Journal) -> list[str]:
+        """Return the paths whose times have changed, but not their content."""
+        return [*filter(self._receipts.is_published, earlier.originals.keys() - earlier.unchanged)]
+
     def _restore(self, earlier: Journal) -> None:
-        self.ours |= earlier.unchanged & earlier.originals.keys()
-        if earlier.originals:
-            for path in earlier.unchanged:
-                self._journal.record("restoring", path)
-            self._journal.sync()
-        earlier.restore()
+        """Put the originals back, where nobody else has changed their paths."""
+        journal, same = self._journal, earlier.unchanged
+        self._remove_created(earlier)
+        self._settle_databases(earlier)
+        self.ours |= same & earlier.originals.keys()
+        for path, uses in earlier.uses.items():
+            journal.add_uses(path, uses)
+        for path in same if earlier.originals else ():
+            journal.record("restoring", path)
+        # One sync serves all but those inside another's original.
+        for path, item in earlier.originals.items():
+            above = {path, *folders_above(path)}
+            is_top = above & earlier.originals.keys() == {path} and not above & self._displaced
+            if is_top and path in same and exists(path) and (not item or exists(item)):
+                journal.expect_leftover(path, is_doubtful=path in earlier.changed)
+        journal.sync()
+        for path, item in reversed(earlier.originals.items()):
+            if item and not exists(item):
+                continue
+            if path in same or not exists(path):
+                self.displace(path, is_doubtful=path in earlier.changed)
+                _put(item, path)
+            elif path in earlier.files and path not in self._displaced:
+                self._restore_around_edits(earlier, path)
+        for path in sorted(earlier.made & same & earlier.changed - earlier.originals.keys()):
+            self.displace(path, is_doubtful=True)
+            tree.remove(path)
         self._adopt(earlier)
         if earlier.originals:
             print(
@@ -104,24 +194,138 @@ class Recovery:
                 f" overwrote go back to how it found them, such as {next(iter(earlier.originals))}",
                 file=sys.stderr,
             )
-        for folder in {os.path.dirname(path) for path in earlier.originals}:
+        for folder in {*map(os.path.dirname, earlier.originals), *journal.stashes}:
             sync_path(folder)
+
+    def _remove_created(self, earlier: Journal) -> None:
+        """Make leftovers of what the script created. Originals in there are of no more use."""
+        journal, created = self._journal, earlier.created
+        tops = [path for path in created if created.isdisjoint(folders_above(path))]
+        gone = [path for path in tops if exists(path) and not is_placeholder(path)]
+        for path in gone:
+            journal.record("created", path)
+            if path not in journal.leftovers:
+                is_own = (
+                    state_of(path) in earlier.states.get(path, ()) and path not in earlier.changed
+                )
+                journal.expect_leftover(path, is_doubtful=not is_own)
+        for path in gone:
+            self.displace(path, is_doubtful=True)
+            tree.remove(path)
+        self.created.update(gone)
+        for path in list(earlier.originals):
+            if not created.isdisjoint((path, *folders_above(path))):
+                self._give_up(earlier, path)
+
+    def _settle_databases(self, earlier: Journal) -> None:
+        """One that others have written to, or have open, is left as it is."""
+        for path in earlier.databases & earlier.originals.keys():
+            is_mixed = Appenders(path, earlier.file).are_mixed()
+            is_edited = exists(path) and path not in earlier.unchanged
+            if is_mixed or is_edited or not databases.settle(path):
+                appends.say_kept(path, "something else has used")
+                self._give_up(earlier, path)
+            else:
+                self._journal.record("database", path)
+
+    def _give_up(self, earlier: Journal, path: str) -> None:
+        earlier.save_if_other(earlier.originals.pop(path), path)
+        self.settled.add(path)
+
+    def _restore_around_edits(self, earlier: Journal, path: str) -> None:
+        """Undo the job's part of a folder in which the user has since changed some files."""
+        then, now, item = earlier.files[path], file_states(path), earlier.originals[path]
+        if not then.items() & now.items():
+            return
+        for name in {name for name, _ in then.items() ^ now.items()}:
+            if item and exists(item + name):
+                earlier.save_if_other(item + name, path + name)
+        edited = item or self._journal.temporary(self._home)
+        for name, _ in now.items() - then.items():
+            os.makedirs(os.path.dirname(edited + name), exist_ok=True)
+            copy_tree(path + name, edited + name)
+        self.displace(path, is_doubtful=path in earlier.changed)
+        _put(edited if exists(edited) else "", path)
 
     def _adopt(self, earlier: Journal) -> None:
         """Carry on the record of what a run created, since its own is about to go."""
         for path in filter(exists, earlier.made & earlier.unchanged):
-            self._made.add(path)
+            self.made.add(path)
             self._journal.record("made", path)
             self._journal.note_state(path)
         for path in earlier.unverified():
-            self._parents.add(path)
+            self.parents_made.add(path)
             self._journal.record("made", path)
+        appends.inherit(self._journal, earlier)
+        for path, tasks in earlier.applied.items():
+            for task in tasks:
+                self._journal.record("applied", path, task)
+        for path, ticket in earlier.tickets.items():
+            self._journal.record("awaited", path, ticket)
+        for path, tickets in earlier.awaited.items():
+            for ticket in tickets:
+                self._journal.record("awaited", path, ticket)
         self._journal.sync()
+
+
+def _delete(copy: Journal, run: EarlierRun) -> None:
+    copy.close(delete=True)
+    Path(run.file).unlink(missing_ok=True)
+
+
+def _refuse_unexplained(earlier: Journal) -> None:
+    """Raise if an original's path holds what may be the job's work, or may be the user's."""
+    same, suspects = earlier.unchanged, earlier.changed - earlier.touched
+    for path, item in earlier.originals.items():
+        is_clear = path in same or (earlier.is_sealed and path not in suspects)
+        if is_clear or not (exists(item) and exists(path)) or state_of(path) == state_of(item):
+            continue
+        what = "was alive when another program changed"
+        what = what if earlier.is_sealed else "was cut off while changing"
+        raise RuntimeError(
+            f"an earlier run of this job {what} {path}. To resume, move its original back "
+            f"from {item}, or delete that to keep what is there"
+        )
+
+
+def _put(item: str, path: str) -> None:
+    """Put an original at its path, whose content has been displaced."""
+    if not item:
+        tree.remove(path)
+    elif not exists(path):
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        shutil.move(item, path)
+    else:  # Reach the files' other names too. The original stays whole until that is done.
+        copy_tree(item, spare := item + ".spare")
+        merge(spare, path, set(), set(), set())
+        sync_tree(path)
+        tree.remove(spare)
+        os.rename(item, spare)
+        sync_path(os.path.dirname(item))
+        tree.remove(spare)
+
+
+def forget(name: str, cluster: str, job_id: str) -> None:
+    """Leave a discarded job's files as they are, and save its originals."""
+    if (mark := EndMark(home := home_of(name, cluster))).job().startswith(job_id):
+        mark.clear()
+    if exists(home):
+        with locked(home):
+            for file in os.listdir(home):
+                if file.endswith(".log"):
+                    journal = Journal.read(f"{home}/{file}")
+                    seal(journal)
+                    journal.save_originals()
+                    Flag(journal.directory, name).lower(file.partition(".")[0])
+                    for path in journal.shared():
+                        Appenders(path, journal.file).leave()
+                    journal.close(delete=True)
+            remove_if_unused(home)
 
 
 def stop_earlier_runs(runs: list[EarlierRun]) -> None:
     """Take their leases, and put back what they had set aside if their journals are in reach."""
     for run in runs:
         for lease in Journal.parse(run.file, run.lines).leases:
-            revoke(lease)
+            revoke(lease, run.file)
         seal_dead_run(run.file, taking_over=True)

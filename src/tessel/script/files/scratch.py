@@ -7,6 +7,7 @@ folder's versions can be freed, unless its text has got out:
 - In the script, by `str(path)` or any other use that is not known to be harmless. That *pins* it.
 - From a task that returned or stored its argument. Its report says so, and therefore versions are
   *parked* until every earlier task has settled. Naming a parked folder brings them back.
+  If a folder has had just one version, the master is *lent* it meanwhile; see `core/loans.py`.
 """
 
 import atexit
@@ -23,6 +24,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.table import Entry, Table
 from tessel.script.link import Link
 from tessel.values import tree
+from tessel.wire.work import FIRST_SCRATCH_NUMBER, SCRATCH_MARK
 
 _DERIVING = {"joinpath", "with_name", "with_stem", "with_suffix"}
 _HARMLESS = {
@@ -117,13 +119,13 @@ class Scratch:
         self.root = "\0"
         self.on_disk: set[int] = set()
         self.ended: deque[int] = deque()
-        self._count = 0
+        self._first = self._count = 0
         self._parked: dict[int, list[tuple[str, Entry]]] = {}
         self.due: deque[tuple[int, int]] = deque()  # Ticket that has to settle, folder number.
         self._named: set[int] = set()
 
     def new(self, name: str) -> Path:
-        if not self._count:
+        if self.root == "\0":
             self._make_root()
         claim = Claim(self._count, f"{self.root}{self._count}", self.ended.append)
         self._count += 1
@@ -136,7 +138,8 @@ class Scratch:
         if not path.startswith(self.root):
             return None
         digits = path[len(self.root) :].partition("/")[0]
-        return int(digits) if digits.isdecimal() and int(digits) < self._count else None
+        is_known = digits.isdecimal() and self._first <= int(digits) < self._count
+        return int(digits) if is_known else None
 
     def revive(self, number: int) -> None:
         """The script has named this folder by its text."""
@@ -156,7 +159,11 @@ class Scratch:
             number = self.ended.popleft()
             paths = list(table.inside(f"{self.root}{number}"))
             if paths or number in self.on_disk:
-                self._parked[number] = [(path, table.remove(path)) for path in paths]
+                parked = self._parked[number] = [(path, table.remove(path)) for path in paths]
+                if len(parked) == 1 and number not in self.on_disk:
+                    entry = parked[0][1]
+                    if entry.first == entry.ticket:
+                        self._link.lend(entry.version)
                 self.due.append((self._link.next_ticket, number))
 
     def name(self, number: int) -> None:
@@ -177,7 +184,8 @@ class Scratch:
 
     def _make_root(self) -> None:
         temporary = os.path.realpath(tempfile.gettempdir())
-        root = f"{temporary}/tessel-scratch-{self._link.ready().job_id}"
+        root = temporary + SCRATCH_MARK.decode() + self._link.ready().job_id
+        self._first = self._count = 0 if self._link.began_by_position else FIRST_SCRATCH_NUMBER
         with self._disk.publishing():  # Every run of the job uses this name.
             self._disk.journal.litter(root)
             tree.remove(root)

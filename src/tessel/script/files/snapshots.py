@@ -1,29 +1,51 @@
-"""The script's own files as versions, sent again only when they change."""
+"""The script's own files as versions, sent again only when they change.
+
+The first few are copied to TMPDIR, so that nothing at all can change them under a task. Beyond
+that, large files are lent: see `tessel.script.files.loans`.
+"""
 
 import os
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Container
 from os import lstat
 from stat import S_ISLNK
 
 from tessel.script.files import hooks
-from tessel.script.files.journal import put_back_if_abandoned
+from tessel.script.files.disk import Disk
+from tessel.script.files.loans import may_lend
+from tessel.script.files.sealing import put_back_if_abandoned
 from tessel.script.files.stashes import is_placeholder, refuse_placeholder
+from tessel.script.files.table import Table
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
+from tessel.wire.work import LARGE_BYTES
 
 _MAX_REMEMBERED = 65536
-# A change within one tick of the file system's clock leaves a file's times as they were.
+_COPIED_BEFORE_LENDING_BYTES, _MOST_COPIED_BYTES = 128 * 2**20, 256 * 2**20
+# A change within one tick of the file system's clock leaves a file's times as they were. That clock
+# may be another machine's. So times are trusted once they have been watched for a whole tick.
 _FINE_TICK_NS, _COARSE_TICK_NS = 50 * 10**6, 2 * 10**9
 
 
 class _Snapshot:
-    __slots__ = ("checksum", "links", "signature", "version")
+    __slots__ = (
+        "checksum",
+        "links",
+        "reused_at",
+        "settles_at",
+        "signature",
+        "untrusted",
+        "version",
+    )
 
     def __init__(self, version: int, checksum: int) -> None:
-        self.version, self.checksum = version, checksum
+        self.version, self.checksum = version, checksum  #: A version of 0 has been given up.
         self.signature: tree.Signature = []  #: Empty unless it can be trusted.
+        self.untrusted: tree.Signature = []  #: One that can be, if it is still the same
+        self.settles_at = 0  #: at this time of `time.monotonic_ns`.
+        self.reused_at = 0  #: The ticket of the last call to take it as `unchanged_file`.
         self.links: tuple[str, ...] = ()  #: Where the links in it lead, if out of it.
 
 
@@ -39,8 +61,14 @@ def _outward_links(path: str, packed: tree.Packed) -> tuple[str, ...]:
 class Snapshots:
     """The version that each path held when it was last read or published."""
 
-    def __init__(self, link: Link, discard: Callable[[int], None]) -> None:
-        self._link, self.discard = link, discard
+    def __init__(
+        self, link: Link, table: Table, disk: Disk, discard: Callable[[int], None]
+    ) -> None:
+        self._link, self._table, self._disk, self.discard = link, table, disk, discard
+        self.copied_bytes = self.hashed_bytes = 0  #: In all: to TMPDIR, and only to be lent.
+        # The sizes of those that may be given up, oldest first.
+        self._copies: OrderedDict[str, int] = OrderedDict()
+        self._held_bytes = 0
         self.known: dict[str, _Snapshot] = {}
         #: Inodes of files that the script has mapped: writing to those need not change their times.
         self.mapped: set[int] = set()
@@ -49,6 +77,8 @@ class Snapshots:
         """Return the version of a lone file that is known not to have changed. One system call."""
         if (snapshot := self.known.get(path)) is None:
             return None
+        if snapshot.signature:
+            snapshot.reused_at = self._link.next_ticket
         try:
             s = lstat(path)
         except OSError:
@@ -61,7 +91,6 @@ class Snapshots:
     def take(self, path: str, skip: Container[str]) -> int | None:
         """Return the version of what is at `path`, less `skip`, or None if nothing is there."""
         is_volatile = hooks.before_snapshot(path)
-        started = time.time_ns()
         signature = tree.signature(path, skip)
         links = (path + item[0] for item in signature if S_ISLNK(item[1]))
         if placeholders := list(filter(is_placeholder, links)):
@@ -74,20 +103,38 @@ class Snapshots:
         mapped = bool(self.mapped) and not self.mapped.isdisjoint(item[5] for item in signature)
         if snapshot and snapshot.signature == signature and not mapped:
             return snapshot.version
+        seen_at = time.monotonic_ns()
         packed = tree.Packed(path, skip)
         refuse_placeholder(path, packed.items)
         checksum = checksum_all(packed)
-        if not snapshot or snapshot.checksum != checksum:
-            snapshot = self.remember(path, self._link.put(packed), checksum)
+        if not snapshot or snapshot.checksum != checksum or not snapshot.version:
+            is_hot = snapshot is not None and snapshot.checksum == checksum
+            snapshot = self._supply(path, packed, checksum, not (mapped or is_volatile), is_hot)
         snapshot.links = _outward_links(path, packed)
-        changed = max(item[4] for item in signature)
-        tick = _FINE_TICK_NS if changed % 10**9 else _COARSE_TICK_NS
-        snapshot.signature = signature if changed + tick < started and not is_volatile else []
+        if snapshot.untrusted != signature:
+            is_fine = all(item[4] % 10**9 for item in signature if item[4])
+            snapshot.untrusted = signature
+            snapshot.settles_at = seen_at + (_FINE_TICK_NS if is_fine else _COARSE_TICK_NS)
+        is_settled = seen_at > snapshot.settles_at and not is_volatile
+        snapshot.signature = snapshot.untrusted if is_settled else []
         return snapshot.version
+
+    def reclaim(self, path: str, *, but: int = 0) -> None:
+        """What is at a path is about to change, unless it is the version `but`."""
+        for each in self._disk.loans.reclaim(path, but=but):
+            self._give_up(each)
+
+    def distrust(self, path: str) -> None:
+        """Have the next call that takes a path look at it afresh."""
+        if snapshot := self.known.get(path):
+            snapshot.signature = []
 
     def remember(self, path: str, version: int, checksum: int) -> _Snapshot:
         """Own `version`, which is what is at `path` for as long as that has this checksum."""
         self.forget(path)
+        if self._disk.loans.is_crowded:
+            named = {each.version for each in self._table.entries.copy().values()}
+            self._disk.loans.prune(named.union(each.version for each in self.known.values()))
         if len(self.known) >= _MAX_REMEMBERED:
             for oldest in list(self.known)[: _MAX_REMEMBERED // 4]:
                 self.forget(oldest)
@@ -95,5 +142,36 @@ class Snapshots:
         return snapshot
 
     def forget(self, path: str) -> None:
-        if snapshot := self.known.pop(path, None):
+        self._give_up(path)
+        self.known.pop(path, None)
+
+    def _supply(
+        self, path: str, packed: tree.Packed, checksum: int, is_steady: bool, is_hot: bool
+    ) -> _Snapshot:
+        """A large copy that was given up and is wanted again `is_hot`, and stays this time."""
+        self.forget(path)
+        size = sum(size for _, _, size in packed.items)
+        if (
+            self._held_bytes + size > _COPIED_BEFORE_LENDING_BYTES
+            and is_steady
+            and may_lend(status := lstat(path))
+            and status.st_size == size
+            and not self._disk.usage.is_open_to_write(path)
+            and not self._disk.may_give_back(path)
+        ):
+            self.hashed_bytes += size
+            return self.remember(path, self._disk.loans.put(path, status, checksum), checksum)
+        while self._copies and self._held_bytes + size > _MOST_COPIED_BYTES:
+            self._give_up(next(iter(self._copies)))
+        snapshot = self.remember(path, self._link.put(packed), checksum)
+        self.copied_bytes += size
+        if not (is_hot and size >= LARGE_BYTES):
+            self._copies[path] = size
+            self._held_bytes += size
+        return snapshot
+
+    def _give_up(self, path: str) -> None:
+        self._held_bytes -= self._copies.pop(path, 0)
+        if (snapshot := self.known.get(path)) and snapshot.version:
             self.discard(snapshot.version)
+            snapshot.version, snapshot.signature = 0, []

@@ -3,8 +3,10 @@
 import ctypes
 import os
 import shutil
+from contextlib import suppress
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
-from stat import S_ISDIR, S_ISLNK
+from stat import S_ISDIR, S_ISLNK, S_ISREG
+from typing import Any
 
 import xxhash
 
@@ -14,6 +16,7 @@ from tessel.wire.durable import sync_path
 PLACEHOLDER = "/a-tessel-task-is-writing-this-path/call-tessel.sync-first"
 FIXTURES = {"journal", "placeholder", "next", "lease"}  # What a stash holds besides items.
 LATER = ".later"  # Ends the name of an item whose path has an original in the stash too.
+_REMOVALS = 20
 MAX_SEPARATE_SYNCS = 200  #: For more files than this, `sync_file_system` is quicker.
 
 
@@ -26,6 +29,23 @@ def is_placeholder(path: str) -> bool:
         return readlink(path).endswith(PLACEHOLDER)
     except OSError:
         return False
+
+
+def folders_above(path: str) -> list[str]:
+    """Return them outermost first, without the top."""
+    parts = path.split("/")
+    return ["/".join(parts[:count]) for count in range(2, len(parts))]
+
+
+def state_of(path: str) -> str:
+    """Return a digest that survives renames, and changes when the content does."""
+    return xxhash.xxh3_64_hexdigest(ascii([item[:4] for item in tree.signature(path)]).encode())
+
+
+def file_states(path: str) -> dict[str, str]:
+    """Return the same for each file and link under a folder, by name."""
+    files = (item for item in tree.signature(path) if not S_ISDIR(item[1]))
+    return {item[0]: xxhash.xxh32_hexdigest(ascii(item[1:4]).encode()) for item in files}
 
 
 def item_name(path: str) -> str:
@@ -79,11 +99,40 @@ def move_back(item: str, path: str) -> None:
     tree.move(item, path)
 
 
+def copy_tree(source: str, target: str, copy: Any = shutil.copy2) -> None:
+    tree.remove(target)
+    if S_ISDIR(lstat(source).st_mode):
+        shutil.copytree(source, target, symlinks=True, copy_function=copy)
+    else:
+        copy(source, target, follow_symlinks=False)
+
+
+def save(item: str, path: str, folder: str) -> str:
+    """Move what was once at `path` into a folder that Tessel never deletes from. Return where."""
+    os.makedirs(folder, 0o700, exist_ok=True)
+    saved, number = folder + path, 1
+    while exists(saved) or any(exists(f) and not os.path.isdir(f) for f in folders_above(saved)):
+        saved, number = f"{folder}/{number + 1}{path}", number + 1
+    os.makedirs(os.path.dirname(saved), exist_ok=True)
+    shutil.move(item, saved)
+    sync_tree(saved)
+    sync_path(os.path.dirname(saved))
+    return saved
+
+
 def link_or_copy(source: str, target: str, *, follow_symlinks: bool = False) -> None:
     try:
         os.link(source, target, follow_symlinks=False)
     except OSError:
         shutil.copy2(source, target, follow_symlinks=False)
+
+
+def remove_litter(path: str) -> None:
+    """A node that has been given up on may still be adding to a staging folder."""
+    for _ in range(_REMOVALS):
+        with suppress(OSError):
+            return tree.remove(path)
+    return tree.remove(path)
 
 
 def sync_file_system(folder: str) -> None:
@@ -102,6 +151,24 @@ def sync_tree(path: str) -> None:
     if len(items) > MAX_SEPARATE_SYNCS:
         sync_file_system(path)
         return
-    for name, status in items:
-        if not S_ISLNK(status.st_mode) and access(path + name, os.R_OK):
-            sync_path(path + name)
+    modes = {path + name: status.st_mode for name, status in items}
+    paths = [each for each, mode in modes.items() if not S_ISLNK(mode) and access(each, os.R_OK)]
+    # This starts all the writes, so one commit of the file system's journal serves every sync.
+    for file in [each for each in paths if S_ISREG(modes[each])] if len(paths) > 1 else ():
+        with open(file, "rb", buffering=0) as opened:
+            os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    for each in paths:
+        sync_path(each)
+
+
+def sync_trees(paths: list[str]) -> None:
+    """Sync what is at these paths, and their names."""
+    folders = {os.path.dirname(path) for path in paths}
+    if len(paths) > MAX_SEPARATE_SYNCS:
+        for folder in {lstat(folder).st_dev: folder for folder in filter(exists, folders)}.values():
+            sync_file_system(folder)
+        return
+    for path in paths:
+        sync_tree(path)
+    for folder in folders:
+        sync_path(folder)

@@ -6,15 +6,29 @@ path's content is that of the nearest entry at or above it (or else the disk's),
 below it laid on top.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from typing import Generic, TypeVar
 
 from tessel.script.files.names import parents
+from tessel.script.files.operands import GONE, LEAVES_FOLDER
+
+T = TypeVar("T")
 
 
 class Entry:
     """A pending path."""
 
-    __slots__ = ("first", "guarded", "links", "mode", "ticket", "version")
+    __slots__ = (
+        "first",
+        "guarded",
+        "is_noticed",
+        "links",
+        "mode",
+        "patience",
+        "permissions",
+        "ticket",
+        "version",
+    )
 
     def __init__(self, version: int, ticket: int, mode: int, guarded: bool) -> None:
         self.version, self.ticket, self.mode = version, ticket, mode
@@ -22,17 +36,21 @@ class Entry:
         self.guarded = guarded
         self.first = ticket  #: Of the first write since the path was on disk.
         self.links: tuple[str, ...] = ()  #: Those of the folder on disk that it descends from.
+        #: See `tessel.script.files.showing`. It waits for `patience` seconds before it notices it.
+        self.is_noticed, self.patience = False, 0.0
+        #: Once it has been shown: the unusual ones that the old content's files had, by name.
+        self.permissions: Mapping[str, int] | None = None
 
 
-class Table:
+class PathTable(Generic[T]):
     """Entries by real path."""
 
     def __init__(self) -> None:
-        self.entries: dict[str, Entry] = {}
+        self.entries: dict[str, T] = {}
         #: For each folder above an entry, its children that are or lead to one, oldest first.
         self.below: dict[str, dict[str, None]] = {}
 
-    def add(self, path: str, entry: Entry) -> None:
+    def add(self, path: str, entry: T) -> None:
         self.entries[path] = entry
         below = self.below
         while path:
@@ -43,7 +61,7 @@ class Table:
             below[folder] = {path: None}
             path = folder
 
-    def remove(self, path: str) -> Entry:
+    def remove(self, path: str) -> T:
         entries, below = self.entries, self.below
         entry = entries.pop(path)
         while path and path not in below and path not in entries:
@@ -64,9 +82,19 @@ class Table:
         return [each for each in (path, *parents(path)) if each in self.entries]
 
     def inside(self, folder: str) -> Iterator[str]:
-        """Yield the entries under `folder`, each before those under itself."""
-        for child in self.below.get(folder, ()):
+        """Yield the entries under `folder`, each before those under itself. Any thread may."""
+        for child in tuple(self.below.get(folder, ())):
             if child in self.entries:
                 yield child
             if child in self.below:
                 yield from self.inside(child)
+
+
+class Table(PathTable[Entry]):
+    def is_last_trace(self, path: str) -> bool:
+        """Whether only the removal of this path shows that a task has made its folder."""
+        entries = self.entries
+        return bool(entries[path].mode & LEAVES_FOLDER) and all(
+            each in entries and entries[each].mode & GONE
+            for each in self.below[path.rpartition("/")[0]]
+        )

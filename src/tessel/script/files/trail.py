@@ -6,7 +6,6 @@ leaves what a loss of power would, and the same recovery serves for both.
 
 import itertools
 import json
-import os
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -45,10 +44,6 @@ class Trail:
             file, directory = json.loads(heading)
             runs.append(EarlierRun(file, directory, lines, epoch < int(notes.get(_INHERITED, 0))))
         return runs
-
-    def is_latest(self, name: str) -> bool:
-        """Whether no run has changed files since the one whose journal has this file name."""
-        return all(os.path.basename(run.file) <= name for run in self.earlier())
 
     def mark_inherited(self) -> None:
         self._link.note(_INHERITED, b"%d" % self._link.ready().epoch)

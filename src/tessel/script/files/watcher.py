@@ -11,8 +11,13 @@ from functools import partial
 from os import readlink
 from typing import Any
 
+from tessel.ambient import workdir
+from tessel.script.files import uses
+from tessel.script.files.databases import SIDES
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
+from tessel.script.files.guards import Guards
+from tessel.script.files.hidden import Hidden
 from tessel.script.files.hooks import SPAWNS, Handler, is_asked_by_tooling
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
@@ -20,11 +25,13 @@ from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
-from tessel.values import workdir
+from tessel.script.files.undeclared.looks import How, Looks
+from tessel.script.files.uses import Found
+from tessel.values.untracked import is_untracked
 
 #: How much of a folder an operation needs: that it is there, its children, or everything in it.
 ITSELF, CHILDREN, CONTENTS = range(3)
-_MAX_PATH = 4096
+_MAX_PATH, _MAX_PASSED = 4096, 4096
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
 
@@ -40,6 +47,10 @@ def _plain_part(path: Any) -> object:
     return path
 
 
+def _is_there(text: str) -> bool:
+    return text.isprintable() and exists(text)
+
+
 class Watcher:
     """Turns the script's use of a path into a sync."""
 
@@ -53,10 +64,14 @@ class Watcher:
         disk: Disk,
         publisher: Publisher,
         describer: Describer,
+        looks: Looks,
+        guards: Guards,
     ) -> None:
         self._lock, self._table, self._names, self._snapshots = lock, table, names, snapshots
         self._scratch, self._disk, self._publisher = scratch, disk, publisher
-        self._describer = describer
+        self._describer, self._looks, self._hidden = describer, looks, Hidden(table, disk)
+        self._usage = disk.usage
+        self._guards = guards
 
     def handlers(self) -> dict[str, Handler]:
         def on(action: Callable[..., object], *positions: int) -> Handler:
@@ -68,18 +83,20 @@ class Watcher:
             "os.listdir": on(self._list, 0),
             "os.scandir": on(self._list, 0),
             "os.mkdir": on(self._make_folder, 0, 2),
+            "tessel.mkdir": on(partial(self._make_folder, is_program=True), 0, 2),
             "os.chdir": on(self._change_directory, 0),
             "os.remove": on(self._remove, 0, 1),
-            "os.rmdir": on(self._remove, 0, 1),
+            "os.rmdir": on(partial(self._remove, only_if_empty=True), 0, 1),
             "shutil.rmtree": on(self._remove, 0),
             "os.rename": on(self._rename, 0, 1, 2, 3),
             "os.link": on(self._link, 0, 1, 2, 3),
             "os.symlink": on(self._symlink, 1, 2),
             "os.truncate": lambda arguments: self._open(arguments[0], os.O_RDWR),
-            "os.chmod": on(self._restamp, 0, 2),
+            "os.chmod": on(partial(self._restamp, how=How.CHMOD), 0, 2),
             "os.chown": on(look, 0, 3),
-            "os.utime": on(self._restamp, 0, 3),
-            "sqlite3.connect": lambda arguments: self._open(_plain_part(arguments[0]), os.O_RDWR),
+            "os.utime": on(partial(self._restamp, how=How.UTIME), 0, 3),
+            "sqlite3.connect": on(self._connect, 0),
+            "socket.connect": lambda arguments: self._reach_out(),
             "mmap.__new__": on(self._map, 0, 2),
             "tessel.umask": lambda arguments: setattr(self._disk, "umask", arguments[0] & 0o777),
             **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
@@ -89,14 +106,54 @@ class Watcher:
             **dict.fromkeys(SPAWNS, self._spawn),
         }
 
-    def sync(self, paths: Iterable[object]) -> None:
-        """Put everything at and under these paths on disk."""
+    def sync(self, paths: Iterable[object], *, explicit: bool = False) -> None:
+        """Put everything at and under these paths on disk.
+
+        An `explicit` sync is no use of them. A first run skips it until a path is pending, so a
+        resumed one would take it for a new use.
+        """
         paths = list(paths)
         names = [name for path in paths if (name := self._name(_plain_part(path)))]
         if self._bring(names, CONTENTS):
-            self.sync(paths)  # What was published may be a link to another pending path.
+            self.sync(paths, explicit=explicit)  # What was published may link to a pending path.
         for name in names:
-            self._disk.saw_change(name.real)
+            if not name.real.startswith(self._scratch.root):
+                self._usage.saw_passed(name.real, is_use=not explicit)
+            self._usage.saw_change(name.real)
+
+    def see_passed(self, paths: list[object]) -> None:
+        """Do as `sync` does, while nothing has ever been pending."""
+        for path in map(_plain_part, paths[:_MAX_PASSED]):
+            is_path = type(path) is not str or "." in path or "/" in path or _is_there(path)
+            if is_path and (name := self._name(path)):
+                self._usage.saw_passed(name.real)
+
+    def pass_on(self, paths: list[object]) -> None:
+        """A library is about to get this text, and may use it as paths with no audit event."""
+        for path in map(_plain_part, paths[:_MAX_PASSED]):
+            is_word = type(path) is str and path.isidentifier()
+            if not is_word or exists(str(path)):
+                self._note(How.PASS, self._name(path))
+
+    def await_undeclared(self, path: object) -> None:
+        """The script syncs a path. Unless it is a declared output, any task may be writing it."""
+        name = self._name(path)
+        is_pending = name and (name.real in self._table.below or self._table.covers(name.real))
+        if name and not is_pending and name.real not in self._snapshots.known:
+            self._looks.before_sync(name.real)
+
+    def _note(self, how: How, name: Name | None, *, may_wait: bool = True) -> None:
+        if name and not name.real.startswith(self._scratch.root):
+            self._looks.before(how, name.real, may_wait=may_wait)
+
+    def _unfollowed(self, path: Any, folder: int | None) -> Name | None:
+        """Resolve a path, but not a link at its end."""
+        name = self._name(path, folder)
+        if name and name.route and name.route[1]:
+            head, last = os.path.split(os.fsdecode(path))
+            if last not in ("", ".", "..") and (above := self._name(head or ".", folder)):
+                return Name(f"{above.real}/{last}", None)
+        return name
 
     def _name(self, path: Any, folder: int | None = None) -> Name | None:
         """Resolve an argument, or return None if it is nothing that a task could be writing."""
@@ -141,7 +198,7 @@ class Watcher:
         table = self._table
         if above := table.above(path):
             return above
-        if depth == CONTENTS or not exists(path or "/"):  # Then a task is making the folder.
+        if depth == CONTENTS or not self._hidden.exists(path or "/"):  # Then tasks are making it.
             root = self._scratch.root
             wanted = path.startswith(root)
             return [each for each in table.inside(path) if wanted or not each.startswith(root)]
@@ -153,26 +210,68 @@ class Watcher:
     def _look(self, depth: int, path: object, folder: int | None = None) -> Name | None:
         while (name := self._name(path, folder)) and self._bring([name], depth):
             pass
+        self._publisher.dates.date_own_files()
         return name
+
+    def _connect(self, database: object) -> None:
+        if not (name := self._name(_plain_part(database))) or ":memory:" in str(database):
+            return
+        if re.search("mode=(ro|memory)|immutable=", str(database)):
+            self._open(name.real, os.O_RDONLY)
+        else:
+            self._guards.rewrites.databases.add(name.real)
+            self._open(name.real, os.O_RDWR)
+
+    def _reach_out(self) -> None:
+        if not uses.is_importing():
+            self._guards.saw_lasting_work()
 
     def _open(self, path: object, flags: int) -> None:
         if name := self._look(ITSELF, path):
+            if flags & os.O_APPEND and not name.real.startswith(self._scratch.root):
+                self._usage.saw_append(name.real)
+                if self._is_own(name.real):
+                    self._guards.saw_append(name.real)
+            if not flags & os.O_CREAT:
+                # HDF5 tries this before it creates a file.
+                self._note(How.ASK if flags & os.O_RDWR else How.READ, name)
+            if flags & (_WRITING | os.O_CREAT):
+                self._note(How.WRITE, name)
             if not flags & os.O_TRUNC and not name.real.startswith(self._scratch.root):
-                self._disk.saw_read(name.real, by_task=False)
+                self._guards.saw_look(self._usage.saw_read(name.real, by_task=False))
+            if not flags & (os.O_TRUNC | os.O_CREAT | os.O_WRONLY):
+                self._guards.saw_read(name.real)
             if flags & _WRITING:
-                self._disk.saw_opened_to_write(name.real)
+                if not flags & os.O_APPEND:
+                    self._rewriting(name.real, in_place=flags & _WRITING == os.O_RDWR)
+                self._usage.saw_opened_to_write(name.real)
+                if name.real in self._guards.rewrites.stood:
+                    self._usage.firsts.created.discard(name.real)
+                self._publisher.dates.saw_write(name.real)
                 self._changing(name.real, leaving=False)
 
-    def _restamp(self, path: object, folder: int | None) -> None:
+    def _rewriting(self, path: str, *, in_place: bool = False) -> None:
+        if self._is_own(path) and not self._usage.firsts.is_task_input(path):
+            self._guards.saw_write(path, in_place=in_place)
+
+    def _is_own(self, path: str) -> bool:
+        """Whether a resumed run is to undo the script's changes to a path."""
+        if path.startswith(self._scratch.root) or is_untracked(path) or path.endswith(SIDES):
+            return False
+        return uses.is_scripts(path)
+
+    def _restamp(self, path: object, folder: int | None, how: How = How.READ) -> None:
         if name := self._look(ITSELF, path, folder):
-            self._disk.saw_change(name.real)
+            self._note(how, name)
+            self._usage.saw_change(name.real)
 
     def _ask(self, path: object, folder: int | None) -> None:
         if folder is None:
             workdir.note_use(path)
         name = self._look(ITSELF, path, folder)
         if name and not name.real.startswith(self._scratch.root):
-            self._disk.saw_look(name.real)
+            self._note(How.ASK, name)
+            self._guards.saw_look(self._usage.saw_look(name.real), name.real)
 
     def _list(self, path: object) -> None:
         # An import lists the script's folder, and must not wait for the results that go there.
@@ -180,7 +279,9 @@ class Watcher:
             return
         where = (".", path) if isinstance(path, int) else ("." if path is None else path, None)
         if (name := self._look(CHILDREN, *where)) and not name.real.startswith(self._scratch.root):
-            self._disk.saw_look(name.real + "/")
+            self._note(How.LIST, name)
+            self._publisher.staging.hide(name.real)
+            self._guards.saw_look(self._usage.saw_look(name.real + "/"))
 
     def _import(self, module: str) -> None:
         """A task may be writing the module."""
@@ -190,46 +291,80 @@ class Watcher:
             if self._bring(names, ITSELF):
                 importlib.invalidate_caches()
 
-    def _make_folder(self, path: object, folder: int) -> None:
+    def _make_folder(self, path: object, folder: int, *, is_program: bool = False) -> None:
         if name := self._look(ITSELF, path, folder):
+            found = Found.GO_ON if is_program else self._disk.originals.uses.on_finding_folder()
+            self._usage.saw_mkdir(name.real, is_strict=found is not Found.GO_ON)
+            is_new = not exists(name.real)
+            if is_new and self._is_own(name.real):
+                self._guards.saw_folder(name.real, found)
+            self._note(How.WRITE if is_new else How.READ, name, may_wait=False)
+            if is_new:
+                self._disk.new_folders.add(hash(name.real))
+            self._usage.saw_creation(name.real)
             self._disk.saw_folder_made(name.real)
-            self._disk.saw_change(name.real)
+            self._usage.saw_change(name.real)
 
     def _change_directory(self, path: object) -> None:
-        self._look(ITSELF, path)
+        self._note(How.READ, self._look(ITSELF, path))
         self._names.forget()
 
-    def _remove(self, path: object, folder: int | None = None) -> None:
+    def _remove(
+        self,
+        path: object,
+        folder: int | None = None,
+        *,
+        only_if_empty: bool = False,
+        how: How = How.REMOVE,
+    ) -> None:
         if name := self._name(path, folder):
             # Removing a link leaves what it points to alone.
             links = name.route[1] if name.route else ()
             if not (links and os.path.islink(path)):  # type: ignore[arg-type]
                 name = self._look(CONTENTS, path, folder) or name
+                if how is How.WRITE:
+                    self._rewriting(name.real)
+                elif self._is_own(name.real):
+                    self._guards.saw_removal(name.real)
+                if not only_if_empty:
+                    self._usage.saw_removal(name.real)
+                self._note(how, name)
                 self._changing(name.real, leaving=True)
+            else:
+                self._note(how, self._unfollowed(path, folder))
         self._names.forget()
 
     def _rename(self, source: object, target: object, source_folder: int, folder: int) -> None:
         if name := self._look(CONTENTS, source, source_folder):
+            self._note(How.REMOVE, moved := self._unfollowed(source, source_folder))
+            if moved and (goal := self._unfollowed(target, folder)):
+                self._looks.before_move(moved.real, goal.real)
+                if self._is_own(moved.real) and not self._usage.firsts.is_task_input(moved.real):
+                    self._guards.saw_move(moved.real, goal.real)
+            self._usage.saw_use(uses.MOVE, name.real)
             self._changing(name.real, leaving=False)
-        self._remove(target, folder)
+        self._remove(target, folder, how=How.WRITE)
 
     def _link(self, source: object, target: object, source_folder: int, folder: int) -> None:
-        self._look(ITSELF, source, source_folder)
+        self._note(How.READ, self._look(ITSELF, source, source_folder))
         self._symlink(target, folder)
 
     def _symlink(self, path: object, folder: int) -> None:
-        self._restamp(path, folder)
+        self._restamp(path, folder, How.WRITE)
         self._names.forget()
 
     def _changing(self, path: str, *, leaving: bool) -> None:
-        if self._disk.is_task_input(path) or path in self._snapshots.known:
+        if self._disk.loans.has(path):
+            with self._lock:
+                self._snapshots.reclaim(path)
+        if self._usage.firsts.is_task_input(path) or path in self._snapshots.known:
             with self._lock:
                 if not path.startswith(self._scratch.root):
-                    self._disk.keep_from_script(path, leaving=leaving)
+                    self._usage.keep_from_script(path, leaving=leaving)
                 if leaving:
                     self._snapshots.forget(path)
-        self._disk.saw_write(path)
-        self._disk.saw_change(path)
+        self._usage.firsts.note_write(path)
+        self._usage.saw_change(path)
 
     def _map(self, descriptor: int, access: int) -> None:
         if descriptor >= 0 and access in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE):
@@ -237,10 +372,16 @@ class Watcher:
 
     def _spawn(self, arguments: tuple[Any, ...]) -> None:
         """Another program may use any file, but a scratch file only if it is told the path."""
+        self._looks.before_program()
         root = self._scratch.root
         told = f"{arguments!r} {os.environ!r} {self._names.directory()}"
         self.sync(re.findall(re.escape(root) + r"\d+", told) if root in told else ())
         with self._lock:
             self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
-        self._disk.saw_change("")
+        self._publisher.staging.hide()
+        self._publisher.dates.date_own_files()
+        if not uses.is_importing():
+            self._usage.saw_use(uses.RUN, "")
+            self._guards.saw_lasting_work()
+        self._usage.saw_change("")
         self._names.forget()

@@ -1,1 +1,1 @@
-"""Rewriting the user's code, so that futures and private paths don't give themselves away."""
+"""Rewriting the user's code, so that futures don't give themselves away."""

@@ -1,40 +1,33 @@
-"""What rewritten code calls, so that no library ever sees a future or a trapped object.
+"""What the hooks of rewritten code do about a stand-in, so that no library ever sees one.
 
 The user's own functions, tasks, and built-ins that only move things about get their arguments as
-they are. Before any other call, everything inside the arguments is synced. Either way the call is
-made from the user's frame, which matters to `warnings`, `logging` and `eval`: `callee` gives a
-function that only prepares the call, and the rewritten code then calls what `finish` returns.
+they are. Before any other call, everything inside the arguments is synced. `_hooks` comes here only
+if it cannot rule a stand-in out, so each function must also leave plain values as they are.
 """
 
 import contextlib
 import functools
-import heapq
+import gc
 import itertools
-import math
 import operator
 import sys
+import tempfile
 import types
-from collections import deque
+import weakref
 from collections.abc import Callable, Iterator
+from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
 
-from tessel.script import native
-from tessel.script._calling import calling_frame, code_of, make_finish
-from tessel.script._passing import passing_classes, passing_functions, passing_to_callers
-from tessel.script.forwarding import ARITHMETIC
-from tessel.script.future import Future, is_settled, value_of
-from tessel.script.gating import loader, text
-from tessel.script.gating.callees import (
-    is_compiled,
-    keeps_futures,
-    may_open_files,
-    package_of,
-    passes_futures,
-)
-from tessel.script.gating.rewrite import NAME, look_up
-from tessel.values import hooks, patches
-from tessel.values.by_class import ByClass
-from tessel.values.nodes import ATOMS
+from tessel.script import engine, native
+from tessel.script.forwarding import ARITHMETIC, COMPARISONS, WAIT, Done
+from tessel.script.future import Future, Hooks, is_settled
+from tessel.script.future import value_of as known
+from tessel.script.gating import _hooks, kinds, loader, notices, originals, text
+from tessel.script.gating._hooks import holds_stand_ins
+from tessel.script.gating.syntax import NAME
+from tessel.script.lifting import applying
+from tessel.script.lifting.path_table import ROWS
+from tessel.script.lifting.paths import PathLifter
 
 if TYPE_CHECKING:
     from tessel.script.files import Files
@@ -43,386 +36,304 @@ if TYPE_CHECKING:
 __tessel__ = None  # What the user's generators yield to this module need not be synced.
 _waiter: "Waiter | None" = None
 _files: "Files | None" = None
+_paths: PathLifter | None = None
 
-#: These look at their first two arguments, and at nothing inside them.
-_SHALLOW = frozenset(map(id, (isinstance, hasattr, getattr, setattr, callable, id)))
-_SHALLOW_RELEASING = frozenset(map(id, (type, vars, super)))
-_EVALUATORS = frozenset(map(id, (eval, exec)))
 #: These give their other arguments to their first.
 _APPLIERS = frozenset(map(id, (map, itertools.starmap, functools.reduce, functools.partial)))
-#: These take all of an iterator before they do anything that a script could see.
-_EXHAUSTING = frozenset(map(id, (sum, min, max, sorted, math.fsum, math.prod)))
-_ITERATORS = frozenset(
-    {map, filter, zip, enumerate, reversed, itertools.chain, itertools.islice}
-    | {type(iter([])), type(iter(())), type(reversed([]))}
-)
 #: These want an iterator itself, and not its items.
 _ASKING_OF_ITERATORS = frozenset({"copy", "contextlib", "inspect", "_operator"})
-_MAY_HOLD_FUTURES = frozenset({Future, list, tuple, dict})
-_SEQUENCES = frozenset({list, tuple})
 #: Special methods whose result must have an exact type.
 _CONVERSIONS = frozenset(
     f"__{name}__"
-    for name in (
-        "bool",
-        "bytes",
-        "complex",
-        "float",
-        "format",
-        "hash",
-        "index",
-        "int",
-        "repr",
-        "str",
-    )
-) | {"__array__", "__fspath__"}
-_CACHING = {
-    maker.__code__ for maker in (functools.cache, functools.lru_cache, functools.lru_cache())
-}
+    for name in "array bool bytes complex float format fspath hash index int repr str".split()  # noqa: SIM905
+)
 _LOOK_AHEAD = 65536
-_FUNCTION, _BUILTIN = types.FunctionType, types.BuiltinFunctionType
-#: Arguments whose futures, or rewritten code, only turn up later.
-_LATE = _ITERATORS | {types.GeneratorType, _FUNCTION, type}
-_Gate = Callable[[Any], Any]
-_all_atoms = ATOMS.issuperset
-_partial, _trap_classes = functools.partial, native.real_types
+_NESTED_ITERATORS = 32  # A script may wrap one a million times, and each time is a call.
+#: The user's generators that a library was given. Compiled code has no frame to tell it by.
+_lent: "weakref.WeakSet[types.GeneratorType[Any, Any, Any]]" = weakref.WeakSet()
+
+Call = tuple[Any, tuple[Any, ...], dict[str, Any]]
 
 
-class _PreparedCall(functools.partial):  # type: ignore[type-arg]
-    __slots__ = ()
+def watch(files: "Files") -> None:
+    """Libraries may read files before any task is called."""
+    global _files
+    _files = files
+    _hooks.begin()
 
 
-def open_for(waiter: "Waiter", files: "Files") -> None:
-    global _waiter, _files
-    _waiter, _files = waiter, files
+def open_for(waiter: "Waiter") -> None:
+    global _waiter, _paths
+    assert _files is not None
+    _paths = PathLifter(waiter.lifter, _files)
+    _waiter, Hooks.lift = waiter, waiter.lifter.special
 
 
-def _unless_class(passes: Callable[[type], bool]) -> Callable[[_Gate], _Gate]:
-    """Return a decorator that has instances of some classes come back as they are."""
-    return _partial(passing_classes, ByClass(passes))
-
-
-known = _unless_class(lambda cls: cls is not Future)(value_of)
-
-
-@_unless_class(lambda cls: cls is not Future and cls not in _trap_classes)
 def value(item: Any) -> Any:
-    if type(item) is Future:
-        item = value_of(item)
-    if type(item) in _trap_classes and _waiter is not None:
+    item = known(item)
+    if _waiter is not None and native.real_type(item) is not type(item):
         _waiter.release([item])
     return item
 
 
-def beside(left: Any, right: Any) -> Any:
-    """Return an operator's right operand, so that a library on either side gets no futures."""
-    if type(right) in ATOMS:
-        return right
-    right = value(right)
-    if type(right) in _SEQUENCES:
-        return right if _joins(left) or not _holds_futures(right) else deep(right)
-    if type(left) in _SEQUENCES and not _joins(right) and _holds_futures(left):
-        return _Reflected(right)
-    return right
-
-
-def leading(left: Any) -> Any:
-    """Return a left operand that is not a name, and so cannot be looked at again."""
-    return _List(left) if type(left) in _SEQUENCES and _holds_futures(left) else left
-
-
-@_unless_class(ATOMS.__contains__)
-def compared(item: Any) -> Any:
-    """Return an operand of `==` or `<`."""
-    item = value(item)
-    return deep(item) if type(item) in _SEQUENCES and _holds_futures(item) else item
-
-
-def changing(item: Any) -> Any:
-    """Pass on a function that changes a library's setting, or what may be the owner of one."""
-    if type(item) is types.ModuleType or not keeps_futures[type(item)]:
-        hooks.state_changed()
-        patches.watch_mock()
-    return item
-
-
-def beside_text(left: str, right: Any) -> Any:
-    """The same, where the left operand is not a name. It is looked up again only if need be."""
-    if type(right) in ATOMS:
-        return right
-    right = value(right)
-    if type(right) not in _SEQUENCES or not _holds_futures(right):
-        return right
-    return right if _joins(look_up(left, sys._getframe(1))) else deep(right)
-
-
-def _holds_futures(items: Any) -> bool:
-    return not _MAY_HOLD_FUTURES.isdisjoint(map(type, items))
-
-
-def _joins(item: Any) -> bool:
-    """Say whether an operator of this object only moves the items of a list about."""
-    cls = type(item)
-    return cls is int or cls is tuple or (cls is not Future and keeps_futures[cls])
-
-
-def patching(owner: Any, name: str) -> Any:
-    if owner is sys and name == "stdout":
-        hooks.before_redirect()
-    patches.note(owner, name)
-    return owner
-
-
-def filling(owner: Any, name: str) -> Any:
-    patches.note_contents(owner, name)
-    return owner
-
-
-@_unless_class(lambda cls: cls not in (dict, list, set))
-def filling_imported(table: Any) -> Any:
-    patches.note_table(table)
-    return table
-
-
-def first(result: Any, _: Any) -> Any:
-    return result
-
-
-def before_resize(item: Any) -> None:
-    """`ndarray.resize` refuses an array that anything else refers to."""
-    if _waiter is not None and native.real_type(item).__name__ == "ndarray":
-        _waiter.aliases.forget(value(item))
+def deep(item: Any) -> Any:
+    return _waiter.sync(item, paths=False) if _waiter and holds_stand_ins(item) else item
 
 
 def haystack(items: Any) -> Any:
     """`in` tries identity first, so a synced future must give way to its value."""
-    if type(items) in (list, tuple) and Future in map(type, items):
-        return map(known, items)
-    return items
+    items = value(items)
+    has_futures = _is_sequence(items) and any(type(item) is Future for item in items)
+    return map(known, items) if has_futures else items
 
 
-def deep(item: Any) -> Any:
-    if type(item) in ATOMS or _waiter is None:
-        return item
-    return _waiter.sync(item, paths=False)
+def _is_sequence(item: Any) -> bool:
+    return type(item) is list or type(item) is tuple
 
 
-@_partial(passing_functions, NAME)
-def callee(function: Any) -> Any:
-    cls = type(function)
-    if cls is not _FUNCTION and (passes_futures(function, cls) or not callable(function)):
-        return _EXACTING.get(id(function), function)
-    return _partial(_prepare, function)
+def pair(left: Any, right: Any) -> tuple[Any, Any]:
+    """Return the operands of an operator."""
+    return (_Operand(left), right) if _may_lift(left, right) else _values(left, right)
 
 
-#: These move futures about, but refuse a stand-in for their list or their limits.
-_EXACTING = {
-    id(heapq.heappush): lambda heap, item, /: heapq.heappush(value(heap), item),
-    id(heapq.heappop): lambda heap, /: heapq.heappop(value(heap)),
-    id(deque): lambda iterable=(), maxlen=None: deque(iterable, known(maxlen)),
-    id(itertools.islice): lambda items, /, *limits: itertools.islice(items, *map(known, limits)),
-}
+def compared(left: Any, right: Any) -> tuple[Any, Any]:
+    """The same for `==` or `<`, which look inside lists."""
+    return (_Operand(left), right) if _may_lift(left, right) else _whole_values(left, right)
 
 
-#: Returns a prepared call as it is, and for any other result a function that gives it.
-finish = make_finish(_PreparedCall)
+def _may_lift(*operands: Any) -> bool:
+    return _waiter is not None and _waiter.lifter.are_fit(operands)
 
 
-def sorting(function: Any) -> Any:
-    """Stand in for `callee` where the function is named `sort`, and may give items to a key."""
-    if type(function) is not _BUILTIN or not isinstance(items := function.__self__, list):
-        return callee(function)
-    return lambda *args, **kwargs: _prepare(type(items).sort, items, *args, **kwargs)
+def _values(left: Any, right: Any) -> tuple[Any, Any]:
+    """A list keeps its futures if they are only moved about."""
+    left, right = value(left), value(right)
+    return _beside(left, right), _beside(right, left)
 
 
-def decorator(function: Any) -> Any:
-    if package_of(function) in ("xarray", "pandas"):  # It may register an accessor.
-        hooks.state_changed()
-    if package_of(function) == "numba":
-        return lambda decorated: function(loader.restore(decorated))
-    if type(function) is _FUNCTION and function.__code__ in _CACHING:
-        from tessel.values import caches
-
-        return _partial(caches.decorate, function)
-    return function
+def _beside(item: Any, other: Any) -> Any:
+    is_used = _is_sequence(item) and not kinds.of_class(type(other)) & _hooks.JOINS
+    return deep(item) if is_used else item
 
 
-@_unless_class(lambda cls: cls not in _MAY_HOLD_FUTURES)
-@_partial(passing_to_callers, NAME)
-def returned(item: Any) -> Any:
-    """Sync what a function returns or yields if it goes to a library, or to Python itself."""
-    frame = calling_frame()
-    is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
-    if is_callback or (type(item) is Future and code_of(frame).co_name in _CONVERSIONS):
-        return deep(item)
-    return item
-
-
-def operand(left: Any) -> Any:
-    """Return the left operand of a list display, whose items a library must get as values."""
-    left = known(left)
-    return left if type(left) in (list, tuple, str, int) else _Operand(left)
+def _whole_values(left: Any, right: Any) -> tuple[Any, Any]:
+    left, right = (deep(item) if _is_sequence(item) else item for item in _values(left, right))
+    return left, right
 
 
 class _Operand:
+    """Takes a left operand's place, so that the operator comes here and not to a library."""
+
     def __init__(self, left: Any) -> None:
         self.left = left
 
 
-class _List(_Operand):
-    pass
+def _operator(name: str) -> Callable[[_Operand, Any], Any]:
+    operation = getattr(operator, f"__{name}__")
+    values = _whole_values if name in COMPARISONS else _values
+
+    def operate(self: _Operand, right: Any) -> Any:
+        assert _waiter is not None
+        result = _waiter.lifter.operate(name, (self.left, right), sys._getframe(1))
+        return operation(*values(self.left, right)) if result is WAIT else result
+
+    return operate
 
 
-class _Reflected:
-    def __init__(self, right: Any) -> None:
-        self.right = right
+for _name in *ARITHMETIC, *COMPARISONS:
+    setattr(_Operand, f"__{_name}__", _operator(_name))
 
 
-def _synced_left(operation: Any) -> Any:
-    return lambda self, left: operation(deep(left), self.right)
+def beside(left: Any, right: Any, name: str) -> Any:
+    """Return the right operand of an operator such as `+=`, whose name is then "iadd"."""
+    done = _waiter.lifter.update(name, left, right, sys._getframe(1)) if _waiter else WAIT
+    return _values(left, right)[1] if done is WAIT else Done(done)
 
 
-def _synced_unless_joined(operation: Any) -> Any:
-    return lambda self, right: operation(self.left if _joins(right) else deep(self.left), right)
+def store_item(container: Any, key: Any, item: Any) -> None:
+    """Assign to an item of a library's object, or of a future."""
+    if not _waiter or _waiter.lifter.store("setitem", container, key, item, sys._getframe(1)):
+        container[key] = deep(item)
 
 
-def _synced(operation: Any) -> Any:
-    return lambda self, right: operation(self.left, deep(right))
+def store_attribute(owner: Any, name: str, item: Any) -> None:
+    if not _waiter or _waiter.lifter.store("setattr", owner, name, item, sys._getframe(1)):
+        setattr(owner, name, deep(item))
 
 
-for _name in ARITHMETIC:
-    _operation = getattr(operator, f"__{_name}__")
-    setattr(_Operand, f"__{_name}__", _synced(_operation))
-    setattr(_List, f"__{_name}__", _synced_unless_joined(_operation))
-    setattr(_Reflected, f"__r{_name}__", _synced_left(_operation))
+def piece(item: Any) -> Any:
+    return _waiter.lifter.text.piece(item) if _waiter else item
 
 
-@_unless_class(keeps_futures.__getitem__)
-def target(container: Any) -> Any:
-    return _Store(container)
+def joined(finished: str) -> Any:
+    return _waiter.lifter.text.join(finished, sys._getframe(1)) if _waiter else finished
 
 
-class _Store:
-    """Syncs what is assigned to an item or attribute of a library's object."""
-
-    __slots__ = ("container",)
-    container: Any
-
-    def __init__(self, container: object) -> None:
-        _set_container(self, container)
-
-    def __setitem__(self, key: object, item: Any) -> None:
-        is_pending = type(item) is Future and not is_settled(item)
-        if (
-            is_pending
-            and _waiter
-            and _waiter.caller.assign(self.container, key, item, sys._getframe(1))
-        ):
-            return
-        self.container[key] = deep(item)
-
-    def __setattr__(self, name: str, item: object) -> None:
-        setattr(self.container, name, deep(item))
+def asserted(test: Any) -> Any:
+    return _waiter.lifter.text.set_aside(test, True) if _waiter else test
 
 
-_set_container = vars(_Store)["container"].__set__
+def denied(test: Any) -> Any:
+    return _waiter.lifter.text.set_aside(test, False) if _waiter else test
 
 
-def _prepare(function: Any, /, *args: Any, **kwargs: Any) -> _PreparedCall:
-    key = id(function)
-    values = (*args, *kwargs.values()) if kwargs else args
-    if key in _SHALLOW and args:
-        args = (*map(known, args[:2]), *args[2:])
-        if function is setattr and len(args) > 1:
-            patches.note(args[0], args[1])
-    elif function is contextlib.redirect_stdout:
-        hooks.before_redirect()
-        args = tuple(map(known, args))
-    elif key in _SHALLOW_RELEASING:
-        args = tuple(map(value, args))
-    elif key in _EVALUATORS and args and not kwargs and (code := _gated_text(function, args)):
-        args = (code, *args[1:])
-    elif not (key in _APPLIERS and args and passes_futures(args[0], type(args[0]))):
-        paths = _files is not None and _files.active and may_open_files(function)
-        if paths or not _all_atoms(map(type, values)):
-            if _waiter is not None:
-                values = _waiter.sync(values, paths=paths)
-            if not _LATE.isdisjoint(map(type, values)):
-                values = tuple(_wrap(function, item) for item in values)
-            args = values[: len(args)]
-            if kwargs:
-                kwargs = dict(zip(kwargs, values[len(args) :], strict=True))
-    return _PreparedCall(function, *args, **kwargs)
+def has_set_aside(_: None) -> bool:
+    return _waiter is not None and _waiter.lifter.text.has_set_aside()
 
 
-def _gated_text(function: Any, args: tuple[Any, ...]) -> types.CodeType | None:
-    return text.with_gate(function, tuple(map(value, args)), sys._getframe(2))
+def check_later(message: Any) -> bool:
+    return _waiter is not None and _waiter.lifter.text.check_later(message, sys._getframe(1))
 
 
-def compiling(function: Any) -> Any:
-    """Stand in for `callee` where the function is named `compile`, to keep the text."""
-    if function is not compile:
-        return callee(function)
-    flags = sys._getframe(1).f_code.co_flags
-
-    def compile_and_note(*args: Any, **kwargs: Any) -> Any:
-        return text.compile_and_note(flags, *deep(args), **deep(kwargs))
-
-    return compile_and_note
-
-
-def running(function: Any) -> Any:
-    """The same for `runpy`, whose code has no gate, and may import the user's modules."""
-    if package_of(function) == "runpy":
-        for module in loader.users_modules():
-            names = vars(module)
-            deep([item for name, item in names.items() if not name.startswith("__")])
-            names.update(
-                {name: known(item) for name, item in names.items() if type(item) is Future}
-            )
-    return callee(function)
-
-
-def querying(function: Any) -> Any:
-    """The same for `query` and its like, which look for variables in the caller's frame."""
-    if package_of(function) not in ("pandas", "numexpr"):
-        return callee(function)
-
-    def prepare(*args: Any, **kwargs: Any) -> _PreparedCall:
-        if args and type(expression := known(args[0])) is str and "local_dict" not in kwargs:
-            kwargs["local_dict"] = text.variables_in(expression, sys._getframe(1))
-        return _prepare(function, *args, **kwargs)
-
-    return prepare
-
-
-def _wrap(function: Any, item: Any) -> Any:
-    cls = type(item)
-    if cls is _FUNCTION or cls is type:
-        return loader.restore(item) if package_of(function) == "numba" else item
-    # A generator with a name of its own may be a coroutine, whose identity matters.
-    if cls in _ITERATORS or (
-        cls is types.GeneratorType and (item.__name__ == "<genexpr>" or is_compiled(function))
-    ):
-        if package_of(function) in _ASKING_OF_ITERATORS:
-            return item
-        exhausts = id(function) in _EXHAUSTING or getattr(function, "__name__", "") == "join"
-        return _looking_ahead(item) if exhausts else map(deep, item)
+def returned(item: Any) -> Any:
+    """Sync what a function returns or yields if it goes to a library, or to Python itself."""
+    frame = sys._getframe(1)
+    is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
+    if is_callback or (type(item) is Future and frame.f_code.co_name in _CONVERSIONS):
+        return item if native.real_type(item) is not type(item) else deep(item)
     return item
 
 
-def _looking_ahead(items: Iterator[Any]) -> Iterator[Any]:
+def yielded(item: Any) -> Any:
+    frame = sys._getframe(1)
+    is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
+    if is_callback or (_lent and any(each.gi_frame is frame for each in _lent)):
+        return deep(item)
+    return item
+
+
+def look_ahead(run: list[Any], items: Iterator[Any]) -> Iterator[Any]:
     """Yield values, but let a run of calls start together before waiting for the first."""
-    run: list[Any] = []
-    for item in items:
-        if not run and type(item) in ATOMS:
-            yield item
-            continue
-        is_pending = type(item) is Future and not is_settled(item)
-        run.append(item)
-        del item
+    while run:
         # Only a future that nothing else names is sure not to be written by a later call.
+        is_pending = type(run[-1]) is Future and not is_settled(run[-1])
         if not is_pending or sys.getrefcount(run[-1]) > 2 or len(run) >= _LOOK_AHEAD:
             yield from deep(run)
             run = []
+        count = len(run)
+        run += itertools.islice(items, 1)
+        if len(run) == count:
+            break
     yield from deep(run)
+
+
+def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | None) -> Call:
+    """Return the call to make in place of this one. The last values are those of `names`."""
+    caller = sys._getframe(1)
+    count = len(values) - len(names or ())
+    if _waiter is not None and holds_stand_ins(values):
+        kwargs = dict(zip(names or (), values[count:], strict=True))
+        if (result := _waiter.lifter.call(function, values[:count], kwargs, caller)) is not WAIT:
+            return _same, (result,), {}
+    if _paths is not None and _files is not None and _files.has_pending:
+        given = deep(values) if id(function) in ROWS else values
+        kwargs = dict(zip(names or (), given[count:], strict=True))
+        if (result := _paths.call(function, given[:count], kwargs, caller)) is not WAIT:
+            return _same, (result,), {}
+    if type(function) is Future:
+        function = _hooks.callee[known(function)]
+    else:
+        values = _checked_values(function, values)
+    args, kwargs = values[:count], dict(zip(names or (), values[count:], strict=True))
+    if applying.is_of_a_task(function, args, kwargs):
+        engine.get().sync(None)  # It may be the first call of the run.
+        # A script that catches one call's exception must not find the later calls' writes.
+        is_clear = _waiter is not None and _waiter.lifter.places.is_clear(caller)
+        if _waiter is not None and is_clear and not engine.is_plain():
+            return _same, (applying.apply(_waiter.mapper, function, args, kwargs, caller),), {}
+    if function is eval or function is exec:
+        code = text.with_gate(function, args, caller) if args and not kwargs else None
+        return function, (code, *args[1:]) if code else deep(args), deep(kwargs)
+    if function is compile and (code := text.compile_and_note(args, kwargs, caller)):
+        return _same, (code,), {}
+    if function is tempfile.TemporaryDirectory and _files is not None:
+        folder = _files.temporaries.make(args, kwargs, caller)
+        vars(folder)["_rmtree"] = _remove_temporary  # Its `with` ends in no call that we see.
+        return _same, (folder,), {}
+    if function is setattr and len(args) > 1:
+        notices.patching(args[0], args[1])
+    elif function is contextlib.redirect_stdout:
+        notices.patching(sys, "stdout")
+    elif _waiter is not None:
+        _provide_for(function, args, kwargs, caller)
+    return function, args, kwargs
+
+
+def _remove_temporary(path: str, **options: Any) -> None:
+    if _paths is None or _paths.remove_temporary(path, options) is WAIT:
+        tempfile.TemporaryDirectory._rmtree(path, **options)  # type: ignore[attr-defined]
+
+
+def _same(result: Any) -> Any:
+    return result
+
+
+def _checked_values(function: Any, values: tuple[Any, ...]) -> tuple[Any, ...]:
+    key, changed = id(function), list(values)
+    if key in kinds.SHALLOW:
+        changed[kinds.SHALLOW[key]] = map(known, values[kinds.SHALLOW[key]])
+    elif key in kinds.EXACTING or function is eval or function is exec:
+        count = 1 if kinds.package_of(function) == "_heapq" else len(values)
+        changed[:count] = map(value, values[:count])
+    elif not (key in _APPLIERS and values and _hooks.callee[values[0]] is values[0]):
+        paths = _files is not None and _files.active and kinds.may_open_files(function)
+        if _waiter is not None and (paths or holds_stand_ins(values)):
+            values = _waiter.sync(values, paths=paths)
+        elif paths and _files is not None:
+            lists = (item if type(item) in (list, tuple) else (item,) for item in values)
+            items = itertools.chain.from_iterable(lists)
+            _files.sync_many([item for item in items if issubclass(type(item), str | PurePath)])
+        package = kinds.package_of(function)
+        if package == "numba":
+            return tuple(map(originals.restore, values))
+        return values if package in _ASKING_OF_ITERATORS else tuple(map(_lend, values))
+    return tuple(changed)
+
+
+def _lend(item: Any) -> Any:
+    """See that an iterator gives a library values, and keep it the same object if that can be."""
+    may_give_futures, unvisited, seen = False, [item], set[int]()
+    while unvisited and id(type(item)) in kinds.ITERATORS and len(seen) < _NESTED_ITERATORS:
+        part = unvisited.pop()
+        if type(part) is types.GeneratorType:
+            _lent.add(part)
+        elif id(part) in seen:
+            continue
+        elif id(type(part)) in kinds.ITERATORS or type(part) is tuple:
+            seen.add(id(part))
+            unvisited += (inside := gc.get_referents(part))
+            may_give_futures |= type(part) is map and any(map(_may_call_tasks, inside))
+        else:
+            may_give_futures |= holds_stand_ins(part)
+    return map(deep, item) if may_give_futures else item
+
+
+def _may_call_tasks(item: Any) -> bool:
+    return callable(item) and not kinds.is_builtin(item) and _hooks.callee[item] is item
+
+
+def _provide_for(
+    function: Any, args: tuple[Any, ...], kwargs: dict[str, Any], caller: types.FrameType
+) -> None:
+    """Sync what a function will get at, besides its arguments."""
+    assert _waiter is not None
+    package = kinds.package_of(function)
+    if kinds.is_builtin(function):
+        owner = function.__self__
+        if function.__name__ == "sort" and isinstance(owner, list):
+            deep(owner)  # A key function gets the items.
+        elif function.__name__ == "resize" and package == "numpy":
+            _waiter.aliases.forget(owner)  # NumPy refuses an array that anything else refers to.
+            # From 3.14 it counts the bound method too. The others are `owner` and the user's name.
+            if sys.version_info >= (3, 14) and sys.getrefcount(owner) <= 3:
+                kwargs.setdefault("refcheck", False)
+    elif package == "runpy":  # Its code has no gate, and may import the user's modules.
+        for names in map(vars, loader.users_modules()):
+            deep([item for name, item in names.items() if not name.startswith("__")])
+            names.update({name: known(v) for name, v in names.items() if type(v) is Future})
+    elif package in ("pandas", "numexpr") and args and type(args[0]) is str:
+        is_query = getattr(function, "__name__", None) in ("query", "eval", "evaluate")
+        if is_query and "local_dict" not in kwargs:
+            variables = text.variables_in(args[0], caller)
+            if holds_stand_ins(variables):
+                kwargs["local_dict"] = deep(variables)

@@ -6,8 +6,10 @@ that code wants something costs only parallelism or a rerun, so the guesses lean
 
 import ast
 import enum
-import functools
+import os
+import re
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from types import CodeType
 
 from tessel.script.gating import sources
@@ -19,7 +21,7 @@ class Holds(enum.IntEnum):
     PATH = 2  #: The path, one inside it, or a container of those.
 
 
-Names = dict[str, Holds]
+Names = dict[str, Holds]  #: By variable, or by a dot and the name of any object's field.
 Helpers = Callable[[str], list[ast.FunctionDef]]
 
 
@@ -40,12 +42,18 @@ _HARMLESS = (
 )
 _HARMLESS |= words("print debug info warning error isinstance endswith startswith")
 _READING = words("read_text read_bytes load loadtxt genfromtxt fromfile getsize read_csv")
-_READING |= words("open_dataset open_dataarray load_dataset")
+_READING |= words("access stat lstat open_dataset open_dataarray load_dataset")
 _OPENING = words("open File Dataset ZipFile netcdf_file")  # They read, unless given a mode.
 LISTING = words("listdir scandir iterdir glob iglob rglob walk")
 _READ_MODES = words("r rb rt")
 _KEEPING_MODES = _READ_MODES | words("a ab at a+ ab+ a+b r+ rb+ r+b")
 _TIMES = words("getmtime st_mtime st_mtime_ns")
+#: Shell commands that go by files' times.
+_BY_TIME = re.compile(
+    r"\bls( +-\w+)* +(-[a-zA-Z]*t|--sort=time)| -(newer|nt|ot|mmin|mtime) |%T@|\bstat .*%[Yy]"
+    r"""|['"]ls['"], *(['"]-\w+['"], *)*['"]-[a-zA-Z]*t|['"]-newer['"]"""
+)
+_STARTING = words("subprocess system popen Popen check_output check_call getoutput")
 _COPYING = words("copy2 copytree copystat")
 _ARCHIVING = words("make_archive tarfile zipfile TarFile ZipFile")
 
@@ -59,6 +67,14 @@ def operands(call: ast.Call) -> list[ast.expr]:
     return [*call.args, *(keyword.value for keyword in call.keywords), *owner]
 
 
+def field_of(node: ast.AST) -> str:
+    """Return the name in `job.name` or `job["name"]`."""
+    match node:
+        case ast.Attribute(_, name) | ast.Subscript(_, ast.Constant(str(name))):
+            return name
+    return ""
+
+
 def holds(node: ast.AST | None, names: Names) -> Holds:
     def most(*parts: ast.AST | None) -> Holds:
         return max((holds(part, names) for part in parts), default=Holds.NOTHING)
@@ -66,8 +82,10 @@ def holds(node: ast.AST | None, names: Names) -> Holds:
     match node:
         case ast.Name(name):
             return names.get(name, Holds.NOTHING)
-        case ast.Attribute(ast.Name("self"), name):
-            return names.get(f"self.{name}", Holds.NOTHING)
+        case ast.Attribute() | ast.Subscript() if f".{field_of(node)}" in names:
+            return names[f".{field_of(node)}"]
+        case ast.Attribute(ast.Name("self")):
+            return Holds.NOTHING
         case ast.Call(ast.Attribute(ast.Attribute(attr="path"), "join"), [first, *_]) if most(
             first
         ):
@@ -135,7 +153,7 @@ def follow(
         return
     seen.add(key)
     names = spread(function, given)
-    for node in _in_order(function):
+    for node in in_order(function):
         callees = list(_callees(node, names, helpers)) if isinstance(node, ast.Call) else []
         for helper, passed in callees:
             yield from follow(helper, passed, helpers, seen)
@@ -143,7 +161,7 @@ def follow(
             yield node, names
 
 
-def _in_order(node: ast.AST) -> Iterator[ast.AST]:
+def in_order(node: ast.AST) -> Iterator[ast.AST]:
     for child in ast.iter_child_nodes(node):
         match node, child:
             case _, ast.Assert():
@@ -151,7 +169,7 @@ def _in_order(node: ast.AST) -> Iterator[ast.AST]:
             case ast.If(test, [ast.Expr(ast.Call(action))], []), _ if verb(action) in _PREPARING:
                 if child is test:
                     continue
-        yield from _in_order(child)
+        yield from in_order(child)
     yield node
 
 
@@ -159,12 +177,23 @@ def _callees(
     call: ast.Call, names: Names, helpers: Helpers
 ) -> Iterator[tuple[ast.FunctionDef, Names]]:
     for helper in helpers(verb(call.func)):
-        parameters = [item.arg for item in (*helper.args.posonlyargs, *helper.args.args)]
-        parameters = parameters[parameters[:1] in (["self"], ["cls"]) :]
-        pairs = [*zip(parameters, call.args, strict=False)]
-        pairs += [(keyword.arg, keyword.value) for keyword in call.keywords if keyword.arg]
-        if passed := {name: found for name, value in pairs if (found := holds(value, names))}:
+        given = pairs(helper, call)
+        if passed := {name: found for name, value in given if (found := holds(value, names))}:
             yield helper, passed
+
+
+def pairs(helper: ast.FunctionDef, call: ast.Call) -> list[tuple[str, ast.expr]]:
+    """Return each argument of a call with the name of its parameter."""
+    parameters = [item.arg for item in (*helper.args.posonlyargs, *helper.args.args)]
+    parameters = parameters[parameters[:1] in (["self"], ["cls"]) :]
+    named = [(keyword.arg, keyword.value) for keyword in call.keywords if keyword.arg]
+    return [*zip(parameters, call.args, strict=False), *named]
+
+
+def acts_on(call: ast.Call, names: Names) -> bool:
+    """Say whether a call may look at what is at a path, or change it."""
+    is_given = any(holds(part, names) for part in operands(call))
+    return is_given and verb(call.func) not in _HARMLESS - _ASKING
 
 
 def wants_old_content(code: CodeType, parameter: str) -> bool:
@@ -182,7 +211,7 @@ def wants_old_content(code: CodeType, parameter: str) -> bool:
     return False
 
 
-def _modes(call: ast.Call, names: Names) -> list[ast.expr]:
+def modes_of(call: ast.Call, names: Names) -> list[ast.expr]:
     modes = [keyword.value for keyword in call.keywords if keyword.arg == "mode"]
     if verb(call.func) in _OPENING:
         modes += [argument for argument in call.args if not holds(argument, names)][:1]
@@ -190,7 +219,7 @@ def _modes(call: ast.Call, names: Names) -> list[ast.expr]:
 
 
 def _reads(call: ast.Call, names: Names) -> bool:
-    if modes := _modes(call, names):
+    if modes := modes_of(call, names):
         return getattr(modes[0], "value", None) in _KEEPING_MODES
     return verb(call.func) in _READING | _OPENING
 
@@ -199,7 +228,7 @@ def only_looks(call: ast.Call, names: Names) -> bool:
     """Say whether a call asks for, lists or reads its path, and changes nothing there."""
     name = verb(call.func)
     if name in _OPENING:
-        return all(getattr(mode, "value", None) in _READ_MODES for mode in _modes(call, names))
+        return all(getattr(mode, "value", None) in _READ_MODES for mode in modes_of(call, names))
     return name in _ASKING | _READING | LISTING or name.startswith(("read", "load", "open_"))
 
 
@@ -210,12 +239,26 @@ def wants_times(code: CodeType, parameter: str) -> bool:
     on each run would otherwise keep a job from resuming.
     """
     used = {verb(node) for node, _ in _nodes(code, parameter) if isinstance(node, ast.expr)}
-    is_copied = bool(used & _COPYING) and any(map(asks_times, {code.co_filename, *sources.texts}))
-    return is_copied or bool(used & (_TIMES | _ARCHIVING))
+    is_copied = bool(used & _COPYING) and any(map(asks_times, _files_of(code)))
+    is_asked = bool(used & _STARTING) and any(map(_commands_ask_times, _files_of(code)))
+    return is_copied or is_asked or bool(used & (_TIMES | _ARCHIVING))
 
 
 def asks_times(file: str) -> bool:
-    return any(word in sources.text_of(file) for word in _TIMES)
+    return any(word in sources.text_of(file) for word in _TIMES) or _commands_ask_times(file)
+
+
+@sources.of_text
+def _commands_ask_times(file: str) -> bool:
+    """Look in the user's code, and in the shell scripts that it names."""
+    text = sources.text_of(file)
+    scripts = filter(os.path.isfile, set(re.findall(r"[\w./-]+\.(?:ba|k|c)?sh\b", text)))
+    texts = text, *(Path(script).read_text(errors="replace") for script in scripts)
+    return any(map(_BY_TIME.search, texts))
+
+
+def _files_of(code: CodeType) -> set[str]:
+    return {code.co_filename, *sources.texts}
 
 
 def _nodes(code: CodeType, parameter: str) -> Iterator[tuple[ast.AST, Names]]:
@@ -227,7 +270,7 @@ def helpers_of(code: CodeType) -> Helpers:
     return _helpers_in(tuple(dict.fromkeys([code.co_filename, *sources.texts])))
 
 
-@functools.lru_cache(maxsize=1)
+@sources.of_recent_text
 def _helpers_in(files: tuple[str, ...]) -> Helpers:
     return by_name([node for file in files for node in sources.definitions(file).values()])
 

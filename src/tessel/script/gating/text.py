@@ -8,7 +8,8 @@ from types import CodeType, FrameType
 from typing import Any
 
 from tessel.script.gating import loader
-from tessel.script.gating.rewrite import NAME
+from tessel.script.gating.originals import FUTURE_FLAGS
+from tessel.script.gating.syntax import NAME
 
 #: The text and mode of each code object that the user's code has made with `compile`.
 _compiled: weakref.WeakKeyDictionary[CodeType, tuple[str | bytes, str]]
@@ -16,16 +17,20 @@ _compiled = weakref.WeakKeyDictionary()
 
 
 def compile_and_note(
-    inherited: int, /, source: Any, filename: Any, mode: str, *args: Any, **kwargs: Any
-) -> Any:
-    """Do what `compile` does in code that has the flags `inherited`."""
-    options = dict(zip(("flags", "dont_inherit", "optimize"), args, strict=False)) | kwargs
-    if not options.get("dont_inherit"):
-        options["flags"] = options.get("flags", 0) | inherited & loader.FUTURE_FLAGS
-    result = compile(source, filename, mode, **options | {"dont_inherit": True})
-    if type(result) is CodeType and type(source) in (str, bytes) and "optimize" not in options:
-        _compiled[result] = source, mode
-    return result
+    args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
+) -> CodeType | None:
+    """Do a usual call of `compile`, and keep its text. None leaves the call to the script."""
+    given = dict(zip(("source", "filename", "mode"), args, strict=False)) | kwargs
+    if len(args) + len(kwargs) != 3 or type(given.get("source")) not in (str, bytes):
+        return None
+    try:
+        code: CodeType = compile(
+            **given, flags=caller.f_code.co_flags & FUTURE_FLAGS, dont_inherit=True
+        )
+    except Exception:
+        return None
+    _compiled[code] = given["source"], given["mode"]
+    return code
 
 
 def with_gate(function: Any, args: tuple[Any, ...], caller: FrameType) -> CodeType | None:

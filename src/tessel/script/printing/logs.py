@@ -10,13 +10,13 @@ import functools
 import io
 import logging
 import os
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from typing import Any
 
+from tessel.ambient import logs
 from tessel.script.files import hooks
 from tessel.script.printing.output import Output
 from tessel.values import hooks as value_hooks
-from tessel.values import logs
 
 _LOOKS = ("open", "os.remove", "os.rename", "tessel.stat", "tessel.lstat")
 _LISTINGS = ("os.listdir", "os.scandir", "shutil.rmtree")
@@ -31,12 +31,21 @@ class Logs:
         self._folders: set[str] = set()
         logs.on_handler = self._adopt
         output.on_close = self._close_finished
-        output.listeners["log"] = self._take_record
+        output.listeners["log"] = self._take_records
 
-    def _take_record(self, name: str, number: int, fields: dict[str, Any]) -> None:
+    def _take_records(
+        self, name: str, number: int, fields: dict[str, Any], changes: Iterable[dict[str, Any]] = ()
+    ) -> None:
         # A resumed script may no longer have the handler.
-        if (handler := logs.handlers.get((name, number))) is not None:
-            self._handle(handler, logging.makeLogRecord(fields))
+        if (handler := logs.handlers.get((name, number))) is None:
+            return
+        is_plain = logging.getLogRecordFactory() is logging.LogRecord
+        for changed in {}, *changes:
+            fields |= changed
+            # A plain record's constructor would work out only what `fields` has already.
+            record = object.__new__(logging.LogRecord) if is_plain else logging.makeLogRecord({})
+            vars(record).update(fields)
+            type(handler).handle(handler, record)
 
     def _handle(self, handler: logging.Handler, record: logging.LogRecord) -> None:
         if not self._output.is_muted:

@@ -14,6 +14,7 @@ script's *actions*. They are *replayed* on whichever thread finds them due.
 """
 
 import marshal
+import math
 import os
 import select
 import sys
@@ -21,14 +22,16 @@ import tempfile
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from functools import partial
-from typing import Any
+from typing import Any, Protocol
 
 from tessel.script.files import hooks
 from tessel.script.link import Link
 from tessel.script.printing import redirect
+from tessel.script.printing.overflow import Overflow
 from tessel.script.printing.redirect import Redirect
+from tessel.script.printing.withheld import Withheld
 from tessel.values._guard import file_length
 from tessel.values.origin import FORTRAN_UNBUFFERED
 
@@ -38,6 +41,15 @@ Item = int | str | Callable[[], object]
 _POLL_SECONDS = 0.05
 _CHUNK_BYTES = 2**20
 _MAX_QUEUED = 200_000
+_JUST = 2**-16  # What the script prints comes this long before its next call.
+
+
+class Judge(Protocol):
+    """See `script.doubts`."""
+
+    def judge(self, settled: int) -> tuple[float, float]: ...
+
+    def before_print(self) -> None: ...
 
 
 def _encode_into(due: bytearray, text: str, stream: Any) -> None:
@@ -58,6 +70,10 @@ class Output:
         self.on_close: Callable[[], None] = lambda: None
         self.is_muted = False  #: While it is, output is dropped.
         self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
+        self.judge: Judge | None = None  #: There is none before the first call.
+        # The times from which output may be wrong, is wrong, and follows the objection.
+        self._doubt = self._end = self._objected = math.inf
+        self._withheld = Withheld()
         self.site = 0  #: Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
         self._link = link
@@ -68,10 +84,11 @@ class Output:
         self._marked = self._copied = 0
         # With the ticket that each item precedes.
         self._queue: deque[tuple[int, Item]] = deque()
-        self._printed: deque[tuple[int, int, bytes]] = deque()
+        self._printed = Overflow()
         self._settled = 1
         self._failed: deque[int] = deque()
         self._released: set[int] = set()
+        self._void: set[int] = set()
         self._raised = 0, 0  # The last failure that the script met, and the spool's length then.
         self._stream: Any = None  # Where tasks' `sys.stdout` leads, if not to descriptor 1.
         self._error: OSError | None = None
@@ -114,12 +131,32 @@ class Output:
             self.before_call()  # Only what goes through the spool can be muted.
             self.in_turn(partial(self.notices[name], *arguments))
 
+    def again_in_turn(self, action: Callable[[], object]) -> None:
+        """The same for an action that need only be done last, of several times in a row."""
+        with self.lock:
+            if self._queue and self._queue[-1][1] is action:
+                self._queue[-1] = self._link.next_ticket, action
+                return
+        self.in_turn(action)
+
     def is_replaying(self) -> bool:
         return self._replayer == threading.get_ident()
 
     def object_to(self, error: BaseException, site: int) -> None:
-        """Have the next barrier, or the script's end, raise an error that blames a task."""
+        """Have the next sync, or the script's end, raise an error that blames a task."""
         self.objection = self.objection or (error, site)
+
+    def watch_prints(self) -> None:
+        """From now on, let the judge look before each write to `sys.stdout`."""
+        base: Any = self._base
+
+        def write(text: str) -> Any:
+            if self.judge and not (self._closed or self.is_replaying() or self.objection):
+                self.judge.before_print()
+            return type(base).write(base, text)
+
+        if base is not None and "write" not in vars(base):
+            base.write = write
 
     def progress(
         self, settled: int, printed: list[tuple[int, int, bytes]], failed: list[int]
@@ -129,16 +166,27 @@ class Output:
         What follows a failure waits for `release`.
         """
         with self.lock:
-            self._printed += printed
+            self._printed.extend(printed)
             self._failed += failed
             self._settled = settled
             self._advance()
+
+    def cleared(self) -> int:
+        """Return the first task that the script may turn out never to have got past."""
+        turn = self._held() or self._settled
+        return 0 if self.objection else int(min(turn, self._doubt, self._end))
 
     def release(self, ticket: int) -> None:
         """The script has survived this task's failure."""
         with self.lock:
             self._released.add(ticket)
             self._advance()
+
+    def void(self, tickets: Collection[int]) -> None:
+        """These calls follow a failure that is holding the output, and would not have been made."""
+        with self.lock:
+            self._void.update(tickets)
+            self._released.update(tickets)
 
     def note_raise(self, ticket: int) -> None:
         """A task's failure is being raised. What handlers print is shown even if it is fatal."""
@@ -158,13 +206,16 @@ class Output:
         """An interrupt has left tasks running. Until they settle, nothing waits for its turn."""
         self._abandoned = self._link.next_ticket
 
-    def catch_up(self) -> None:
+    def catch_up(self, *, despite_doubt: bool = False) -> None:
         """Show all that can be shown, and give descriptor 1 back if no task is unfinished."""
         if self._diverted and self._idle() and not self.is_replaying():
             self._flush()
             with self.lock:
+                self._advance(despite_doubt=despite_doubt)
+                if self._withheld.pieces:
+                    return
                 self._give_back()
-                self._advance()
+                self._advance(despite_doubt=True)
                 if self._copied > _CHUNK_BYTES:
                     os.ftruncate(self._spool, 0)
                     self._marked = self._copied = 0
@@ -175,7 +226,7 @@ class Output:
             return
         if not self._closed and self._spool >= 0 and os.getpid() == self._process:
             self._link.wait()
-            self.catch_up()
+            self.catch_up(despite_doubt=True)
 
     def drain_past_failure(self) -> None:
         """The same, for a script that has met a failure and is about to look at what it logged."""
@@ -199,7 +250,7 @@ class Output:
         if self._spool >= 0:
             self._flush()
         with self.lock:
-            self._advance()
+            self._advance(despite_doubt=True)
             items, due = [item for _, item in self._queue], bytearray()
             if self._held() is None:  # A log should not lose the script's lines to an interrupt.
                 items = list(filter(callable, items))
@@ -303,7 +354,7 @@ class Output:
                 self._released.remove(self._failed.popleft())
             return self._failed[0] if self._failed else None
 
-    def _advance(self) -> None:
+    def _advance(self, *, despite_doubt: bool = False) -> None:
         if self._closed or self._spool < 0 or self.is_replaying():
             return
         held = self._held()
@@ -312,17 +363,48 @@ class Output:
         length = file_length(self._spool)
         idle = not held and turn >= self._link.next_ticket
         queue, printed, due = self._queue, self._printed, bytearray()
+        if self.judge:
+            self._doubt, self._end = self.judge.judge(self._settled)
+        if despite_doubt:
+            self._doubt = math.inf
+        self._release()
         while True:
-            ticket = printed[0][0] if printed and printed[0][0] <= turn else turn
-            while queue and queue[0][0] <= ticket:
+            first = printed.first_ticket(turn)
+            while queue and queue[0][0] <= (first or turn):
+                self._reach(queue[0][0] - _JUST, due)
                 self._take_turn(queue.popleft()[1], due)
-            if not printed or printed[0][0] > turn:
+            if first is None:
                 break
-            _, self.site, pieces = printed.popleft()
+            ticket, self.site, pieces = printed.pop()
+            if ticket in self._void:
+                continue
+            self._reach(ticket, due)
+            shown, had_objection = len(due), self.objection is not None
             self._show(marshal.loads(pieces), due)
+            if self.objection is not None and not had_objection:
+                own, due = due[shown:], due[:shown]
+                self._reach(ticket, due)
+                due += own
+            if len(due) >= _CHUNK_BYTES:
+                self._write(due)
         if idle:
+            self._reach(turn - _JUST, due)
             self._copy(length, due)
         self._write(due)
+
+    def _reach(self, time: float, due: bytearray) -> None:
+        """What is added to `due` next was printed at this time."""
+        if self.objection is not None:
+            self._objected = min(self._objected, time)
+        if time >= self._end or self.objection or self._withheld.pieces or time >= self._doubt:
+            self._write(due)
+            self._withheld.begin(time)
+
+    def _release(self) -> None:
+        if self.objection is None:  # It may have been withdrawn.
+            self._objected = math.inf
+        for data in self._withheld.release(self._doubt, min(self._end, self._objected)):
+            self._send(data)
 
     def _take_turn(self, item: Item, due: bytearray) -> None:
         if isinstance(item, int):
@@ -361,7 +443,7 @@ class Output:
 
         self._replayer = threading.get_ident()
         if catches := base is not None and self._diverted:
-            base.write = write
+            usual, base.write = vars(base).get("write"), write
         try:
             with hooks.unwatched:
                 action()
@@ -369,7 +451,9 @@ class Output:
             self.object_to(error, self.site)
         finally:
             self._replayer = None
-            if catches:
+            if catches and usual:
+                base.write = usual
+            elif catches:
                 del base.write
 
     def _write_text(self, text: str, due: bytearray) -> None:
@@ -391,6 +475,12 @@ class Output:
                 self._write(due)
 
     def _write(self, due: bytearray) -> None:
+        if self._withheld.pieces:
+            self._withheld.add(due)
+            due.clear()
+        self._send(due)
+
+    def _send(self, due: bytearray) -> None:
         while due and not self._error:
             try:
                 del due[: os.write(self._real, due)]

@@ -11,7 +11,7 @@ from tessel.script.activity import Activity
 from tessel.script.files import hooks
 from tessel.script.link import JobStopped, Link
 from tessel.script.printing import status_line
-from tessel.script.printing.progress_lines import describe, summarize
+from tessel.script.printing.progress_lines import describe, name_waits, summarize
 from tessel.script.start.hosted import ipython
 from tessel.script.start.options import RunOptions
 from tessel.values.report import read_report
@@ -76,7 +76,7 @@ class Progress:
         if self._descriptor is not None:
             self._news += snapshot.failures
             self._news += [
-                f"lost node {name}; its unfinished tasks run elsewhere"
+                f"lost node {name}; unless it returns, its unfinished tasks run elsewhere"
                 for name in snapshot.lost_nodes
             ]
         self.latest = snapshot
@@ -104,6 +104,8 @@ class Progress:
             elif news.ticket >= self._first_ticket and (is_active or not self._is_interactive):
                 # Otherwise its cell has shown it. Its report may be out of reach for long.
                 threading.Thread(target=self._tell, args=[news], name="tessel", daemon=True).start()
+        for text in name_waits(snapshot) if seconds >= _FIRST_LOG_SECONDS else ():
+            self._say(text)
         if self._line is not None:
             if is_active or (snapshot.submitted and not self._is_interactive):
                 self._line.show(f"tessel: {describe(snapshot)}")
@@ -118,9 +120,11 @@ class Progress:
     def _tell(self, failed: Failed) -> None:
         with contextlib.suppress(JobStopped, RuntimeError):  # The run has ended meanwhile.
             (report,) = self._link.fetch([failed.ticket])
-            assert isinstance(report, Report)
+            if not isinstance(report, Report) or report.ticket != failed.ticket:
+                return  # It had read an undeclared file too early, and has run again.
             failure = read_report(report.data).failure
             what = f"raised {failure.type_name}: {failure.message}" if failure else report.crash
+            what = what or "failed"
             first_line = what.partition("\n")[0][:_MESSAGE_CHARACTERS]
             with self._lock:
                 if not self._closed.is_set():

@@ -2,7 +2,8 @@
 
 import os
 
-from tessel.wire.insight import Snapshot
+from tessel.script import advice
+from tessel.wire.insight import Limit, Snapshot
 from tessel.wire.wording import format_duration, format_rate
 
 _NOTABLE_SHARE = 0.25
@@ -37,7 +38,25 @@ def summarize(snapshot: Snapshot, seconds: float) -> list[str]:
         f" {min(insight.ideal_seconds / seconds, 1):.0%} of ideal speed on {insight.slots} slots"
     ]
     worst = max(insight.limits, key=lambda limit: limit.overall, default=None)
-    if worst is not None and worst.overall >= _NOTABLE_SHARE:
-        place = f"{os.path.basename(worst.site)}: " if worst.site else ""
-        lines.append(f"{place}{worst.problem} ({worst.overall:.0%} of the slots' time)")
-    return lines
+    if worst is not None and worst.overall >= _NOTABLE_SHARE and not _is_wait(worst):
+        lines.append(_name(worst))
+    return lines + name_waits(snapshot)
+
+
+def name_waits(snapshot: Snapshot) -> list[str]:
+    """Return advice for the lines whose waits have cost much, and that have not had any."""
+    return [
+        f"{_name(limit)}. {limit.remedy}"
+        for limit in filter(_is_wait, snapshot.insight.limits)
+        if limit.overall >= _NOTABLE_SHARE
+        and advice.is_news(limit.site, advice.Advice(limit.problem, limit.remedy))
+    ]
+
+
+def _is_wait(limit: Limit) -> bool:
+    return limit.cause == "sync_in_loop"
+
+
+def _name(limit: Limit) -> str:
+    place = f"{os.path.basename(limit.site)}: " if limit.site else ""
+    return f"{place}{limit.problem} ({limit.overall:.0%} of the slots' time)"

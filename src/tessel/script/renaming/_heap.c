@@ -106,8 +106,72 @@ static PyObject *uninterrupted(PyObject *module, PyObject *const *args, Py_ssize
     return result;
 }
 
+/* The pointers from the last collection, and the ids of what older ones point to, or once did. */
+static PyObject *recent, *targets;
+
+/* It may say yes too often; `pointers.is_pointer` has the last word. */
+static int may_be_pointer(PyObject *item) {
+    static const char *endings[] = {"iterator", "_keys",         "_values",        "_items",
+                                    "proxy",    "managedbuffer", "method-wrapper", NULL};
+    const char *name = Py_TYPE(item)->tp_name;
+    size_t length = strlen(name);
+    for (const char **ending = endings; *ending != NULL; ending++) {
+        if (length >= strlen(*ending) && !strcmp(name + length - strlen(*ending), *ending)) {
+            return 1;
+        }
+    }
+    return PyCFunction_Check(item);
+}
+
+static int add_target(PyObject *target, void *unused) {
+    PyObject *key = PyLong_FromVoidPtr(target);
+    int status = key ? PySet_Add(targets, key) : -1;
+    Py_XDECREF(key);
+    return status;
+}
+
+static PyObject *let_go(PyObject *module, PyObject *unused) {
+    for (Py_ssize_t at = 0; at < PyList_GET_SIZE(recent); at++) {
+        PyObject *item = PyList_GET_ITEM(recent, at);
+        if (Py_REFCNT(item) > 1 && Py_TYPE(item)->tp_traverse(item, add_target, NULL) < 0) {
+            return NULL;
+        }
+    }
+    return PyList_SetSlice(recent, 0, PY_SSIZE_T_MAX, NULL) < 0 ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *on_collection(PyObject *module, PyObject *args) {
+    const char *phase;
+    PyObject *details;
+    if (!PyArg_ParseTuple(args, "sO!", &phase, &PyDict_Type, &details)) {
+        return NULL;
+    }
+    if (strcmp(phase, "start") != 0) {
+        Py_RETURN_NONE;
+    }
+    /* This may run finalizers and audit hooks, and so other threads. Once `young` is had, no more. */
+    Py_XDECREF(let_go(module, NULL));
+    PyObject *young = PyErr_Occurred() ? NULL : PyObject_CallFunction(get_objects, "i", 0);
+    if (young == NULL) {
+        return NULL;
+    }
+    PyObject *generation = PyDict_GetItemString(details, "generation");
+    int status = 0, is_full = generation != NULL && PyLong_AsLong(generation) == 2;
+    for (Py_ssize_t at = 0; status == 0 && at < PyList_GET_SIZE(young); at++) {
+        PyObject *item = PyList_GET_ITEM(young, at);
+        if (may_be_pointer(item)) { /* A full collection must find all the garbage. */
+            status = is_full ? Py_TYPE(item)->tp_traverse(item, add_target, NULL)
+                             : PyList_Append(recent, item);
+        }
+    }
+    Py_DECREF(young);
+    return status < 0 ? NULL : Py_NewRef(Py_None);
+}
+
 static PyMethodDef functions[] = {
     {"uninterrupted", (PyCFunction)(void (*)(void))uninterrupted, METH_FASTCALL},
+    {"on_collection", on_collection, METH_VARARGS},
+    {"let_go", let_go, METH_NOARGS},
     {"referents", referents, METH_NOARGS},
     {"all_but_tuples", all_but_tuples, METH_VARARGS},
     {NULL},
@@ -120,8 +184,13 @@ static PyModuleDef definition = {
 PyMODINIT_FUNC PyInit__heap(void) {
     if (!(get_objects = import_from("gc", "get_objects")) ||
         !(get_referents = import_from("gc", "get_referents")) ||
-        !(current_frames = import_from("sys", "_current_frames"))) {
+        !(current_frames = import_from("sys", "_current_frames")) || !(recent = PyList_New(0)) ||
+        !(targets = PySet_New(NULL))) {
         return NULL;
     }
-    return PyModule_Create(&definition);
+    PyObject *module = PyModule_Create(&definition);
+    if (module != NULL && PyModule_AddObjectRef(module, "targets", targets) < 0) {
+        Py_CLEAR(module);
+    }
+    return module;
 }

@@ -4,12 +4,15 @@ from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from tessel.script.renaming.memory import Block, Region
+    from tessel.script.slabs import Parts
 
 
 class Cell:
     """Objects that tasks write together, and the version that holds their newest contents."""
 
-    __slots__ = ("covered", "logs", "members", "regions", "sites", "version")
+    __slots__ = (
+        *("__weakref__", "covered", "logs", "members", "parts", "regions", "sites", "version"),
+    )
 
     def __init__(self) -> None:
         self.version = 0
@@ -19,6 +22,7 @@ class Cell:
         self.covered = False  #: A later write overlaps it, so the version alone is out of date.
         self.logs: list[int] = []  #: Updates by `Accumulate` tasks that are still to be replayed.
         self.sites: list[int] = []  #: Where each of those was called.
+        self.parts: Parts | None = None  #: If it is an accumulator that may be split.
 
     @property
     def is_plain(self) -> bool:

@@ -210,12 +210,16 @@ class Objects:
         self.add(cell, [future])
         return cell
 
+    def named_member(self, cell: Cell) -> object:
+        """Return an object of a cell that the script can name, whether or not it has swept."""
+        members = (held for held in cell.members if held is not None and _is_named(held))
+        return next((held.instance for held in members), None)
+
     def sweep(self) -> None:
         """Let go of what the script can no longer name."""
         # Views come before their owners, which they keep alive.
         for held in sorted(self.held.values(), key=_is_owner):
-            expected = 2 + _is_owner(held)  # Ours, and the argument of `getrefcount`.
-            if sys.getrefcount(held.instance) <= expected and not _has_logs(held):
+            if not _is_named(held) and not _has_logs(held):
                 cell = held.cell
                 self._let_go(held)
                 held.instance = None
@@ -283,6 +287,10 @@ class Objects:
                 else:  # An empty array in a written object: it has no region.
                     held.block = None
             del self.blocks[id(block.owner)]
+
+
+def _is_named(held: Held) -> bool:
+    return sys.getrefcount(held.instance) > 2 + _is_owner(held)  # Ours, and the argument's.
 
 
 def _is_owner(held: Held) -> bool:

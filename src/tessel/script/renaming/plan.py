@@ -27,6 +27,7 @@ from tessel.script.renaming.trap import disarm
 from tessel.values import hooks
 from tessel.values.builtin import identity
 from tessel.values.by_class import ByClass
+from tessel.values.definitions import last
 from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
 from tessel.values.members import members
 
@@ -83,7 +84,8 @@ def _fixed(cls: type) -> bool:
 class Reader:
     """Says what stands in a call for each object that the encoder meets."""
 
-    def __init__(self, objects: Objects) -> None:
+    def __init__(self, objects: Objects, verdicts: set[int]) -> None:
+        self._verdicts = verdicts
         self.plan: Plan | None = None  #: The call's writes, if a read could alias them unseen.
         self.continued: Cell | None = None  #: Or its only write, if it needed no plan.
         self.is_replaced = False  #: Whether the task gets a blank for that.
@@ -99,10 +101,12 @@ class Reader:
         if cls is Future:
             if version := pending_version(item):
                 return _new(Ref, (version, 0))
+            if item._tessel_version in self._verdicts:
+                return Apply(last, Ref(item._tessel_version), item._tessel_value)
             if item._tessel_value is not PENDING:
                 return Apply(identity, item._tessel_value)
         elif cls not in _trap_classes:
-            return None
+            return item if cls is Ref else None
         held = self._held[id(item)]
         cell = held.cell
         if (continued := self.continued) is not None and (

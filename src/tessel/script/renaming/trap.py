@@ -13,8 +13,10 @@ from typing import Any, Protocol
 import numpy as np
 
 from tessel.script import native
-from tessel.script.forwarding import UNIVERSAL, special_methods
-from tessel.script.future import value_of
+from tessel.script._calling import calling_frame
+from tessel.script.forwarding import UNIVERSAL, WAIT, special_methods
+from tessel.script.future import Hooks, value_of
+from tessel.values import bytecode
 
 _LAYOUT = frozenset({"shape", "dtype", "ndim", "size", "itemsize", "nbytes", "strides"})
 _ABSENT = object()
@@ -31,6 +33,10 @@ class Keeper(Protocol):
         """Say whether an array is trapped only to notice a change."""
 
 
+def _lift(name: str, instance: object, args: tuple[Any, ...], caller: types.FrameType) -> Any:
+    return Hooks.lift(name, instance, args, caller)
+
+
 def disarm(instance: object) -> None:
     native.set_type(instance, native.real_type(instance))
 
@@ -39,7 +45,7 @@ class Traps:
     def __init__(self, keeper: Keeper) -> None:
         self._keeper = keeper
         self._classes: dict[type, type] = {}
-        self._methods = special_methods(self._unwrap)
+        self._methods = special_methods(self._unwrap, _lift)
 
     def arm(self, instance: object) -> None:
         """The caller must keep the object alive until `disarm`."""
@@ -81,10 +87,11 @@ class Traps:
             if is_array and (name in _LAYOUT or name == "T"):
                 return self._keeper.peek(instance, name, lambda array: getattr(array, name))
             method = _defined(real, name) if is_ordinary else None
-            if type(method) is types.FunctionType and "__tessel__" in method.__globals__:
+            if type(method) is types.FunctionType and _stays(method, name):
                 # A task, or a method of the user's that may only call tasks.
                 return self._keeper.peek(instance, name, lambda _: method.__get__(instance, real))
-            return getattr(self._unwrap(instance), name)
+            found = _lift("getattr", instance, (name,), calling_frame())
+            return getattr(self._unwrap(instance), name) if found is WAIT else found
 
         return get
 
@@ -93,7 +100,7 @@ class Traps:
 
         def get_item(array: Any, index: Any) -> Any:
             def look(real: Any) -> Any:
-                if _gives_view(index, real.ndim) or (
+                if gives_view(index, real.ndim) or (
                     _is_item(index)
                     and real.dtype.kind not in "VO"
                     and self._keeper.is_current(real)
@@ -102,7 +109,9 @@ class Traps:
                 return _ABSENT
 
             found = peek(array, "shape", look)
-            return self._unwrap(array)[index] if found is _ABSENT else found
+            if found is _ABSENT:
+                found = _lift("getitem", array, (index,), calling_frame())
+            return self._unwrap(array)[index] if found is WAIT else found
 
         def iterate(array: Any) -> Any:
             return (array[row] for row in range(len(array)))
@@ -112,6 +121,12 @@ class Traps:
             "__len__": lambda array: peek(array, "shape", len),
             "__iter__": iterate,
         }
+
+
+def _stays(method: types.FunctionType, name: str) -> bool:
+    """Say whether this is the user's, and no task seems to put another in its place."""
+    may_be_replaced = name in bytecode.assigned and "__tessel_function__" not in vars(method)
+    return "__tessel__" in method.__globals__ and not may_be_replaced
 
 
 def _defined(cls: type, name: str) -> Any:
@@ -129,7 +144,7 @@ def _is_item(index: Any) -> bool:
     return all(type(part) is int for part in (index if type(index) is tuple else (index,)))
 
 
-def _gives_view(index: Any, dimensions: int) -> bool:
+def gives_view(index: Any, dimensions: int) -> bool:
     """Say whether indexing an array so only describes part of it, and reads nothing."""
     parts = index if type(index) is tuple else (index,)
     picked = 0

@@ -9,6 +9,7 @@ copy of it (see `script.sharing.suspects`), and when it goes. So no copy is used
 the script's own, and a change counts even if it is later undone.
 """
 
+import bisect
 import contextlib
 import functools
 import gc
@@ -22,6 +23,7 @@ import numpy as np
 from tessel.script import native
 from tessel.script.future import Future
 from tessel.script.link import Link
+from tessel.script.printing.output import Output
 from tessel.script.renaming import pointers
 from tessel.script.renaming.objects import Objects
 from tessel.script.sharing import twins
@@ -73,8 +75,8 @@ def _carried(encoder: Encoder) -> Iterable[tuple[int, Any]]:
 
 
 class Aliases:
-    def __init__(self, link: Link, sites: Sites, objects: Objects) -> None:
-        self._link, self._sites, self._objects = link, sites, objects
+    def __init__(self, link: Link, sites: Sites, objects: Objects, output: Output) -> None:
+        self._link, self._sites, self._objects, self._output = link, sites, objects, output
         self._copies = Copies(self._tells_twins_apart)
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
@@ -89,6 +91,10 @@ class Aliases:
         self._time = 0.0
         self._last_synced = 0
         self._heals = False
+        #: The script's objects of which it has a second copy too.
+        self._doubled: set[Kept] = set()
+        self._for_prints = Allowance(_SHARE_FOR_MANY)
+        self.tellers: list[int] = []  #: Tickets of calls that could tell twins apart, if given any.
         link.on_dropped.append(self._note_dropped)
         objects.aliases = self
         hooks.let_go, hooks.kept_references = self.sweep, self._keeper.references_to
@@ -99,6 +105,25 @@ class Aliases:
         with self._copies.lock:
             self._copies.reviews |= reviews
             self._copies.advance(settled)
+
+    def sound_until(self, settled: int) -> float:
+        """Return when a stale copy was first used, by what is logged and has been reported."""
+        with self._copies.lock:
+            if self._copies.has_shared:
+                self._copies.advance(settled)
+            return self._copies.sound_until
+
+    def has_copies(self, version: int) -> bool:
+        return self._copies.has_shared and self._copies.has_copies(version)
+
+    def before_print(self) -> None:
+        """Raise if the script has changed one of two copies that it has."""
+        if self._doubled and self._for_prints.is_left() and self._time % 1 < 0.5:
+            began = time.perf_counter()
+            untrapped = self._doubled - self._keeper.trapped
+            self._doubled.difference_update(self._keeper.inspect([untrapped], self._now()))
+            self._for_prints.spend(began)
+            self.after_sync()
 
     def note_call(
         self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
@@ -146,13 +171,25 @@ class Aliases:
         if kept is not None and native.real_type(argument).__eq__ is object.__eq__:  # type: ignore[comparison-overlap]
             self._log((COMPARE, self._ticket, kept.token, site))
 
+    def note_teller(self) -> None:
+        """The last call could tell two copies of one object apart."""
+        inputs, tokens = self._last_given
+        if len(inputs) + bool(tokens) > 1 and self._ticket not in self.tellers[-1:]:
+            self.tellers.append(self._ticket)
+
+    def before_sync(self, version: int) -> None:
+        """Raise if a call that this version may come from was given twins."""
+        if count := bisect.bisect(self.tellers, version):
+            self._catch_up(self.tellers[count - 1])
+            del self.tellers[:count]
+            self._raise_fault()
+
     def gave_twins(self, ticket: int) -> bool:
         """Say whether the last call got two copies of one object. That may need its reports."""
         inputs, tokens = self._last_given
         if ticket != self._ticket or len(inputs) + bool(tokens) < 2:
             return False
-        self._link.wait(ticket)
-        self._advance()
+        self._catch_up(ticket)
         with self._copies.lock:
             return bool(self._copies.twins(inputs, tokens))
 
@@ -186,6 +223,7 @@ class Aliases:
         now = self._now()
         if keeper.by_id:
             self._look_around(now)
+        rivals: set[int] = set()
         if self._heals:
             with self._copies.lock:
                 rivals = self._copies.rivals(version, healed)
@@ -199,6 +237,9 @@ class Aliases:
         tokens = {tag: keeper.lend(item, now).token for tag, item in tagged.items()}
         for tag in tokens.keys() - healed:
             self._suspects.synced[keeper.by_token[tokens[tag]]] = now
+        if doubled := list(filter(None, map(keeper.by_token.get, rivals))):
+            self._doubled.update(doubled, map(keeper.by_token.__getitem__, tokens.values()))
+            self._output.watch_prints()
         with self._copies.lock:
             self._copies.expect_sync(version, tokens)
         self._log((SYNC, now, version, tokens, healed))
@@ -220,7 +261,7 @@ class Aliases:
         return self._keeper.updating([kept[key] for key in kept.keys() & containers], self._now())
 
     def after_sync(self) -> None:
-        if self._heals:
+        if self._copies.has_shared:
             self._advance()
             self._raise_fault()
 
@@ -236,6 +277,7 @@ class Aliases:
     def sweep(self, time: float = 0, unlogged: float = math.inf) -> None:
         """`unlogged` is the ticket of a call that has been lent objects and is not in the log."""
         pointers.let_go()
+        self._link.tell_dropped()
         reached, copied = min(self._advance(), unlogged), self._copies.in_script
         self._keeper.sweep(
             time or self._now(),
@@ -304,6 +346,12 @@ class Aliases:
         self._time = max(self._time, self._link.next_ticket - 1) + TICK
         return self._time
 
+    def _catch_up(self, ticket: int) -> None:
+        """Take in every report up to this ticket, and every drop so far."""
+        self._link.wait(ticket)
+        self._link.tell_dropped()
+        self._advance()
+
     def _advance(self) -> float:
         with self._copies.lock:
             return self._copies.advance(self._link.settled)
@@ -337,8 +385,7 @@ class Aliases:
         if not (self._heals or codec.is_shared(data)):
             return {}
         # What is healed shows in later calls, so it must not depend on when reports arrive.
-        self._link.wait(self._last_synced)
-        self._advance()
+        self._catch_up(self._last_synced)
         with self._copies.lock:
             self._heals |= self._copies.has_copies(version)
             sources = set() if into else self._copies.sources(version, self._last_synced)
@@ -393,6 +440,11 @@ class Aliases:
             f"{sites[0].name} returned or stored an object that {causes[0].parameter} also holds,"
             f" and {trouble}"
         )
+        if sites[0].is_lifted:
+            error = TaskMisuse(
+                "this line's result shares an object with its operand, and one of the two was"
+                " changed while the other was still in use. Call tessel.sync on the operand first"
+            )
         for site in dict.fromkeys(sites):
-            error.add_note(f"The task {site.name} was called here:\n{site}")
+            error.add_note(site.note())
         raise error

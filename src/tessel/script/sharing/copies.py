@@ -88,6 +88,7 @@ class Copies:
         self.in_script: dict[int, Place] = {}  #: By token.
         self.has_shared = False
         self.fault: Fault = ()  #: For the first stale copy that was used.
+        self.sound_until = float("inf")  #: The time of that use, or of the confusion.
         self._holders: dict[int, Holder] = {}  # By version.
         self._synced: dict[int, Tokens] = {}  # For syncs still in the log.
         self._suspects: dict[int, Place] = {}  # Synced copies that were set aside, by token.
@@ -113,6 +114,8 @@ class Copies:
                 # Until something is shared there are no copies, and most events change nothing.
                 if self.has_shared or kind == SYNC or (kind == CALL and event[1] in self.reviews):
                     self._handlers[kind](*event[1:])
+                    if (self.fault or self.confusion) and event[1]:
+                        self.sound_until = min(self.sound_until, _acts_at(event))
         return float("inf")
 
     def heirs(self, version: int) -> Iterator[tuple[int, int, View]]:
@@ -210,8 +213,8 @@ class Copies:
                         place = (self._places(version) if version else self.in_script).get(key, [])
                         yield version, key, _current(place), ticket + to, tag + offset, detail
 
-        for _, _, place, _, _, age in objects(review.changes):
-            self._change(place, ticket - age)
+        for _, _, place, _, _, maker in objects(review.changes):
+            self._change(place, inputs[~maker] if maker < 0 else ticket - maker)
         moves = [move for move in objects(review.moves) if move[2]]
         for where in review.replaced:
             if holder := self._holders.get(ticket + where):
@@ -351,6 +354,12 @@ class Copies:
     def _refuse_if_stale(self, copy: Copy, form: Form) -> None:
         if form.is_stale(copy):
             self.fault = self.fault or form.blame(copy, form.changer)
+
+
+def _acts_at(event: tuple[Any, ...]) -> float:
+    """A replay acts as of its first log."""
+    is_replay = event[0] == CALL and event[5] == event[1] + 1 and len(event[3]) > 1
+    return float(event[3][1] if is_replay else event[1])
 
 
 def _current(place: Place) -> Place:

@@ -35,12 +35,13 @@ _YOUNG_CALLS, _FIRST_SWEEP = 3, 16
 class Kept(Sample):
     __slots__ = (
         *("base", "has_lent_its_dict", "is_over_a_buffer", "key", "lent", "outline", "token"),
-        "views",
+        *("encoded", "views"),
     )
 
     def __init__(self, instance: object, token: int) -> None:
         self.instance, self.token, self.unnamed = instance, token, 1
         self.outline: object = None  #: As it was sampled. None if it is only the base of a view.
+        self.encoded: int | None = None  #: The checksum of a call's copy that had that outline.
         self.lent = 0.0  #: When a copy of it may last have been made.
         self.is_over_a_buffer = False  #: Its memory is an object's that the script can change.
         self.has_lent_its_dict = False  #: A sync has put its `__dict__` into a result.
@@ -67,7 +68,7 @@ class Keeper:
         self._tokens = itertools.count(1)
 
     def lend(self, instance: object, time: float, checksum: int | None = None) -> Kept:
-        """Keep an object, and sample it. `checksum` is that of an array's contents, if known."""
+        """Keep an object, and sample it. `checksum` is of its contents as a call carries them."""
         kept = self.by_id.get(id(instance)) or self._add(instance)
         kept.lent = time
         self.sample(kept, time, checksum)
@@ -84,13 +85,20 @@ class Keeper:
         return True
 
     def sample(self, kept: Kept, time: float, checksum: int | None = None) -> None:
-        instance, is_trapped = kept.instance, False
+        instance, is_trapped, encoded = kept.instance, False, None
         found: object
         if (cls := type(instance)) is dict or cls is list:
             found = kept.digest = digest(instance)
         elif is_trapped := cls in native.real_types:
             self.trapped.add(kept)
             found, kept.digest = self._outline_of_trapped(instance), 0
+        elif checksum is not None and not is_array(instance):
+            is_known = checksum == kept.encoded and kept.outline is not None
+            found, kept.digest, encoded = (
+                kept.outline if is_known else outline(instance),
+                0,
+                checksum,
+            )
         elif checksum is not None:
             found = array_outline(instance.shape, instance.dtype, checksum)
             if found != kept.outline:
@@ -102,11 +110,12 @@ class Keeper:
         else:
             take_digest(kept)
             found = outline(instance)
-        if found != kept.outline:
+        if found is not kept.outline and found != kept.outline:
             if kept.outline is not None and not is_same(kept.outline, found, instance):
                 since = kept.sampled + (0 if is_trapped and kept.saw_write else TICK / 2)
                 self._log((CHANGE, since, kept.token))
-            kept.outline = found
+            kept.outline, kept.encoded = found, None
+        kept.encoded = encoded or kept.encoded
         kept.sampled, kept.saw_write = time, time == self.last_writer
 
     def inspect(self, groups: Iterable[Collection[Kept]], time: float) -> list[Kept]:

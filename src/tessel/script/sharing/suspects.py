@@ -54,7 +54,6 @@ class Suspects:
             self._prune()
 
     def forget(self, versions: Iterable[int]) -> None:
-        """It may be called on any thread."""
         for version in versions if self._by_version else ():
             self._by_version.pop(version, None)
 

@@ -6,10 +6,10 @@ import sys
 from collections.abc import Iterator
 from typing import Any
 
+from tessel.ambient import compiled, data, patches
+from tessel.ambient.generators import GENERATORS
 from tessel.script.gating import loader, sources
-from tessel.script.gating.rewrite import changed_table
-from tessel.values import patches
-from tessel.values.generators import GENERATORS
+from tessel.script.gating.notices import changed_table
 
 
 def catch_up(script: ast.Module, next_line: int) -> None:
@@ -25,15 +25,18 @@ def catch_up(script: ast.Module, next_line: int) -> None:
                 patches.note(_find(node.value, vars(module)), node.attr, is_done=True)
             elif table := changed_table(node):
                 patches.note_contents(_find(table.value, vars(module)), table.attr)
-            elif isinstance(node, ast.Call) and (node.args or node.keywords):
-                _note_if_seeding(_find(node.func, vars(module)))
+            elif isinstance(node, ast.Call):
+                data.notice(function := _find(node.func, vars(module)), is_done=True)
+                compiled.note_call(getattr(node.func, "attr", "") or getattr(node.func, "id", ""))
+                if node.args or node.keywords:
+                    _note_if_seeding(function)
 
 
 def _note_if_seeding(function: Any) -> None:
     if inspect.isroutine(function) and getattr(function, "__name__", "") == "seed":
         function = inspect.unwrap(function)
         for generator in GENERATORS:
-            if function == generator.original_seed:
+            if function == inspect.unwrap(generator.original_seed):
                 generator.set_seeded(True)
 
 
@@ -48,5 +51,5 @@ def _run_at_import(parent: ast.AST) -> Iterator[Any]:
 def _find(node: ast.expr, names: dict[str, Any]) -> Any:
     """Look up a dotted name without running any code."""
     if isinstance(node, ast.Attribute):
-        return inspect.getattr_static(_find(node.value, names), node.attr, None)
+        return data.attribute(_find(node.value, names), node.attr)
     return names.get(node.id) if isinstance(node, ast.Name) else None

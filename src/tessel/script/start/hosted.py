@@ -1,7 +1,6 @@
 """A job inside a program that Tessel does not run itself: a notebook, a prompt, a test runner."""
 
 import atexit
-import builtins
 import functools
 import os
 import sys
@@ -44,16 +43,12 @@ def gate_notebook() -> None:
     """Rewrite the code that IPython runs from now on, and the modules that it imports."""
     if shell := ipython():
         from tessel.script.gating import loader
-        from tessel.script.gating.rewrite import CellRewriter
-        from tessel.script.start.first_cell import gate_rest_of_cell
+        from tessel.script.gating.cells import gate_compiler
 
         loader.add_gate(shell.user_global_ns)
-        loader.add_gate(vars(builtins))  # `%reset` empties the globals in the middle of a cell.
-        shell.events.register("pre_execute", lambda: loader.add_gate(shell.user_global_ns))
-        shell.ast_transformers.append(CellRewriter())
+        gate_compiler(shell.compile, shell.user_global_ns)
         loader.gate_imports()
         loader.note_running_cell()
-        gate_rest_of_cell()
         shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
 
 

@@ -17,3 +17,5 @@ class RunOptions(NamedTuple):
     trace: Path | None = None
     graph: Path | None = None
     quiet: bool = False
+    moved_from: Path | None = None  #: The folder in which the job ran before.
+    reuse: bool = False

@@ -17,10 +17,13 @@ from tessel.script.start import startup
 from tessel.script.start.options import RunOptions
 
 _OWN_FOLDER = os.path.dirname(tessel.__file__) + os.sep
+_PRELOADED = "TESSEL_PRELOADED"
 
 
 def run(options: RunOptions) -> NoReturn:
     """The `tessel run` command."""
+    if options.check:
+        _preload_view()
     startup.fix_hash_seed()
     file = os.path.abspath(options.script)
     try:
@@ -46,9 +49,18 @@ def run(options: RunOptions) -> NoReturn:
             loader.has_script = True
             loader.gate_imports()
             loader.add_gate(vars(main))
-            exec(loader.compile_gated(tree, file), vars(main))
+            exec(loader.compile_gated(tree, file, whole=tree), vars(main))
 
     run_to_the_end(execute)
+
+
+def _preload_view() -> None:
+    """Start the interpreter again with the library that `checking.trials` needs."""
+    from tessel.launch.preload import with_preload
+
+    if not os.environ.pop(_PRELOADED, None):
+        wanted = {b"PYTHONHASHSEED": b"0"} | dict(os.environb) | {os.fsencode(_PRELOADED): b"1"}
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], with_preload(wanted))
 
 
 def start(options: RunOptions) -> None:

@@ -1,7 +1,6 @@
 """The first things that a run does. They come before the slow imports, which they overlap."""
 
 import os
-import shlex
 import sys
 import time
 from typing import TYPE_CHECKING
@@ -10,8 +9,6 @@ from tessel.script.start.options import RunOptions
 
 if TYPE_CHECKING:
     from tessel.script.session import Session
-
-_NAME_START = 1000  # What is kept of a job's name if it is too long.
 
 
 def fix_hash_seed() -> None:
@@ -29,34 +26,32 @@ def fix_hash_seed() -> None:
 
 def start_session(options: RunOptions) -> "Session":
     started = time.perf_counter()
-    job = _job_name(options)
+
+    from tessel.launch import masters
+    from tessel.launch.embedded import check_home, kept_limit
+    from tessel.script.start import naming, tested
+
+    if options.cluster is None or os.environ.get("TESSEL_HOME"):  # Otherwise it may go unused.
+        check_home()
+    if options.reuse:
+        kept_limit(is_embedded=False)  # A wrong setting should start nothing.
+    tested.require_tested()
+    job = naming.wanted_by(options)
     embedded = None
     if options.cluster is None:
-        from tessel.launch.embedded import Embedded
-
-        embedded = Embedded(job)
+        embedded = naming.start_embedded(job)
     else:
         from tessel.wire.cluster import Cluster
 
         options = options._replace(cluster=options.cluster.absolute())
         Cluster(options.cluster).settings()  # type: ignore[arg-type]
+    master = masters.start()
 
     from tessel.script.session import Session
+    from tessel.script.start import software
 
-    return Session(options, job, embedded, started)
-
-
-def _job_name(options: RunOptions) -> str:
-    name = options.job or shlex.join([os.path.realpath(options.script), *options.arguments])
-    if len(name) > _NAME_START:  # As for `study.py data/*.nc`. Others are spared the imports.
-        import getpass
-        import hashlib
-
-        from tessel.wire.heads import MAX_NAME_CHARACTERS
-
-        if len(name) + len(getpass.getuser()) > MAX_NAME_CHARACTERS:
-            return f"{name[:_NAME_START]} ... {hashlib.sha256(os.fsencode(name)).hexdigest()[:32]}"
-    return name
+    job.software.update(software.survey(options.script, is_thorough=options.reuse))
+    return Session(options, job, embedded, master, started)
 
 
 def options_from_environment(

@@ -1,0 +1,1 @@
+"""Ensembles as their users would write them, timed against an ideal scheduler."""

@@ -1,0 +1,30 @@
+# Probing a node that has lost its peers
+
+**The problem.** One node in six could reach the master and not the other nodes. The job fell to 2% of
+its pace, with waits of 31 s. Cutting the same node off wholly left 93%. A unit there took about 16 s
+to fail: a timeout for its mirror, and two for repairs. The node's bench, of at most 8 s, was over by
+then, so it always had a unit, and the job always waited for that one. Its neighbours also tried it as a
+partner again every 30 s, and as a source and a target of repair at any time.
+
+**Options.**
+
+- *A longer bench.* Each expiry still costs the job one stall, and a node that has recovered idles. Not built.
+- *A table of broken links.* It would also deal with a cluster that splits in halves, but placement and
+  repair would have to route by pairs. Not built.
+- *Suspects.* Chosen. Both ends of a failed mirror, and a reader that could not fetch, get no work until
+  a probe succeeds. Nobody has to decide which end is at fault: the innocent one is back after a round trip.
+
+A probe asks three peers to connect back, since a mirror of a large value needs both directions, and carries
+16 kB, since some networks lose only full packets. When it fails while other nodes are sound, units whose
+only copy is on that node run again at once. If there are no two sound nodes they are kept, because the
+peers may be the ones that died, and a result can be 20 minutes of work.
+
+| Six nodes in network namespaces, one cut for 60 s | Pace in the last 40 s | Longest wait |
+| --- | --- | --- |
+| 0.2.0 | 2% | 31 s |
+| With probes, two runs | 81%, 82% | 6 s, 11 s |
+
+A cluster that splits into groups which can each talk within themselves is no better off than before.
+
+**Why the simulator missed it.** Its cuts lasted 15 s at most, and it asked for progress only after all
+faults had ended. Now a cut lasts 60 s, and something must get done in each 20 s of it.

@@ -1,0 +1,46 @@
+"""What a 64-bit shared library's file says about its data and its names."""
+
+import mmap
+import struct
+from typing import NamedTuple
+
+_SECTION, _SYMBOL = struct.Struct("=IIQQQQIIQQ"), struct.Struct("=IBBHQQ")
+_SYMBOLS, _NO_BITS, _DYNAMIC_SYMBOLS = 2, 8, 11  # Kinds of section.
+_OBJECT, _OF_THREAD = 1, 0x400  # A kind of symbol, and a flag of sections.
+_DATA = (".data", ".bss", ".ldata", ".lbss")
+
+
+class File(NamedTuple):
+    sections: list[tuple[int, int, bool]]  #: Address, size, and whether it starts as zeros.
+    variables: list[tuple[str, int, int]]  #: Name, address and size. A stripped file has few.
+    exports: set[str]
+    imports: set[str]
+    thread_data: bytearray  #: What each thread's own variables start as.
+
+
+def read(path: str) -> File:
+    found = File([], [], set(), set(), bytearray())
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
+        start, count, names = struct.unpack_from("=Q12xHH", data, 40)
+        headers = list(_SECTION.iter_unpack(data[start : start + count * _SECTION.size]))
+
+        def text(section: int, offset: int) -> str:
+            offset += headers[section][4]
+            return data[offset : data.find(b"\0", offset)].decode(errors="replace")
+
+        holding = {at for at, header in enumerate(headers) if text(names, header[0]) in _DATA}
+        first = next((header[3] for header in headers if header[2] & _OF_THREAD), 0)
+        for at, (_, kind, flags, address, offset, size, strings, *_) in enumerate(headers):
+            if flags & _OF_THREAD:
+                found.thread_data.extend(bytes(address - first - len(found.thread_data)))
+                is_blank = kind == _NO_BITS
+                found.thread_data.extend(bytes(size) if is_blank else data[offset : offset + size])
+            elif at in holding:
+                found.sections.append((address, size, kind == _NO_BITS))
+            elif kind in (_SYMBOLS, _DYNAMIC_SYMBOLS):
+                for name, info, _, home, *span in _SYMBOL.iter_unpack(data[offset : offset + size]):
+                    if info & 15 == _OBJECT and home in holding:
+                        found.variables.append((text(strings, name), span[0], span[1]))
+                    if kind == _DYNAMIC_SYMBOLS:
+                        (found.exports if home else found.imports).add(text(strings, name))
+    return found

@@ -1,0 +1,120 @@
+"""pyplot's figures, which each process has for itself, though line by line all would share them.
+
+Each tells when it opens, uses and closes one, and `script.ambient.figures` goes through that in
+program order. A worker closes the figures that a task leaves.
+"""
+
+import functools
+import os
+import sys
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import Any
+
+from tessel.values import after_import, hooks
+
+_GIVEN = "given"  # The token of a figure that came to a task as a value.
+
+
+def watch() -> None:
+    after_import.once("matplotlib.pyplot", _wrap)
+
+
+def end_task() -> None:
+    while managers:
+        _, manager = managers.popitem()
+        _tell_form(manager)
+        _tell("left", manager, _is_blank(manager))
+        manager.destroy()
+
+
+class _Managers(OrderedDict[Any, Any]):
+    def __setitem__(self, number: Any, manager: Any) -> None:
+        if "_tessel_token" not in vars(manager):
+            is_given = hooks.in_worker and _asker(4) == "__setstate__"
+            manager._tessel_token = _GIVEN if is_given else os.urandom(8).hex()
+        super().__setitem__(number, manager)
+        _tell("raised", manager, not hooks.in_worker)
+        _tell_form(manager)
+
+    def pop(self, number: Any) -> Any:  # type: ignore[override]
+        _tell("closed", manager := super().pop(number))
+        return manager
+
+    def clear(self) -> None:
+        _tell("closed all", None)
+        super().clear()
+
+
+#: Those of the open figures, by number.
+managers = _Managers()
+
+
+def _wrap(pyplot: Any) -> None:
+    registry = pyplot._pylab_helpers.Gcf
+    managers.update(registry.figs)
+    registry.figs = managers
+    get_active, figure, get_fignums = registry.get_active, pyplot.figure, pyplot.get_fignums
+
+    def told_get_active() -> Any:
+        manager = get_active()
+        if _asker(2) == "close":
+            _tell("closing", manager)
+        elif _asker(2) == "gcf":
+            _tell("wiping" if _asker(3) == "clf" else "using", manager, _is_blank(manager))
+        return manager
+
+    @functools.wraps(figure)
+    def told_figure(num: Any = None, *args: Any, **kwargs: Any) -> Any:
+        if type(num) in (int, str):
+            found = (m for m in managers.values() if num in (m.num, m.canvas.figure.get_label()))
+            _tell("naming", manager := next(found, None), _is_blank(manager), num)
+        made = figure(num, *args, **kwargs)
+        if kwargs.get("clear"):
+            _tell("wiping", get_active(), True)
+        return made
+
+    @functools.wraps(get_fignums)
+    def told_get_fignums() -> Any:
+        if _asker(2) == "plot":  # pandas draws a Series on the current figure, if there is one.
+            _tell("using", manager := get_active(), _is_blank(manager))
+        return get_fignums()
+
+    def told_clf(clear: Callable[[], None] = pyplot.clf) -> None:
+        clear()
+        _tell_form(get_active())
+        _tell("left", get_active(), True)
+
+    @functools.wraps(pyplot.Figure.savefig)
+    def told_savefig(
+        self: Any, *args: Any, save: Any = pyplot.Figure.savefig, **kwargs: Any
+    ) -> Any:
+        if self.canvas.manager in managers.values():
+            _tell_form(self.canvas.manager)
+            _tell("saving", self.canvas.manager)
+        return save(self, *args, **kwargs)
+
+    pyplot.Figure.savefig = told_savefig
+    registry.get_active = staticmethod(told_get_active)
+    pyplot.figure, pyplot.get_fignums = told_figure, told_get_fignums
+    pyplot.clf = functools.wraps(pyplot.clf)(told_clf)
+
+
+def _asker(depth: int) -> str:
+    return sys._getframe(depth).f_code.co_name
+
+
+def _is_blank(manager: Any) -> bool:
+    return manager is None or len(manager.canvas.figure.get_children()) <= 1  # Its background.
+
+
+def _tell(event: str, manager: Any, *details: Any) -> None:
+    if (token := getattr(manager, "_tessel_token", "")) != _GIVEN:
+        hooks.tell("figure", event, token, *details)
+
+
+def _tell_form(manager: Any) -> None:
+    """Tell what `clf` leaves as it is."""
+    figure = manager.canvas.figure
+    parts = figure.get_size_inches(), figure.dpi, figure.get_facecolor()
+    _tell("form", manager, (*map(str, parts), type(figure.get_layout_engine()).__name__))

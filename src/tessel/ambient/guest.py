@@ -1,0 +1,147 @@
+"""A worker's side: it takes on the script's state for each task, and tells what the task left."""
+
+import contextlib
+import functools
+import pickle
+import pkgutil
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from tessel.ambient import data, exits, figures, generators, libraries, patches, state, variables
+from tessel.ambient.carried import Carried
+from tessel.ambient.generators import GENERATORS
+from tessel.ambient.tables import ABSENT, Snapshot
+from tessel.values import codec, errors, hooks
+from tessel.values._guard import Guard
+
+#: Among the watched names: if any task may change a setting; before the dotted name of a library's
+#: function that one calls; and before that of an attribute that one assigns to.
+SETTINGS, SETTER, PLACE = "=settings", "=setter ", "=place "
+_ADVICE = (
+    "and tasks that run at once cannot share one stream. Pass each task a seed, and use"
+    " numpy.random.default_rng(seed) in it"
+)
+
+
+class Guest:
+    def __init__(self, enter_directory: Callable[[str], None]) -> None:
+        self.state: bytes | None = None  #: The one in force.
+        self.cores = 1
+        #: Says whether the last task left nothing for `after_task` to deal with.
+        self.is_untouched: Callable[[], bool] = bool
+        self._holds: Callable[[], bool] = bool
+        self._enter_directory = enter_directory
+        self._script_seeded: tuple[str, ...] = ()
+        self._before: Snapshot = {}
+        self._modules = 0
+        self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
+        self.carried = Carried()
+        exits.watch()
+        self.after_imports()
+
+    def after_imports(self) -> None:
+        """Forget what loading a program did: it sets variables, and a library may draw or seed."""
+        self.state = None
+        exits.handlers.clear()
+        for generator in GENERATORS:
+            generator.scramble()
+
+    def enter(self, wanted: bytes, cores: int) -> None:
+        if wanted != self.state or cores != self.cores:
+            contents = state.apply(wanted, cores, self._enter_directory)
+            for name in contents.watched:
+                _watch(name)
+            self._script_seeded, self._modules = contents.seeded, len(sys.modules)
+            self._before = state.EVERYTHING.capture() if SETTINGS in contents.watched else {}
+            self._holds = state.make_guard()
+            self.is_untouched = guard = Guard()
+            guard.expect_same(self._holds, True)
+            guard.expect_same(generators.untouched, True)
+            guard.expect_empty(figures.managers)
+            guard.expect_empty(exits.handlers)
+            self._streams = [
+                (str(name), value, pickle.dumps(value))
+                for _, name, value in contents.patches
+                if type(value).__name__ in ("Random", "RandomState", "Generator")
+            ]
+            for _, stream, before in self._streams:
+                guard.expect_equal(functools.partial(pickle.dumps, stream), before)
+            self.carried.unmark()
+        if cores != self.cores:
+            state.limit_threads(cores)
+        self.state, self.cores = wanted, cores
+
+    def after_task(self) -> None:
+        self._check_generators()
+        exits.end_task()
+        if not self._holds():
+            self.state = None
+            if self._before:
+                self._tell_leftovers()
+
+    def after_outputs(self) -> None:
+        """A task's outputs are stored, and may have been made from what it left open."""
+        figures.end_task()
+
+    def _tell_leftovers(self) -> None:
+        """The process's own tables are put back with the next state, and libraries' here."""
+        before, left = self._before, state.EVERYTHING.diff(self._before)
+        kept = variables.read()
+        left += [(t, k, None) for t, k in before if t == "variables" and k not in kept]
+        libraries.TABLES.apply(
+            (table, key, before.get((table, key), ABSENT))
+            for table, key, _ in left
+            if table == data.NAME or (table in libraries.TABLES.by_name and (table, key) in before)
+        )
+        if left := list(filter(patches.can_travel, left)):
+            # A library also changes things as it is imported, or first used.
+            places = [
+                (table, ".".join(map(str, key)) if table == data.NAME else str(key))
+                for table, key, _ in left
+                if len(sys.modules) == self._modules
+                if table == "variables" or before.get((table, key)) is not None
+            ]
+            hooks.tell("leftovers", b"".join(codec.encode([left])), places)
+
+    def _check_generators(self) -> None:
+        for name, stream, before in self._streams:
+            if pickle.dumps(stream) != before:
+                self.state = None
+                errors.misuse(
+                    f"the task draws from a library's `{name}`, which the script has set, {_ADVICE}"
+                )
+        for generator in GENERATORS:
+            moved = generator.moved()
+            is_replaced = generators.REPLACED in self._script_seeded
+            if is_replaced and generator.name == "numpy.random" and (moved or generator.reseeded):
+                errors.misuse(
+                    "the task uses the global generator of numpy.random, which the script has"
+                    f" replaced, {_ADVICE}"
+                )
+            if generator.drew_first or (moved and not generator.reseeded):
+                hooks.tell("saw", generator.place, "")
+                if generator.name in self._script_seeded:
+                    errors.misuse(
+                        f"the task draws from the global generator of {generator.name}, which the"
+                        f" script has seeded, {_ADVICE}"
+                    )
+            if generator.seeded and moved:
+                hooks.tell("set", generator.place, "seeded")
+            if generator.seeded and not generator.drew_first:
+                generator.rewind()
+            elif generator.seeded:
+                generator.scramble()
+            generator.mark()
+
+
+def _watch(name: str) -> None:
+    if name.startswith((SETTER, PLACE)):
+        dotted = name.partition(" ")[2]
+        with contextlib.suppress(Exception):  # The task will meet the error too, if it gets there.
+            pkgutil.resolve_name(dotted)
+        root, found = data.find(dotted)
+        if name.startswith(SETTER):
+            data.notice(found)
+        elif root[0]:
+            data.watch(root)

@@ -1,0 +1,139 @@
+"""The script's logging, as a task finds it.
+
+A plain handler for a standard stream is built again in the worker. Any other stays in the script,
+and a stand-in sends it the task's records among what the task prints (see `script.printing.logs`).
+"""
+
+import collections
+import logging
+import numbers
+import sys
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from tessel.values import hooks
+from tessel.values.modules import is_user_class
+from tessel.values.nodes import ATOMS
+
+#: A handler's class, and how many of that class came before it. A resumed run gives the same.
+Key = tuple[str, int]
+
+#: In the script: the handlers that tasks' records may come to.
+handlers: dict[Key, logging.Handler] = {}
+#: Told of each new one.
+on_handler: Callable[[logging.Handler], None] = lambda handler: None  # noqa: E731
+_keys: dict[int, Key] = {}
+_counts: collections.Counter[str] = collections.Counter()
+_configured: list[logging.Logger] = []
+
+
+class _Setup(NamedTuple):
+    """One logger's. The defaults are a new one's."""
+
+    level: int = logging.NOTSET
+    propagate: bool = True
+    disabled: bool = False
+    filters: tuple[Any, ...] = ()
+    handlers: tuple[Any, ...] = ()
+    cls: type | None = None  #: If it is the user's.
+
+
+def describe(can_travel: Callable[[Any], bool]) -> tuple[Any, ...]:
+    """Return the arguments for `restore`."""
+    described = {}
+    for name, logger in [("root", logging.root), *logging.root.manager.loggerDict.items()]:
+        if isinstance(logger, logging.Logger):
+            setup = _Setup(
+                logger.level,
+                logger.propagate,
+                logger.disabled,
+                tuple(filter(can_travel, logger.filters)),
+                tuple(_describe_handler(handler, can_travel) for handler in logger.handlers),
+                type(logger) if is_user_class(type(logger)) else None,
+            )
+            if setup != _Setup():
+                described[name] = setup
+    factory = logging.getLogRecordFactory()
+    return described, logging.root.manager.disable, factory if can_travel(factory) else None
+
+
+def restore(described: dict[str, _Setup], threshold: int, factory: Any) -> None:
+    while _configured:
+        _configure(_configured.pop(), _Setup())
+    for name, setup in described.items():
+        _configured.append(logging.getLogger(name))
+        _configure(_configured[-1], setup)
+    logging.setLogRecordFactory(factory or logging.LogRecord)
+    logging.disable(threshold)  # It also empties each logger's cache of levels.
+
+
+def _configure(logger: logging.Logger, setup: _Setup) -> None:
+    logger.level, logger.propagate, logger.disabled = setup[:3]
+    logger.filters = list(setup.filters)
+    logger.handlers = [_build(*handler) for handler in setup.handlers]
+    logger.__class__ = setup.cls or type(logger)
+
+
+def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[Any, int, Any]:
+    if isinstance(handler, logging.NullHandler):
+        return None, handler.level, None
+    if type(handler) is logging.StreamHandler and not handler.filters and id(handler) not in _keys:
+        for stream in "stdout", "stderr":
+            if handler.stream is getattr(sys, stream) and can_travel(handler.formatter):
+                return stream, handler.level, handler.formatter
+    if id(handler) not in _keys:
+        name = type(handler).__qualname__
+        key = _keys[id(handler)] = name, _counts[name]
+        _counts[name] += 1
+        handlers[key] = handler
+        on_handler(handler)
+    return _keys[id(handler)], handler.level, None
+
+
+def _build(place: Any, level: int, formatter: logging.Formatter | None) -> logging.Handler:
+    handler: logging.Handler = logging.NullHandler()
+    if type(place) is str:
+        handler = logging.StreamHandler(getattr(sys, place))
+    elif place is not None:
+        handler = _StandIn(place)
+    handler.level, handler.formatter = level, formatter
+    return handler
+
+
+class _StandIn(logging.Handler):
+    """A run of records is one event: the first one's fields, and what each later one changes."""
+
+    def __init__(self, key: Key) -> None:
+        super().__init__()
+        self._key = key
+        self._last: dict[str, Any] = {}
+        self._changes: list[dict[str, Any]] = []
+
+    def emit(self, record: logging.LogRecord) -> None:
+        try:
+            fields = vars(record) | {"msg": record.getMessage(), "args": None, "exc_info": None}
+            if record.exc_info:
+                fields["exc_text"] = logging.Formatter().formatException(record.exc_info)
+            fields = {name: _atom(value) for name, value in fields.items()}
+            last, self._last = self._last, fields
+            if list(fields) == list(last) and hooks.has_just_told(self._changes):
+                self._changes.append({n: v for n, v in fields.items() if _differ(v, last[n])})
+            else:
+                self._changes = []
+                hooks.tell("log", *self._key, fields, self._changes)
+        except Exception:
+            self.handleError(record)
+
+
+def _differ(one: Any, other: Any) -> bool:
+    cls = type(one)
+    return not (one is other or (cls in (str, int) and cls is type(other) and one == other))
+
+
+def _atom(value: Any) -> Any:
+    """Return something that a format shows as it would `value`."""
+    if type(value) in ATOMS:
+        return value
+    if isinstance(value, numbers.Real):
+        return int(value) if isinstance(value, numbers.Integral) else float(value)
+    return str(value)

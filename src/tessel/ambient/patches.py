@@ -1,0 +1,184 @@
+"""What the user's code has put into libraries: assigned attributes, accessors and settings.
+
+The user's modules are never imported on workers, so these travel as part of the process's state.
+"""
+
+import contextlib
+import copy
+import re
+import sys
+import types
+from typing import Any
+
+from tessel.ambient.libraries import TABLES
+from tessel.ambient.tables import ABSENT
+from tessel.values import hooks
+from tessel.values.errors import CannotTravel
+from tessel.values.modules import find_compiled, is_user_class, is_user_module
+from tessel.values.patches import displaced, replaced
+
+#: A library's module or class, the name of a table of `libraries`, or the module and name of a
+#: library's object; a key; and its value.
+Patch = tuple[Any, Any, Any]
+
+_ACCESSOR_HOSTS = {
+    "xarray": ("DataArray", "Dataset", "DataTree"),
+    "pandas": ("DataFrame", "Series", "Index"),
+}
+#: Such a function gives the one object that holds its library's settings.
+_GETTER = re.compile(r"get_?(config|settings)")
+_NEVER = ("sys", "tessel")
+#: The places that the user's code has assigned to, with what the library had there.
+_assigned: dict[tuple[Any, str], Any] = {}
+_on_objects: dict[tuple[tuple[str, str], str], Any] = {}
+_tables: dict[int, tuple[Any, list[tuple[Any, str]]]] = {}  # By id, with their places in libraries.
+
+
+def note(owner: Any, name: str, *, is_done: bool = False) -> None:
+    """Note an assignment to an attribute, which may be a library's."""
+    if type(owner) is types.ModuleType and not is_user_module(owner):
+        package = owner.__name__
+    elif issubclass(type(owner), type) and not is_user_class(owner):
+        package = owner.__module__
+    else:
+        _note_on_object(owner, name)
+        return
+    if package.partition(".")[0] not in _NEVER:
+        _assigned.setdefault((owner, name), ABSENT if is_done else vars(owner).get(name, ABSENT))
+        if callable(old := _assigned[owner, name]):
+            replaced[id(old)] = owner, name
+        hooks.state_changed()
+    elif owner is sys and name == "argv":
+        hooks.state_changed()
+
+
+def watch_mock() -> None:
+    """Have `unittest.mock.patch` note its assignments, as the user's own code does."""
+    if mock := sys.modules.get("unittest.mock"):
+        vars(mock)["setattr"] = _note_and_set
+
+
+def _note_and_set(owner: Any, name: str, value: Any) -> None:
+    note(owner, name)
+    setattr(owner, name, value)
+
+
+def note_contents(owner: Any, name: str) -> None:
+    """Note a change inside an attribute, which may be a library's table."""
+    if type(owner) is types.ModuleType and type(vars(owner).get(name)) in (dict, list, set):
+        note(owner, name, is_done=True)
+    elif _is_fortran(owner):
+        _note_on_object(owner, name)
+
+
+def note_table(table: Any) -> None:
+    """The same, for a table that was imported by name."""
+    if id(table) not in _tables:
+        modules = [m for m in list(sys.modules.values()) if type(m) is types.ModuleType]
+        homes = [(m, name) for m in modules for name, item in [*vars(m).items()] if item is table]
+        is_kept = any(module.__name__.partition(".")[0] in _NEVER for module, _ in homes)
+        _tables[id(table)] = (
+            table,
+            [] if is_kept else [h for h in homes if not is_user_module(h[0])],
+        )
+    for module, name in _tables[id(table)][1]:
+        note(module, name, is_done=True)
+
+
+def _note_on_object(owner: Any, name: str) -> None:
+    """Libraries keep settings in such objects as `iris.FUTURE`, and f2py a module's variables."""
+    if home := find_compiled(owner) if _is_fortran(owner) else _home_of(owner):
+        _on_objects[home, name] = owner
+        hooks.state_changed()
+
+
+def _is_fortran(owner: Any) -> bool:
+    return type(owner).__name__ == "fortran"
+
+
+def _home_of(owner: Any) -> tuple[str, str] | None:
+    defining = str(type(owner).__module__)
+    package = defining.partition(".")[0]
+    if package not in sys.stdlib_module_names and not is_user_class(type(owner)):
+        for module in package, defining:
+            for name, value in [*getattr(sys.modules.get(module), "__dict__", {}).items()]:
+                if value is owner:
+                    return module, name
+                with contextlib.suppress(TypeError):
+                    if _GETTER.fullmatch(name) and value() is owner:
+                        return module, f"{name}()"
+    return None
+
+
+def _object_at(home: tuple[str, str]) -> Any:
+    """Return None if this process has had no use for its library."""
+    found = getattr(sys.modules.get(home[0]), home[1].removesuffix("()"), None)
+    return found() if found and home[1].endswith("()") else found
+
+
+def find() -> list[Patch]:
+    from tessel.values.marks import Apply  # Not earlier: it imports NumPy.
+
+    found: list[Patch] = [
+        (owner, name, value)
+        for (owner, name), old in _assigned.items()
+        if (value := vars(owner).get(name, old)) is not old
+    ]
+    for (home, name), owner in _on_objects.items():
+        if (value := getattr(owner, name, ABSENT)) is not ABSENT:
+            found.append((home, name, value))
+    for package, names in _ACCESSOR_HOSTS.items():
+        namespace = getattr(sys.modules.get(package), "__dict__", {})
+        for host in filter(None, map(namespace.get, names)):
+            for name, value in vars(host).items():
+                is_accessor = type(value).__name__.endswith("Accessor")
+                if is_accessor and is_user_class(getattr(value, "_accessor", object)):
+                    found.append((host, name, Apply(type(value), name, value._accessor)))
+    return [patch for patch in found + TABLES.changes() if can_travel(patch)]
+
+
+def carries(symbol: str, address: int, size: int) -> bool:
+    """Say whether a compiled library's variable is one of f2py's that travels as a patch."""
+    for (_, name), owner in _on_objects.items():
+        value: Any = getattr(owner, name, None) if _is_fortran(owner) else None
+        is_inside = hasattr(value, "ctypes") and 0 <= value.ctypes.data - address < size
+        if is_inside or symbol.endswith(f"_MOD_{name}"):
+            return True
+    return False
+
+
+def undo() -> None:
+    while displaced:
+        (owner, name), old = displaced.popitem()
+        owner = _object_at(owner) if type(owner) is tuple else owner
+        if type(owner) is str:
+            TABLES.swap(owner, name, old)
+        elif old is ABSENT:
+            delattr(owner, name)
+        else:
+            setattr(owner, name, old)
+
+
+def apply(patches: list[Patch]) -> None:
+    for owner, name, value in patches:
+        if type(owner) is str:
+            displaced[owner, name] = TABLES.swap(owner, name, value)
+        elif type(owner) is tuple:
+            if (holder := _object_at(owner)) is not None:
+                old = getattr(holder, name, ABSENT)
+                displaced[owner, name] = copy.copy(old) if _is_fortran(holder) else old
+                setattr(holder, name, value)
+        else:
+            displaced[owner, name] = vars(owner).get(name, ABSENT)
+            setattr(owner, name, value)
+
+
+def can_travel(value: Any) -> bool:
+    """Such things as a lock or an open file belong to the script's process alone."""
+    from tessel.values import codec  # Not earlier: it imports NumPy.
+
+    try:
+        codec.Encoding([value])
+    except CannotTravel:
+        return False
+    return True

@@ -1,0 +1,154 @@
+"""The state that a task would find line by line: captured in the script, applied in a worker."""
+
+import os
+import sys
+import time
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from tessel.ambient import (
+    data,
+    generators,
+    libraries,
+    logs,
+    patches,
+    process,
+    variables,
+    warned,
+)
+from tessel.ambient.tables import Change, Snapshot, Tables
+from tessel.values import codec, hooks, imports, origin
+from tessel.values._guard import Guard, directory
+from tessel.values.errors import CannotTravel
+from tessel.values.process import Meaning, State
+
+#: All that a task can leave changed, and the script take on.
+EVERYTHING = Tables(
+    process.TABLES.by_name | libraries.TABLES.by_name | {"variables": variables.TABLE}
+)
+#: Names of what workers look at after each task: see `ambient.guest`. The script adds to it.
+watched: set[str] = set()
+_USUAL_BUFFER_SIZE = 8192
+_USUAL_DECIMAL_REST = -999999, 999999, 1, 0
+_changes = 0
+_state = State(b"", 0, [], bool)
+
+
+class Contents(NamedTuple):
+    start: str  #: The script's first directory.
+    directory: str  #: From there.
+    variables: dict[str, str | None]  #: Changes since the script started.
+    own: list[Change]
+    patches: list[Change]
+    roots: dict[data.Path, list[data.Path]]
+    loggers: tuple[Any, ...]
+    seeded: tuple[str, ...]
+    is_recording: bool  #: Whether the script collects warnings.
+    libraries: list[str]  #: Importing one may register something that a task needs.
+    watched: list[str]
+
+
+def make_guard() -> Guard:
+    """Return a test that the state is still as it is now."""
+    guard = Guard()
+    guard.keep_entry(globals(), "_changes")
+    guard.expect_equal(directory, directory())
+    guard.expect_attribute(generators, "seeded", generators.seeded)
+    EVERYTHING.keep(guard)
+    return guard
+
+
+def current() -> State:
+    global _state
+    if not _state.holds():
+        _state = _capture()
+    return _state
+
+
+def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) -> Contents:
+    """Give this process a script's state."""
+    patches.undo()
+    wanted: Contents = codec.decode(encoded)[0]
+    imports.load_libraries(wanted.libraries)
+    variables.watch(wanted.watched)
+    data.adopt(wanted.roots)
+    patches.apply(wanted.patches)
+    origin.directory = wanted.start
+    enter_directory(os.path.normpath(os.path.join(wanted.start, wanted.directory)))
+    threads = dict.fromkeys(origin.THREAD_VARIABLES, str(cores))
+    changed = differences(variables.read(), origin.environment | threads | wanted.variables)
+    EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])
+    time.tzset()
+    logs.restore(*wanted.loggers)
+    warned.forward(wanted.is_recording)
+    return wanted
+
+
+def limit_threads(cores: int) -> None:
+    """Set the threads of the math libraries that are loaded. Later ones read the environment."""
+    import threadpoolctl
+
+    threadpoolctl.threadpool_limits(cores)
+
+
+def limit_numba_threads(cores: int) -> None:
+    """This starts Numba's threads, so it is only for tasks that may use them."""
+    if numba := sys.modules.get("numba"):
+        numba.set_num_threads(min(cores, numba.config.NUMBA_NUM_THREADS))
+
+
+def differences(old: dict[str, str], new: dict[str, Any]) -> dict[str, str | None]:
+    return {name: new.get(name) for name in sorted(old | new) if old.get(name) != new.get(name)}
+
+
+def _capture() -> State:
+    own, found, (loaded, surveyed) = process.TABLES.capture(), patches.find(), hooks.survey()
+    contents = Contents(
+        origin.directory,
+        os.path.relpath(os.fsdecode(directory()) or origin.directory, origin.directory),
+        differences(origin.environment, variables.read()),
+        [(*place, value) for place, value in own.items()],
+        found,
+        data.roots_of(key for table, key, _ in found if table == data.NAME),
+        logs.describe(patches.can_travel),
+        generators.seeded,
+        warned.is_recording(),
+        loaded,
+        sorted(watched.union(surveyed)),
+    )
+    variables.watch(contents.watched)
+    try:
+        encoding = codec.Encoding([contents])
+    except CannotTravel as error:
+        raise error.within("the state of the process: ") from None
+    digest = codec.fingerprint(_meaning(contents, own))
+    return State(b"".join(encoding.pieces()), digest, encoding.encoder.found, make_guard())
+
+
+def _meaning(contents: Contents, own: Snapshot) -> Meaning:
+    def table(name: str) -> dict[str, Any]:
+        return {key: value for (each, key), value in own.items() if each == name}
+
+    errors, precision = table("errors"), tuple(table("context").values())
+    if errors["call"] is None or not {"call", "log"}.intersection(map(str, errors.values())):
+        del errors["call"]
+    if errors["bufsize"] == _USUAL_BUFFER_SIZE:  # It sets the order of some sums.
+        del errors["bufsize"]
+    return Meaning(
+        contents.directory,
+        contents.variables,
+        errors,
+        table("printing"),
+        precision[:2] if precision[2:] == _USUAL_DECIMAL_REST else precision,
+        contents.seeded,
+        any(action == "error" for action, *_ in own["warnings", "filters"]),
+        contents.patches,
+    )
+
+
+def _note_change() -> None:
+    global _changes
+    _changes += 1
+
+
+hooks.state_changed = _note_change

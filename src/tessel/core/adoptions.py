@@ -1,0 +1,263 @@
+"""Taking over attempts that nodes have kept: an earlier run's, or our own from before a break.
+
+A node offers them when it attaches (see `node/orphans.py`). As the script makes an offer's calls,
+their tasks are *parked*, so that nothing else runs them. Once all are there, and their inputs have
+the very checksums that the attempt read, they become a unit like any other. From then on it is as
+if this master had sent it, so adoption can only spare a run, and never change a result.
+
+No task waits for an offer for longer than that has run. See `journal/adoption.md`.
+"""
+
+import math
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from itertools import chain, compress
+
+from tessel.core.attempts import Unit
+from tessel.core.columns import fill, gather
+from tessel.core.commits import Commits
+from tessel.core.dispatch import Dispatcher
+from tessel.core.graph import Graph
+from tessel.core.hosts import Host
+from tessel.core.lineage import Lineage
+from tessel.core.step import Outbox
+from tessel.core.tables import RAN, SENT
+from tessel.core.undeclared.forwarding import Forwarding
+from tessel.wire.offers import Adopt, Decline, Lapsed, Offer, digest
+
+_LEAST_PATIENCE_SECONDS, _MOST_PATIENCE_SECONDS = 1.0, 30.0
+#: A call may yet come while the script has made one this recently, but only for so long.
+_QUIET_SECONDS, _REPLAY_SECONDS = 1.0, 60.0
+_REVIEW_SECONDS, _REVIEW_SECONDS_AN_OFFER = 0.02, 2e-5
+_SCANNED_AT_ONCE = 2**16
+
+
+class _Verdict(Enum):
+    ADOPT = auto()
+    WAIT = auto()
+    DECLINE = auto()
+
+
+@dataclass(eq=False)
+class _Case:
+    host: Host
+    offer: Offer
+    offered_at: float
+    tasks: list[int]  # 0 for a call that has not been made.
+    parked: set[int] = field(default_factory=set)
+    due: float = math.inf  # Set once it keeps a task from running.
+
+    @property
+    def began(self) -> float:
+        return self.offered_at - self.offer.seconds
+
+
+class Adoptions:
+    def __init__(
+        self,
+        epoch: int,
+        graph: Graph,
+        dispatcher: Dispatcher,
+        commits: Commits,
+        lineage: Lineage,
+        forwarding: Forwarding,
+        outbox: Outbox,
+    ) -> None:
+        self.adopted = 0  #: Tasks.
+        self._epoch, self._graph, self._dispatcher = epoch, graph, dispatcher
+        self._commits, self._lineage, self._forwarding = commits, lineage, forwarding
+        self._outbox = outbox
+        self._cases: dict[tuple[Host, int], _Case] = {}
+        self._new: list[_Case] = []
+        self._wanted: dict[int, tuple[_Case, int]] = {}  # By fingerprint, with its place there.
+        self._recalled: set[int] = set()  # Once each, or a flapping node could hold a task up.
+        self._scanned = 1
+        self._called_at = self._review_at = 0.0
+        self._has_told = False
+
+    def on_attached(self, host: Host, offers: list[Offer], now: float) -> None:
+        for offer in offers:
+            case = self._cases[host, offer.id] = _Case(host, offer, now, [0] * len(offer.tickets))
+            self._new.append(case)
+            self._dispatcher.placement.charge(host, offer.cores)
+
+    def on_lapsed(self, host: Host, lapsed: Lapsed) -> None:
+        if (case := self._cases.get((host, lapsed.offer))) and lapsed.is_kept:
+            self._uncharge(case)
+        elif case:
+            self._close(case)
+
+    def on_lost(self, host: Host) -> None:
+        for case in [case for case in self._cases.values() if case.host is host]:
+            self._close(case)
+
+    def advance(self, now: float) -> None:
+        """Call before each dispatch, while there are nodes enough for one."""
+        if not self._cases:
+            return
+        if self._new or self._scanned < self._graph.count:
+            self._called_at = now
+        met = self._take_in_new(now) | self._scan()
+        self._park(list(met), now)
+        if now >= self._review_at:
+            self._review_at = now + _REVIEW_SECONDS + _REVIEW_SECONDS_AN_OFFER * len(self._cases)
+            self._decline_unwanted(now)
+            met = dict.fromkeys(case for case in self._cases.values() if case.parked)
+        for case in filter(self._is_open, met):
+            self._decide(case, now)
+
+    def _is_open(self, case: _Case) -> bool:
+        return (case.host, case.offer.id) in self._cases
+
+    def _take_in_new(self, now: float) -> dict[_Case, None]:
+        """Return those whose calls have the tickets that they had. The rest are searched for."""
+        new, self._new = sorted(filter(self._is_open, self._new), key=lambda case: case.began), []
+        if new:  # So that a task which is SENT is in a unit, or parked here.
+            self._lineage.unpark()
+            self._dispatcher.disband_crew(now)
+        graph, met = self._graph, dict[_Case, None]()
+        for case in new:
+            offer = case.offer
+            if offer.tickets[-1] < graph.next_ticket:
+                tasks = gather(graph.versions.producer, offer.tickets)
+                if gather(graph.tasks.fingerprint, tasks) == offer.fingerprints:
+                    case.tasks, met[case] = tasks, None
+                    continue
+            if self._wanted.keys().isdisjoint(offer.fingerprints):
+                self._wanted |= {known: (case, at) for at, known in enumerate(offer.fingerprints)}
+                self._scanned = 1
+            else:
+                self._decline(case)
+        return met
+
+    def _scan(self) -> dict[_Case, None]:
+        """Return the offers of which more calls have been made."""
+        graph, met = self._graph, dict[_Case, None]()
+        for start in range(self._scanned, graph.count if self._wanted else 0, _SCANNED_AT_ONCE):
+            rows = range(start, min(start + _SCANNED_AT_ONCE, graph.count))
+            fingerprints = gather(graph.tasks.fingerprint, rows)
+            for task in compress(rows, map(self._wanted.__contains__, fingerprints)):
+                case, at = self._wanted.pop(graph.tasks.fingerprint[task])
+                case.tasks[at], met[case] = task, None
+        self._scanned = graph.count
+        return met
+
+    def _park(self, cases: list[_Case], now: float) -> None:
+        state, holders = self._graph.tasks.state, dict[int, Unit]()
+        for case in cases:
+            tasks = [task for task in case.tasks if task and task not in case.parked]
+            if sent := [task for task in tasks if state[task] == SENT]:
+                units = self._dispatcher.units.values()
+                holders = holders or {task: unit for unit in units for task in unit.tasks}
+                self._recall(case, sent, holders)
+            if any(state[task] >= SENT for task in tasks):
+                self._decline(case)
+                continue
+            for task in tasks:
+                self._graph.take(task)
+            case.parked.update(tasks)
+
+    def _recall(self, case: _Case, tasks: list[int], holders: dict[int, Unit]) -> None:
+        """Give up the units that have these tasks, if the offer is ahead of them."""
+        rivals = {holders.get(task): None for task in tasks}
+        is_ahead = all(u and not (u.pieces or u.crew) and u.sent_at > case.began for u in rivals)
+        if is_ahead and self._recalled.isdisjoint(tasks) and self._judge(case) is _Verdict.ADOPT:
+            self._recalled.update(tasks)
+            for unit in filter(None, rivals):
+                self._commits.squash(unit)
+
+    def _decide(self, case: _Case, now: float) -> None:
+        verdict = self._judge(case)
+        if verdict is _Verdict.ADOPT:
+            self._adopt(case, now)
+        elif verdict is _Verdict.DECLINE or now > case.due:
+            self._decline(case)
+        elif not all(gather(self._graph.tasks.waiting, case.parked)):
+            patience = max(case.offer.seconds, _LEAST_PATIENCE_SECONDS)
+            case.due = min(case.due, now + min(patience, _MOST_PATIENCE_SECONDS))
+
+    def _judge(self, case: _Case) -> _Verdict:
+        graph, host, made = self._graph, case.host, list(filter(None, case.tasks))
+        tasks, versions = graph.tasks, graph.versions
+        if (
+            host.unfit
+            or host.suspect
+            or host.member.draining
+            or made != sorted(made)
+            or max(gather(tasks.state, made)) >= RAN
+            or any(gather(tasks.cause, made))
+            or not self._lineage.revived.keys().isdisjoint(made)
+            or any(map(self._forwarding.has_terms, made))
+        ):
+            return _Verdict.DECLINE
+        if len(made) < len(case.tasks):
+            return _Verdict.WAIT
+        plan = self._dispatcher.describe(made)
+        if not all(version < 0 or versions.extent[version] for version in plan.needed):
+            return _Verdict.WAIT
+
+        def checksum(version: int) -> int:
+            return versions.checksum[version] if version > 0 else graph.blobs.checksum[-version]
+
+        if digest(plan.body.calls, graph.kinds, checksum) != case.offer.digest:
+            return _Verdict.DECLINE
+        unstored = set(map(self._renumbering(case).__getitem__, case.offer.unstored))
+        # The script may have yet to drop them.
+        return _Verdict.ADOPT if unstored.issubset(plan.body.unstored) else _Verdict.WAIT
+
+    def _renumbering(self, case: _Case) -> dict[int, int]:
+        ticket = self._graph.tasks.ticket
+        return dict(
+            chain.from_iterable(
+                enumerate(range(ticket[task], ticket[task + 1]), old)
+                for old, task in zip(case.offer.tickets, case.tasks, strict=True)
+            )
+        )
+
+    def _adopt(self, case: _Case, now: float) -> None:
+        graph, offer, is_own = self._graph, case.offer, case.offer.epoch == self._epoch
+        if offer.cores and not (is_own or self._has_told):
+            self._has_told = True
+            self._outbox.notify(
+                f"carrying on with tasks that an earlier run started, such as"
+                f" {graph.describe(case.tasks[0])}. Ctrl-C or `tessel cancel` stops them."
+            )
+        case.parked.clear()
+        self._close(case)
+        unit = self._dispatcher.adopt(case.tasks, case.host, now)
+        unit.sent_at, unit.cut = case.began, True
+        if offer.tickets != gather(graph.tasks.ticket, case.tasks):
+            unit.renumbering = self._renumbering(case)
+        shift = graph.tasks.ticket[case.tasks[0]] - offer.tickets[0]
+        fill(graph.tasks.floor, case.tasks, offer.floor and max(0, offer.floor + shift))
+        self.adopted += len(case.tasks)
+        self._outbox.send(case.host, Adopt(offer.id, unit.number))
+
+    def _decline_unwanted(self, now: float) -> None:
+        """Those whose calls the script has gone past, or whose cores other tasks wait for."""
+        graph, is_quiet = self._graph, now > self._called_at + _QUIET_SECONDS
+        short = 0 if self._dispatcher.placement.idle else graph.ready_count
+        for case in sorted(self._cases.values(), key=lambda case: -case.began):
+            host, cores = case.host, case.offer.cores
+            if all(case.tasks) or not (is_quiet or now > case.offered_at + _REPLAY_SECONDS):
+                continue
+            is_in_the_way = cores and host.claim and (short > 0 or host.load > host.member.cores)
+            if is_in_the_way or case.offer.tickets[-1] < graph.next_ticket:
+                short -= cores
+                self._decline(case)
+
+    def _decline(self, case: _Case) -> None:
+        self._close(case)
+        self._outbox.send(case.host, Decline(case.offer.id))
+
+    def _close(self, case: _Case) -> None:
+        del self._cases[case.host, case.offer.id]
+        self._uncharge(case)
+        for known in case.offer.fingerprints:
+            if self._wanted.get(known, (None,))[0] is case:
+                del self._wanted[known]
+        self._graph.end_attempt(sorted(case.parked))
+
+    def _uncharge(self, case: _Case) -> None:
+        self._dispatcher.placement.charge(case.host, -case.offer.cores)
+        case.offer.cores = 0

@@ -1,0 +1,76 @@
+"""One attempt at some tasks, and how far it has got. `commits` moves it on."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+from enum import Enum, auto
+
+from tessel.core.hosts import Host
+from tessel.wire.nodes import Extent
+from tessel.wire.work import Outcome, Stored
+
+
+class Stage(Enum):
+    SENT = auto()
+    RAN = auto()
+    STORED = auto()
+    RECORDING = auto()
+    SQUASHED = auto()
+
+
+@dataclass(eq=False, slots=True)
+class Unit:
+    tasks: list[int]
+    number: int = 0
+    host: Host | None = None
+    cores: int = 0
+    seconds: float = 0.0  #: Expected.
+    pieces: int = 0  #: Of a bundle.
+    expected_bytes: int = 0
+    sent_at: float = 0.0
+    fetched: Collection[int] = ()  #: The extents that its node was told to get.
+    stage: Stage = Stage.SENT
+    blockers: int = 0  #: Units that it read from, and that are not yet in a ledger batch.
+    dependents: list["Unit"] = field(default_factory=list)
+    #: If it is a lane: all that it is tied to, which commit or are squashed as one, and share this.
+    crew: list["Unit"] = field(default_factory=list)
+    failures: Collection[int] = ()  #: Among its tasks, in order.
+    cut: bool = False
+    outcome: Outcome | None = None
+    numbers: range = range(0)  #: Of its extents.
+    extents: list[Extent] = field(default_factory=list)
+    stored: list[Stored] = field(default_factory=list)
+    packs: Collection[int] = ()  #: Those of its extents,
+    mirroring: int = 0  #: and how many of them its node is still sending to their partners.
+    #: If another run sent it, and numbered its versions otherwise: ours, by those.
+    renumbering: dict[int, int] | None = None
+    # The rest is for `races`.
+    began: float = 0.0  #: If that is known to be later than it was sent.
+    races_at: float = 0.0  #: Once its node has been asked about it.
+    rival: "Unit | None" = None  #: Another attempt at the same tasks. Both are SENT.
+    floor: int | None = None  #: Its own, if it has had a rival; see `Report.floor`.
+
+    def give_way(self) -> None:
+        """Leave the tasks to the rival."""
+        if self.rival:
+            self.rival.rival = None
+            self.rival, self.tasks = None, []
+
+    def translate(self, outcome: Outcome) -> bool:
+        """Give an adopted attempt's outcome this run's numbers. Return whether it has them all."""
+        if not (new := self.renumbering):
+            return True
+        if any(entry[0] not in new for entry in outcome.stored):
+            return False
+        outcome.stored = [(new[entry[0]], *entry[1:]) for entry in outcome.stored]
+        pieces = [piece.tickets for piece in outcome.pieces]
+        for tickets in outcome.reports, outcome.placed, outcome.raised, *pieces:
+            tickets[:] = [new[ticket] for ticket in tickets if ticket in new]
+        return True
+
+    def join(self, other: "Unit") -> None:
+        """Tie two lanes, and so all that they are tied to."""
+        fewer, more = sorted((self.crew, other.crew), key=len)
+        if fewer is not more:
+            more += fewer
+            for lane in fewer:
+                lane.crew = more

@@ -1,0 +1,97 @@
+"""Tables of numbers, kept as columns in memory-mapped temporary files.
+
+A row is never removed, so any task can be looked at, or run again, by its number alone. Memory
+still follows the window: `evict` hands every page back to the kernel, and only those that are in
+use return.
+"""
+
+import mmap
+import os
+import struct
+import tempfile
+from array import array
+from collections.abc import Sequence
+from itertools import chain
+from typing import Any, ClassVar
+
+from tessel.core._columns import Column, gather, scatter, spans, write
+
+__all__ = [
+    "Column",
+    "Table",
+    "copy",
+    "fill",
+    "gather",
+    "joined",
+    "runs",
+    "scatter",
+    "spans",
+    "write",
+]
+
+_FIRST_ROWS = 4096
+_MAX_STEP_ROWS = 2**21
+
+
+class Table:
+    """A subclass lists its columns in `LAYOUT`, by name and `struct` format. Cells start as 0.
+
+    Growing replaces the columns, so don't keep one in a variable across a call of `reserve`.
+    """
+
+    LAYOUT: ClassVar[dict[str, Any]]
+
+    def __init__(self) -> None:
+        self._files = {name: tempfile.TemporaryFile(buffering=0) for name in self.LAYOUT}  # noqa: SIM115
+        self.maps: dict[str, mmap.mmap] = {}
+        self._rows = 0
+        self.reserve(_FIRST_ROWS)
+
+    def reserve(self, rows: int) -> None:
+        """Make rows below `rows` usable. Raises OSError if the disk is full."""
+        if rows <= self._rows:
+            return
+        rows += min(rows, _MAX_STEP_ROWS)
+        for name, code in self.LAYOUT.items():
+            descriptor, size = self._files[name].fileno(), rows * struct.calcsize(code)
+            # Without blocks behind it, a write to the map of a full disk would be a SIGBUS.
+            os.posix_fallocate(descriptor, 0, size)
+            self.maps[name] = mmap.mmap(descriptor, size)
+            self.maps[name].madvise(mmap.MADV_RANDOM)
+            setattr(self, name, Column(self.maps[name], code))
+        self._rows = rows
+
+    def evict(self) -> None:
+        for mapped in self.maps.values():
+            mapped.madvise(mmap.MADV_DONTNEED)
+
+
+def fill(column: Column, rows: Sequence[int], value: int) -> None:
+    """Give the cells of rising rows one value."""
+    if len(rows) > 4 and rows[-1] - rows[0] == len(rows) - 1:
+        column[rows[0] : rows[-1] + 1] = array(column.format, [value]) * len(rows)
+    else:
+        for row in rows:
+            column[row] = value
+
+
+def copy(source: Column, rows: Sequence[int], target: Column, to: Sequence[int]) -> None:
+    """Copy cells between columns of one format."""
+    if isinstance(rows, range) and isinstance(to, range):
+        target[to.start : to.stop] = source[rows.start : rows.stop]
+    else:
+        scatter(target, to, gather(source, rows))
+
+
+def joined(starts: list[int], ends: list[int]) -> Sequence[int]:
+    """Return the numbers from each start to its end."""
+    if starts and starts[1:] == ends[:-1]:
+        return range(starts[0], ends[-1])
+    return list(chain.from_iterable(map(range, starts, ends)))
+
+
+def runs(rows: list[int]) -> list[range]:
+    """Split rising numbers into runs. Tasks mostly come in runs, which cost no more than one."""
+    if rows and rows[-1] - rows[0] == len(rows) - 1:
+        return [range(rows[0], rows[-1] + 1)]
+    return [range(row, row + 1) for row in rows]

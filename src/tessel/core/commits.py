@@ -1,0 +1,452 @@
+"""The life of a unit: sent, ran, stored on two nodes, recorded in the ledger.
+
+A unit may read what another has only *ran*. It then commits only with or after that one, and is
+squashed with it if that attempt is lost. So one attempt of each task becomes done, and it read only
+attempts that are done. A unit in a ledger batch is never squashed: the append may have landed.
+The lanes of a crew read from each other, so they enter one batch, or are squashed, together.
+
+A unit enters a batch only while it has two holders. That knowledge may be old by the time the batch
+arrives, if this process is paused, and nobody else repairs what the ledger lacks. So the heads
+count the nodes' departures, and an append is conditional on that count. When one is refused, all
+units are taken back, and each waits until two of its holders have answered a later ping.
+"""
+
+import heapq
+from collections import Counter, deque
+from dataclasses import dataclass, field
+
+from tessel.core.attempts import Stage, Unit
+from tessel.core.columns import gather
+from tessel.core.copies import Copies, Pack
+from tessel.core.graph import Graph
+from tessel.core.hosts import Host
+from tessel.core.ledger import Done, Ledger
+from tessel.core.lineage import Lineage
+from tessel.core.step import Outbox
+from tessel.core.tables import DONE, RAN
+from tessel.core.underway import Underway
+from tessel.wire.nodes import Ping, Ran, Recorded
+from tessel.wire.offers import WORTH_KEEPING_SECONDS
+
+_REPAIR_ATTEMPTS = 2  # After these, it is quicker to run the unit again than to keep trying.
+
+
+@dataclass
+class _Open:
+    """A pack's units that are not yet done."""
+
+    units: dict[Unit, None] = field(default_factory=dict)
+    mirroring: deque[Unit] = field(default_factory=deque)
+    mirrored: int = 0
+
+
+class Commits:
+    def __init__(
+        self,
+        graph: Graph,
+        copies: Copies,
+        ledger: Ledger,
+        lineage: Lineage,
+        underway: Underway,
+        outbox: Outbox,
+    ) -> None:
+        self._underway, self._outbox = underway, outbox
+        self.executed = 0
+        self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
+        self._makers: dict[int, Unit] = {}  # By extent, until the unit is done.
+        self._open: dict[int, _Open] = {}  # By pack.
+        self._unproven: dict[Unit, None] = {}
+        self._unbased: dict[Unit, None] = {}  # Their recipes' bases are short of a copy.
+        self._recording: deque[tuple[Unit, list[int]]] = deque()  # Each with its revived tasks.
+        self._pings: Counter[Host] = Counter()  # Unanswered.
+
+    def sent(self, unit: Unit, read: set[int]) -> None:
+        for maker in {self._makers[extent]: None for extent in read if extent in self._makers}:
+            if maker.crew is not unit.crew:
+                _depend(unit, maker)
+
+    def split(self, unit: Unit, count: int) -> Unit:
+        """Return a unit's first tasks as a unit of their own, which the rest then follows."""
+        head = Unit(unit.tasks[:count], host=unit.host, cores=unit.cores)
+        del unit.tasks[:count]
+        if unit.crew:  # No other lane has read from the rest.
+            head.crew, unit.crew = unit.crew, []
+            head.crew[head.crew.index(unit)] = head
+        self.take_in(head)
+        _depend(unit, head)
+        return head
+
+    def take_in(self, part: Unit) -> None:
+        """Take in some of a sent unit's tasks. Only the graph says which makers they read from."""
+        extent = self._graph.versions.extent
+        self.sent(part, {extent[v] for t in part.tasks for v in self._graph.inputs(t) if v > 0})
+
+    def excuse(self, unit: Unit) -> None:
+        """A unit has run nothing, so its crew can commit without it."""
+        crew, unit.crew = unit.crew, []
+        if crew:
+            crew.remove(unit)
+        self.squash(unit)
+        if crew:
+            self._record_if_able(crew[0])
+
+    def ran(self, unit: Unit, message: Ran) -> None:
+        """Take in a unit's outputs. A unit that was squashed meanwhile only has them freed."""
+        numbers = [self._copies.add_extent(extent) for extent in message.extents]
+        unit.numbers, unit.extents = range(numbers[0], numbers[-1] + 1), message.extents
+        unit.packs = {extent.pack: None for extent in message.extents}
+        unit.mirroring = len(unit.packs)
+        for pack in unit.packs:
+            opened = self._open.get(pack) or self._open.setdefault(pack, _Open())
+            opened.mirroring.append(unit)
+            if unit.stage is not Stage.SQUASHED:
+                opened.units[unit] = None
+        if message.outcome.bases and not self._tie(unit, message.outcome.bases):
+            self.squash(unit)
+        if unit.stage is Stage.SQUASHED:
+            return
+        unit.stage, outcome = Stage.RAN, message.outcome
+        if outcome.failed or outcome.raised:
+            raised = set(gather(self._graph.versions.producer, outcome.raised))
+            raised.update(unit.tasks[-1:] if outcome.failed else ())
+            unit.failures = dict.fromkeys(filter(raised.__contains__, unit.tasks))
+        self._makers.update(dict.fromkeys(numbers, unit))
+        if message.small is not None:
+            self._graph.extents.remember(numbers[0], message.small)
+        self._graph.have_run(unit.tasks)
+        unit.outcome, unit.stored = message.outcome, message.outcome.stored
+        if self._lineage.revived:
+            self._check_revived(unit)
+        self._place(unit)
+        for waiting in list(self._unproven):
+            self._record_if_able(waiting)
+
+    def hold(self, unit: Unit) -> None:
+        """Keep a unit that has just run from being recorded, until `let_go`."""
+        unit.blockers += 1
+
+    def let_go(self, unit: Unit) -> None:
+        unit.blockers -= 1
+        self._record_if_able(unit)
+
+    def crashed(self, unit: Unit, detail: str) -> None:
+        """A unit of one task has failed for good, with no outputs."""
+        (task,) = unit.tasks
+        if task in self._lineage.revived:
+            self._lineage.give_up(task, detail)
+        self._graph.crashes[task] = detail
+        self._graph.have_run(unit.tasks)
+        unit.stage, unit.failures = Stage.STORED, [task]
+        self._record_if_able(unit)
+
+    def on_stored(self, pack: int, count: int) -> None:
+        opened = self._open[pack]
+        while opened.mirrored < count:
+            opened.mirrored += 1
+            unit = opened.mirroring.popleft()
+            self._end_mirroring(unit)
+            if unit.stage is Stage.RAN and not unit.mirroring:
+                unit.stage = Stage.STORED
+                self._record_if_able(unit)
+        self._review_bases()
+
+    def on_recorded(self, count: int) -> None:
+        """The ledger has the next `count` of the units that were put in its batches."""
+        for _ in range(count):
+            self._done(*self._recording.popleft())
+
+    def review_packs(self) -> None:
+        """Act on the packs whose copies have changed. Call after each event that may do that."""
+        while changed := self._copies.take_changed():
+            for pack in changed:
+                self._on_pack_change(pack)
+            self._review_bases()
+
+    def on_writer_lost(self, pack: Pack) -> None:
+        """Whatever had not reached the partner is gone."""
+        if pack.number in self._open:
+            for unit in list(self._open[pack.number].mirroring):
+                self.squash(unit)
+
+    def undone(self) -> list[Unit]:
+        """Return the units that have run, and are not done yet."""
+        return list({unit: None for opened in self._open.values() for unit in opened.units})
+
+    def take_back(self) -> None:
+        """An append was refused. The units in it, and those behind it, are only stored again."""
+        self._ledger.take_back()
+        recording, self._recording = self._recording, deque()
+        for unit, again in recording:
+            unit.stage = Stage.STORED
+            self._lineage.unvouch(again)
+            for dependent in unit.dependents:
+                dependent.blockers += 1
+        self._pings = Counter({host: self._pings[host] + 1 for host in self._copies.hosts.values()})
+        for host in self._pings:
+            self._outbox.send(host, Ping())
+        for number in list(self._open):
+            if pack := self._copies.packs.get(number):
+                self._on_pack_change(pack)
+        for unit, _ in recording:
+            self._record_if_able(unit)  # One that crashed has no pack.
+
+    def on_pong(self, host: Host) -> None:
+        self._pings[host] -= 1
+        if not self._pings[host]:
+            del self._pings[host]
+            for pack in self._copies.packs_of(host):
+                self._on_pack_change(pack)
+            self._review_bases()
+
+    def squash(self, first: Unit) -> None:
+        """Discard an attempt, and every attempt that read from it. Their tasks will run again."""
+        graph, doomed, tasks = self._graph, [first], []
+        while doomed:
+            unit = doomed.pop()
+            if unit.stage is Stage.SQUASHED:
+                continue
+            assert unit.stage is not Stage.RECORDING
+            if unit.stage is Stage.SENT:
+                self._underway.cancel(unit)
+                unit.give_way()
+            unit.stage = Stage.SQUASHED
+            doomed += unit.dependents + unit.crew
+            unit.crew.clear()
+            tasks += unit.tasks
+            self._unplace(unit)
+            self._close(unit)
+            if not unit.mirroring:
+                self._release_extents(unit)
+        for task in tasks:
+            graph.crashes.pop(task, None)
+            if task in self._lineage.revived:
+                self._lineage.set_checked(task, False)
+        graph.end_attempt(tasks)
+
+    def _tie(self, unit: Unit, bases: dict[int, list[int]]) -> bool:
+        """Give a unit's recipes their bases. Return False if an input is stored otherwise now."""
+        if unit.stage is Stage.SQUASHED:
+            return True
+        graph, extents = self._graph, self._graph.extents
+        read = {graph.versions.extent[v] for t in unit.tasks for v in graph.inputs(t) if v > 0}
+        found = [each for extent in read if extent for each in extents.with_bases(extent)]
+        ours = [each for each in found if extents.pack[each] in self._copies.packs]
+        numbers = {extents.checksum[each]: each for each in (*ours, *unit.numbers)}
+        for number in unit.numbers:
+            if named := bases.get(extents.checksum[number]):
+                if not numbers.keys() >= set(named):
+                    return False
+                extents.tie(number, [numbers[checksum] for checksum in named])
+        return True
+
+    def _bases_of(self, unit: Unit) -> list[tuple[int, list[int]]]:
+        bases = self._graph.extents.bases
+        return [(number, bases[number]) for number in unit.numbers if number in bases]
+
+    def _weak_bases(self, unit: Unit) -> list[int]:
+        older = {b for _, bases in self._bases_of(unit) for b in bases if b not in unit.numbers}
+        holders = self._copies.holders
+        return [base for base in older if sum(h not in self._pings for h in holders(base)) < 2]
+
+    def _review_bases(self) -> None:
+        """Record the units that repair has caught up with, and give up where it cannot."""
+        for unit in list(self._unbased):
+            if self._unbased.pop(unit, True) is None:
+                self._record_if_able(unit)
+            for base in self._weak_bases(unit) if unit in self._unbased else ():
+                pack = self._copies.packs[self._graph.extents.pack[base]]
+                if not (self._copies.holders(base) or pack.asked or pack.unchecked):
+                    self.squash(unit)
+
+    def _check_revived(self, unit: Unit) -> None:
+        lineage, versions = self._lineage, self._graph.versions
+        for task in unit.failures:
+            if task in lineage.revived:
+                lineage.give_up(task, "failed")
+        for version, _, _, _, checksum in unit.stored:
+            lineage.check(version, checksum)
+        # A report that was never lost stands.
+        unit.stored = [stored for stored in unit.stored if not versions.extent[stored[0]]]
+        for task in unit.tasks:
+            if task in lineage.revived:
+                lineage.set_checked(task, True)
+
+    def _place(self, unit: Unit) -> None:
+        graph, versions, first = self._graph, self._graph.versions, unit.numbers.start
+        starts, sizes, checksums = versions.start, versions.size, versions.checksum
+        references, extent, read = versions.references, versions.extent, versions.last_edge
+        # What a failed task left is for the script alone, once the failure is certain.
+        withheld = self._versions_of_failures(unit)
+        placed = [0] * len(unit.numbers)
+        for version, part, start, size, checksum in unit.stored:
+            starts[version], sizes[version], checksums[version] = start, size, checksum
+            if references[version] and version not in withheld:
+                extent[version] = first + part
+                placed[part] += 1
+                if read[version]:
+                    graph.wake_readers(version)
+        for number, count in enumerate(placed, first):
+            graph.extents.references[number] += count
+
+    def _versions_of_failures(self, unit: Unit) -> set[int]:
+        ticket = self._graph.tasks.ticket
+        return {v for task in unit.failures for v in range(ticket[task], ticket[task + 1])}
+
+    def _unplace(self, unit: Unit) -> None:
+        graph, versions = self._graph, self._graph.versions
+        for version, *_ in unit.stored:
+            if versions.extent[version] in unit.numbers:
+                graph.extents.release(graph.withdraw(version))
+            versions.size[version] = 0
+            versions.checksum[version] = self._lineage.expected.get(version, 0)
+
+    def _on_pack_change(self, pack: Pack) -> None:
+        opened = self._open.get(pack.number)
+        if opened is None:
+            return
+        if pack.sealed:
+            while opened.mirroring:
+                self._end_mirroring(opened.mirroring.popleft())
+        for unit in list(opened.units):
+            if unit not in opened.units or unit.stage is Stage.RECORDING:
+                continue
+            own = (extent for extent in unit.extents if extent.pack == pack.number)
+            holders = min((pack.holders(extent.offset) for extent in own), key=len)
+            copies, cut_off = len(holders), all(host.cut_off for host in holders)
+            short = unit.stage is Stage.RAN or copies < 2
+            if not copies or (short and (cut_off or pack.failures >= _REPAIR_ATTEMPTS)):
+                self.squash(unit)
+            elif copies >= 2 and not unit.mirroring and (pack.sealed or unit.stage is Stage.STORED):
+                unit.stage = Stage.STORED
+                self._record_if_able(unit)
+        if pack.sealed and not opened.units:
+            self._open.pop(pack.number, None)
+
+    def _has_two_holders(self, unit: Unit) -> bool:
+        for number in unit.packs:
+            copies = self._copies.packs[number].copies
+            heard = [lacks for host, lacks in copies.items() if host not in self._pings]
+            own = [e.offset for e in unit.extents if e.pack == number] if any(heard) else ()
+            if len(heard) < 2 or any(sum(at not in lacks for lacks in heard) < 2 for at in own):
+                return False
+        return True
+
+    def _end_mirroring(self, unit: Unit) -> None:
+        unit.mirroring -= 1
+        if unit.stage is Stage.SQUASHED and not unit.mirroring:
+            self._release_extents(unit)
+
+    def _record_if_able(self, first: Unit) -> None:
+        able = [first]
+        while able:
+            unit = able.pop()
+            together = unit.crew or [unit]
+            if not all(map(self._may_record, reversed(together))):
+                continue
+            if self._graph.extents.bases and self._weak_bases(unit):
+                self._unbased[unit] = None
+                continue
+            if not self._lineage.may_commit(unit.tasks):
+                self._unproven[unit] = None
+                continue
+            for unit in together:  # No lane has a revived task.
+                self._record(unit)
+                for dependent in unit.dependents:
+                    dependent.blockers -= 1
+                able += unit.dependents
+
+    def _may_record(self, unit: Unit) -> bool:
+        return unit.stage is Stage.STORED and not unit.blockers and self._has_two_holders(unit)
+
+    def _record(self, unit: Unit) -> None:
+        unit.stage = Stage.RECORDING
+        self._unproven.pop(unit, None)
+        batch, lineage, columns = self._ledger.batch, self._lineage, self._graph.tasks
+        tasks, again, redone = unit.tasks, [], []
+        if revived := lineage.revived:
+            again = [task for task in tasks if task in revived]
+            redone = lineage.vouch(again)
+            tasks = [task for task in tasks if task not in revived]
+        fingerprints = gather(columns.fingerprint, tasks)
+        if unit.failures:
+            pairs = zip(tasks, fingerprints, strict=True)
+            fingerprints = [0 if task in unit.failures else known for task, known in pairs]
+        places = gather(columns.ticket, tasks), gather(columns.ticket, tasks, 1)
+        done = Done(
+            tasks, fingerprints, *places, redone, unit.numbers.start, unit.extents, unit.stored
+        )
+        if redone:
+            done.revived = [(columns.fingerprint[t], columns.ticket[t]) for t, _ in redone]
+        if unit.outcome and unit.outcome.placed:
+            placed = set(gather(self._graph.versions.producer, unit.outcome.placed))
+            done.contexts = [(t, self._graph.context(t)) for t in unit.tasks if t in placed]
+        if self._graph.extents.bases:
+            done.bases = self._bases_of(unit)
+        if self._graph.has_grounds:
+            done.grounds = [(t, ground) for t in tasks if any(ground := self._graph.ground(t))]
+        batch.units.append(done)
+        self._recording.append((unit, again))
+
+    def _done(self, unit: Unit, redone: list[int]) -> None:
+        for pack in unit.packs:
+            self._copies.on_recorded(pack)
+        if unit.host and unit.outcome and unit.outcome.busy_seconds >= WORTH_KEEPING_SECONDS:
+            self._outbox.send(unit.host, Recorded(unit.extents[0]))
+        self._close(unit)
+        unit.dependents, unit.crew = [], []
+        graph, versions = self._graph, self._graph.versions
+        done = [t for t in unit.tasks if t not in unit.failures] if unit.failures else unit.tasks
+        graph.finish(done)
+        self.executed += len(unit.tasks)
+        graph.leave_window(sorted(set(done).difference(redone)) if redone else done)
+        if unit.failures:
+            self._fail(unit)
+        for ticket in unit.outcome.reports if unit.outcome else ():
+            task = versions.producer[ticket]
+            if graph.tasks.state[task] == DONE and task not in redone:
+                heapq.heappush(graph.reporting, task)
+        for task in redone:
+            self._lineage.finished(task)
+        self._release_extents(unit)
+        self._outbox.step.done.append(unit)
+        for task in done if unit.cut else redone:
+            self._remake_if_needed(task)
+
+    def _fail(self, unit: Unit) -> None:
+        graph, versions = self._graph, self._graph.versions
+        for task in unit.failures:
+            graph.fail(task)
+        for version, part, *_ in unit.stored:
+            if versions.producer[version] in unit.failures:
+                versions.references[version] += 1  # For good: its files are left if the run ends.
+                versions.extent[version] = unit.numbers[part]
+                graph.extents.references[unit.numbers[part]] += 1
+
+    def _remake_if_needed(self, task: int) -> None:
+        """An output that the unit had no reason to store may have gained a reader since."""
+        graph = self._graph
+        for version in graph.outputs(task):
+            if not graph.versions.extent[version] and any(
+                graph.tasks.state[reader] < RAN for reader in graph.readers(version)
+            ):
+                self._lineage.need(version)
+
+    def _close(self, unit: Unit) -> None:
+        self._unbased.pop(unit, None)
+        self._unproven.pop(unit, None)
+        for extent in unit.numbers:
+            self._makers.pop(extent, None)
+        for number in filter(self._open.__contains__, unit.packs):
+            opened = self._open[number]
+            opened.units.pop(unit, None)
+            if not (opened.units or opened.mirroring) and self._copies.packs[number].sealed:
+                del self._open[number]
+
+    def _release_extents(self, unit: Unit) -> None:
+        for extent in unit.numbers:
+            self._graph.extents.release(extent)
+
+
+def _depend(unit: Unit, maker: Unit) -> None:
+    maker.dependents.append(unit)
+    unit.blockers += maker.stage is not Stage.RECORDING

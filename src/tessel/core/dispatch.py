@@ -1,0 +1,381 @@
+"""Sending ready tasks to nodes, and dealing with units that come back."""
+
+from array import array
+from collections import Counter
+from functools import partial
+from itertools import chain, filterfalse
+
+import msgspec
+
+from tessel.core.attempts import Stage, Unit
+from tessel.core.backlog import Backlog
+from tessel.core.columns import fill, gather
+from tessel.core.commits import Commits
+from tessel.core.copies import FEW_READERS, Copies
+from tessel.core.crews import Crews
+from tessel.core.estimates import Estimates
+from tessel.core.graph import Graph
+from tessel.core.homes import Homes
+from tessel.core.hosts import Host
+from tessel.core.lineage import Lineage
+from tessel.core.loans import Loans
+from tessel.core.overdrafts import Overdrafts
+from tessel.core.placement import describe_shortfall, weight
+from tessel.core.ready import ReadyQueue
+from tessel.core.step import Outbox
+from tessel.core.tables import DONE, READY, SENT
+from tessel.core.timings import Timings
+from tessel.core.undeclared.forwarding import Forwarding
+from tessel.core.underway import Underway
+from tessel.core.units import Plan, Planner
+from tessel.core.writers import Writers
+from tessel.wire.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
+from tessel.wire.work import LARGE_BYTES, Define, Outcome
+
+#: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
+#: killer looks the same, so a task that is killed this often has failed.
+MAX_KILLS = 8
+_CHEAP_TO_MOVE_BYTES, _MANY_INPUTS = 256 * 1024, 8
+_encode = msgspec.msgpack.Encoder().encode
+
+
+class Dispatcher:
+    def __init__(
+        self,
+        graph: Graph,
+        copies: Copies,
+        writers: Writers,
+        commits: Commits,
+        lineage: Lineage,
+        forwarding: Forwarding,
+        underway: Underway,
+        timings: Timings,
+        outbox: Outbox,
+    ) -> None:
+        self._underway, self._outbox = underway, outbox
+        self._graph, self._copies, self._writers = graph, copies, writers
+        self._commits, self._lineage, self._forwarding = commits, lineage, forwarding
+        self.estimates = Estimates()
+        self.ready = ReadyQueue(graph, self.estimates, timings)
+        self.placement, self.space, self.units = underway.placement, underway.space, underway.units
+        self.backlog, self.loans = Backlog(), Loans(graph)
+        self.overdrafts = Overdrafts(graph, self.space, commits, lineage)
+        self._planner = Planner(graph, self.ready, self.estimates, lineage.expected)
+        self._crews = Crews(graph, self.estimates, self._planner, self.placement, self.units)
+        alone = self._planner.alone
+        self.homes = Homes(graph, copies, writers, self.estimates, underway, alone, outbox)
+        self._next_number = 1
+        self._failures: Counter[int] = Counter()
+        self._kills: Counter[int] = Counter()
+        self._recalled: set[int] = set()
+        self._measured: set[int] = set()
+
+    def add_kind(self) -> None:
+        self.estimates.add_kind(self._graph.kinds[-1])
+        self.ready.outlook.add_kind()
+        self._planner.add_kind()
+        self.homes.add_kind()
+
+    def dispatch(self, now: float, *, urgent: bool) -> None:
+        graph, placement = self._graph, self.placement
+        for replays, home in self.homes.take_ready(now):
+            seconds = self.estimates.seconds[graph.tasks.kind[replays[0]]] * len(replays)
+            if self._locate(plan := self._planner.describe(replays, seconds)):
+                self._send(plan, self._book(plan, home, now), urgent, is_beside=True)
+            else:
+                self._park(plan, now)
+        self.ready.catch_up()
+        if not placement.cores:
+            return
+        self.ready.has_logs = self.homes.are_in_use
+        self.ready.refresh(now, placement.cores, placement.load)
+        allowed_crew = not (self.space.tight or self._lineage.revived)
+        if lanes := self._crews.advance(now, allowed=allowed_crew and self._forwarding.is_idle):
+            self._send_crew(lanes, now, urgent)
+        state = graph.tasks.state
+        limit = self._crews.load_limit() if graph.ready_count else 0
+        while placement.takes(graph.ready_count) and placement.load < limit:
+            task = self.ready.first()
+            tight = self.space.tight
+            if self._forwarding.reserve.wants_oldest and state[oldest := graph.settled()] == READY:
+                task = oldest
+            if tight and not self._pays_its_way(task):
+                # All progress may hang on the oldest task, or on one that is being made again.
+                task = task if self._lineage.revived and not self.units else graph.settled()
+            allowed = placement.fitting(graph.kinds[graph.tasks.kind[task]])
+            if self.backlog.behind and allowed:
+                allowed = self._keeping_up(task, allowed)
+            if placement.open_cores < placement.cores and self.ready.is_urgent(task):
+                allowed = {host: None for host in allowed if not host.slow}
+            if not allowed or state[task] != READY:
+                return
+            plan = self._planner.plan(
+                task, placement, single=tight, bundled=allowed_crew and not tight
+            )
+            if self._locate(plan):
+                self._crews.count(plan)
+                self._send(plan, self._book(plan, self._choose(plan, allowed), now), urgent)
+            else:
+                self._park(plan, now)
+        if not graph.ready_count:
+            placement.rebalance(now)
+
+    def describe(self, tasks: list[int]) -> Plan:
+        """Plan a unit of these tasks that stores as little as it may."""
+        return self._planner.describe(tasks, 0.0)
+
+    def adopt(self, tasks: list[int], host: Host, now: float) -> Unit:
+        """Book a unit that the host has already."""
+        plan, kinds = self.describe(tasks), gather(self._graph.tasks.kind, tasks)
+        plan.seconds = sum(map(self.estimates.seconds.__getitem__, kinds))
+        self._planner.locate(plan)
+        return self._book(plan, host, now)
+
+    def send_again(self, tasks: list[int], hosts: dict[Host, None], now: float) -> Unit | None:
+        """Send a second unit of these tasks to one of the hosts, if nothing stands in the way."""
+        graph = self._graph
+        if self.space.tight or self._lineage.revived or any(gather(graph.tasks.cause, tasks)):
+            return None
+        seconds = sum(map(self.estimates.seconds.__getitem__, gather(graph.tasks.kind, tasks)))
+        plan = self._planner.describe(list(tasks), seconds)
+        if not all(version < 0 or graph.versions.extent[version] for version in plan.needed):
+            return None
+        floor = graph.tasks.floor[tasks[0]]
+        if not self._locate(plan):
+            fill(graph.tasks.floor, tasks, floor)
+            return None
+        unit = self._book(plan, self._choose(plan, hosts), now)
+        self._send(plan, unit, urgent=True)
+        return unit
+
+    def on_split(self, host: Host, message: Split) -> None:
+        bundle = self.units.get(message.bundle)
+        if bundle is None:
+            self._outbox.send(host, Cancel(message.unit))
+            return
+        tasks = list(map(self._graph.versions.producer.__getitem__, message.tickets))
+        unit = Unit(tasks, message.unit, host)
+        unit.sent_at, unit.seconds, unit.fetched = bundle.sent_at, bundle.seconds, bundle.fetched
+        self._commits.take_in(unit)
+        bundle.tasks = list(filterfalse(set(tasks).__contains__, bundle.tasks))
+        self._underway.split(bundle, unit, message.pieces)
+        if not bundle.pieces:
+            bundle.stage = Stage.SQUASHED
+
+    def on_ran(self, host: Host, message: Ran) -> None:
+        self._writers.wrote(host, message.extents)
+        outcome, unit = message.outcome, self.units.get(message.unit)
+        if unit and not unit.translate(outcome):
+            self._commits.squash(unit)
+            unit = None
+        if unit is None:  # It was cancelled, but its outputs are in the pack all the same.
+            self._commits.ran(Unit([], stage=Stage.SQUASHED), message)
+            return
+        unrun = unit.tasks[outcome.count + outcome.continuing :]
+        del unit.tasks[outcome.count + outcome.continuing :]
+        unit.cut |= bool(unrun)
+        waited = bool(unit.crew)
+        if not outcome.continuing:
+            self._underway.remove(unit)
+            if not unit.tasks:
+                self._commits.excuse(unit)
+        elif outcome.count:
+            unit = self._commits.split(unit, outcome.count)
+        else:
+            unit = Unit([], stage=Stage.SQUASHED)
+        self.ready.outlook.learn(unit.tasks, outcome.seconds)
+        self.estimates.learn(gather(self._graph.tasks.kind, unit.tasks), outcome, waited=waited)
+        if len(message.extents) > 1:
+            self.estimates.learn_sizes(self._graph, outcome)
+        if self.loans.on_ran(unit.tasks, outcome):
+            self._commits.squash(unit)
+        elif outcome.failed and (
+            self._lost_input(unit, outcome) or self._may_retry(unit.tasks[-1])
+        ):
+            self._planner.alone.add(unit.tasks[-1])
+            self._commits.squash(unit)
+        self._commits.ran(unit, message)
+        self._forwarding.note(unit.tasks, outcome.reports)
+        self.overdrafts.on_ran(unit)
+        self._graph.end_attempt(unrun)
+
+    def on_returned(self, host: Host, message: Returned, now: float) -> None:
+        unit = self.units.get(message.unit)
+        if unit is None:
+            return
+        self._underway.remove(unit)
+        first = unit.tasks[0]
+        if message.cause is Cause.RECALLED:
+            self._recalled.add(first)
+            self._commits.excuse(unit)
+        elif message.cause in (Cause.NO_INPUT, Cause.FULL):
+            host.bench(now)
+            for extent in unit.fetched:
+                if self._graph.extents[extent] == message.missing:
+                    self.doubt(extent)
+        elif len(unit.tasks) > 1:
+            # Nobody is blamed until the culprit has been found alone. A kill from outside is
+            # usually nobody's fault, so the tasks are parted only when it happens again.
+            if message.cause is Cause.CRASHED or self._kills[first]:
+                self._planner.alone.update(unit.tasks)
+            self._kills[first] = 1
+        elif message.cause is Cause.KILLED:
+            self._kills[first] += 1
+            if self._kills[first] >= MAX_KILLS:
+                detail = f"{message.detail} {MAX_KILLS} times, probably for lack of memory"
+                self._commits.crashed(unit, detail)
+                return
+        elif not self._may_retry(first):
+            self._commits.crashed(unit, message.detail)
+            return
+        self._commits.squash(unit)
+
+    def doubt(self, extent: int) -> None:
+        """Have an extent's copies checked, which is possible once its pack is sealed."""
+        self._copies.doubt(extent)
+        self._writers.seal(self._graph.extents.pack[extent])
+
+    def disband_crew(self, now: float) -> None:
+        self._crews.disband(now)
+
+    def abandon(self, host: Host) -> None:
+        """Run elsewhere whatever the host has."""
+        for unit in [unit for unit in self.units.values() if unit.host is host]:
+            self._commits.squash(unit)
+
+    def _keeping_up(self, task: int, hosts: dict[Host, None]) -> dict[Host, None]:
+        """Leave out the hosts whose backlog the task would add to, unless it frees as much."""
+        kind, behind = self._graph.tasks.kind[task], self.backlog.behind
+        is_known = self.estimates.samples[kind] > 0
+        is_small = is_known and self.estimates.output_bytes[kind] < LARGE_BYTES
+        if is_small or self._pays_its_way(task):
+            return hosts
+        seconds = self.estimates.seconds[kind] if is_known else 0.0  # It may clear meanwhile.
+        return {host: None for host in hosts if behind.get(host, 0.0) <= seconds}
+
+    def _pays_its_way(self, task: int) -> bool:
+        """Whether a task frees at least as much space as it is likely to take, and soon."""
+        state, producer = self._graph.tasks.state, self._graph.versions.producer
+        if any(state[producer[v]] < DONE for v in self._graph.inputs(task) if v > 0):
+            return False  # It frees nothing until those are done, which may take room too.
+        if self._forwarding.reserve.would_keep([task]):
+            return False
+        kind, freed = self._graph.tasks.kind[task], self.ready.frees(task)[0]
+        known = self.estimates.samples[kind] > 0
+        return freed >= self.estimates.output_bytes[kind] and (known or freed > 0)
+
+    def _lost_input(self, unit: Unit, outcome: Outcome) -> bool:
+        """Whether the unit's last task read a version that wasn't stored, as its next try must."""
+        producer, stored = self._graph.versions.producer, {entry[0] for entry in outcome.stored}
+        inputs = set(self._graph.inputs(unit.tasks[-1])) - stored
+        return not set(unit.tasks).isdisjoint(producer[v] for v in inputs if v > 0)
+
+    def _may_retry(self, task: int) -> bool:
+        self._failures[task] += 1
+        return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
+
+    def _locate(self, plan: Plan) -> bool:
+        self._forwarding.prepare(plan, self._lineage.revived)
+        self._planner.locate(plan)
+        return all(map(self._copies.reachable, plan.fetched))
+
+    def _send_crew(self, plans: list[Plan], now: float, urgent: bool) -> None:
+        if not all(map(self._locate, plans)):
+            self._crews.disband(now)
+            return
+        idle, sizes = self.placement.idle, self._graph.extents.size
+        crew: list[Unit] = []
+        for plan in plans:
+            host = crew[-1].host if crew else None  # Neighbours are the likeliest to feed it.
+            if host not in idle or any(sizes[e] > _CHEAP_TO_MOVE_BYTES for e in plan.fetched):
+                host = self._choose(plan, idle)
+            crew.append(self._book(plan, host, now))
+            crew[-1].crew = [crew[-1]]
+        addresses = [unit.host.member.address for unit in crew if unit.host]
+        for plan, unit in zip(plans, crew, strict=True):
+            lane = plan.body.lane
+            assert lane is not None
+            for source in lane.sources:
+                unit.join(crew[source])
+            mates = {n: addresses[n] for n in chain(lane.sources, *lane.readers.values())}
+            self._send(plan, unit, urgent, Crew(crew[0].number, mates, plan.body.seconds))
+        self._crews.sent(crew, now)
+
+    def _choose(self, plan: Plan, allowed: dict[Host, None]) -> Host:
+        graph, copies, first = self._graph, self._copies, plan.tasks[0]
+        largest = max(plan.fetched, key=graph.extents.size.__getitem__, default=0)
+        size = graph.extents.size[largest]
+        for version in plan.body.recipes:  # Its maker has all of its bases.
+            if graph.versions.size[version] >= size:
+                largest, size = graph.versions.extent[version], graph.versions.size[version]
+        if first in self._recalled:  # It has waited for its inputs' node long enough.
+            self._recalled.remove(first)
+            size = 0
+        if len(plan.fetched) >= _MANY_INPUTS and not plan.pieces and size <= _CHEAP_TO_MOVE_BYTES:
+            # The node that gathered for the link before has its connections. Another has none.
+            link = next(iter(graph.inputs(first)), 0)
+            largest = graph.versions.extent[link] if link > 0 else largest
+        near = partial(copies.nearby, largest)
+        return self.placement.choose(allowed, near, size, plan.seconds)
+
+    def _book(self, plan: Plan, host: Host, now: float) -> Unit:
+        graph, first = self._graph, plan.tasks[0]
+        kind = graph.tasks.kind[first]
+        prepared = self._writers.prepare(host, now)
+        assert prepared, "a host is usable only while it could have a partner"
+        if kind not in self._measured:
+            self._measured.add(kind)
+            if shortfall := describe_shortfall(graph.kinds[kind], host):
+                self._outbox.notify(f"{graph.describe(first)} {shortfall}, so it gets a whole node")
+        for number in set(gather(graph.tasks.kind, plan.tasks)) - host.kinds:
+            host.kinds.add(number)
+            self._outbox.send(host, Define(number, graph.kinds[number]))
+        unit = Unit(plan.tasks, self._next_number, host, weight(graph.kinds[kind], host))
+        if plan.pieces:
+            unit.pieces, unit.cores = len(plan.pieces), unit.cores * len(plan.pieces)
+        self._next_number += 1 + unit.pieces
+        unit.sent_at, unit.fetched = now, plan.fetched
+        unit.seconds, unit.expected_bytes = plan.seconds, plan.output_bytes
+        self._underway.add(unit)
+        self._commits.sent(unit, plan.read)
+        self.homes.on_sent(unit, now)
+        return unit
+
+    def _send(
+        self,
+        plan: Plan,
+        unit: Unit,
+        urgent: bool,
+        crew: Crew | None = None,
+        is_beside: bool = False,
+    ) -> None:
+        assert unit.host is not None
+        graph, hot = self._graph, set()
+        for version, (index, _, size, _) in plan.body.places.items():
+            if size >= LARGE_BYTES:
+                table = graph.versions if version > 0 else graph.blobs
+                if table.references[abs(version)] > FEW_READERS:
+                    hot.add(index)
+        wants = [
+            self._copies.want(extent, unit.host, is_hot=index in hot)
+            for extent, index in plan.fetched.items()
+        ]
+        kind = self._graph.tasks.kind[plan.tasks[0]]
+        urgent = urgent or self.ready.awaited in plan.tasks
+        seconds, body = plan.seconds if self.estimates.samples[kind] else 0, _encode(plan.body)
+        run = Run(unit.number, kind, wants, body, urgent, crew, plan.pieces, seconds)
+        run.fingerprints = array("Q", gather(self._graph.tasks.fingerprint, plan.tasks)).tobytes()
+        run.floor, run.is_beside = self._graph.tasks.floor[plan.tasks[0]], is_beside
+        self._outbox.send(unit.host, run)
+
+    def _park(self, plan: Plan, now: float) -> None:
+        graph = self._graph
+        extent = graph.versions.extent
+        absent = {number for number in plan.fetched if not self._copies.reachable(number)}
+        for task in plan.tasks:
+            lost = [v for v in graph.inputs(task) if v in plan.body.places and v > 0]
+            lost = [version for version in lost if extent[version] in absent]
+            for index, version in enumerate(lost):
+                self._lineage.await_extent(extent[version], version, now, 0 if index else task)
+            if not lost and graph.tasks.state[task] == SENT:
+                graph.requeue(task)

@@ -1,0 +1,118 @@
+"""What a call is known by, in every run of its job and wherever it stands in the script.
+
+A call's *fingerprint* is 64 bits from its code, its arguments, its number of outputs, its inputs,
+and how many equal calls came before it. A blob counts by its content, and a version as an output of
+its producer's fingerprint. No two calls of one run have the same: any collision counts as a repeat.
+
+A *constant* is a pure task that reads no version, such as the one that puts an accumulator's first
+value on the cluster. Equal ones give equal results, so their readers do not depend on which it is.
+
+A call's *context* goes by position, and is left out: the numbers of its scratch folders, whether it
+is the first to write a file, and the order in which its inputs were made. Few tasks depend on any
+of that. A worker says when one may have, and its record then holds a hash of the context too.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import ClassVar
+
+import xxhash
+
+from tessel.core import _fingerprints
+from tessel.core.blobs import Blobs
+from tessel.core.columns import Column, Table, write
+from tessel.core.tables import Edges, Tasks, Versions
+from tessel.wire.work import REPLACING_DIGITS, SCRATCH_FOLDER, SCRATCH_MARK
+
+_MOST_FULL = 0.75
+_MOVED_AT_ONCE = 2**19
+
+
+def context(arguments: bytes, inputs: list[int]) -> int:
+    versions = [version for version in inputs if version > 0]
+    order = sorted(range(len(versions)), key=versions.__getitem__)
+    return xxhash.xxh3_64_intdigest(arguments + str(order).encode()) or 1
+
+
+def _renumbered(arguments: bytes) -> bytes:
+    """Number a call's scratch folders in the order in which it names them."""
+    pieces, order = SCRATCH_FOLDER.split(arguments), dict[bytes, int]()
+    pieces[1::2] = [b"<%d>" % order.setdefault(folder, len(order)) for folder in pieces[1::2]]
+    return b"".join(pieces)
+
+
+class _Slots(Table):
+    key: Column
+    value: Column
+
+    LAYOUT: ClassVar = {"key": "Q", "value": "i"}
+
+    @property
+    def size(self) -> int:
+        return len(self.maps["key"]) // 8
+
+
+class Fingerprints:
+    """Those of this run's calls, and those of earlier runs' records."""
+
+    def __init__(self, tasks: Tasks, versions: Versions, edges: Edges, blobs: Blobs) -> None:
+        self._tasks, self._versions, self._edges, self._blobs = tasks, versions, edges, blobs
+        self._slots, self._count = _Slots(), 0
+
+    def derive(self, rows: range, digests: Iterable[int], arguments: Sequence[bytes]) -> None:
+        """Give the next tasks their `fingerprint` and their `record`."""
+        together = b"".join(arguments)
+        if REPLACING_DIGITS.search(together):
+            arguments = [REPLACING_DIGITS.sub(b"", one) for one in arguments]
+        if SCRATCH_MARK in together:
+            arguments = list(map(_renumbered, arguments))
+        write(
+            self._tasks.fingerprint, rows.start, map(xxhash.xxh3_64_intdigest, arguments, digests)
+        )
+        self._reserve(len(rows))
+        tasks, slots = self._tasks.maps, self._slots.maps
+        self._count += _fingerprints.derive(
+            slots["key"],
+            slots["value"],
+            rows.start,
+            rows.stop,
+            tasks["fingerprint"],
+            tasks["record"],
+            tasks["ticket"],
+            tasks["edges"],
+            self._edges.maps["version"],
+            self._versions.maps["producer"],
+            self._blobs.maps["checksum"],
+            tasks["constant"],
+        )
+
+    def enter(self, fingerprints: list[int], records: Iterable[int]) -> list[int]:
+        """Take records, before the first call. Return those that they replace."""
+        self._reserve(len(fingerprints))
+        replaced = list(filter(None, self._exchange(fingerprints, list(records))))
+        self._count += len(fingerprints) - len(replaced)
+        return replaced
+
+    def records(self, fingerprints: list[int]) -> list[int]:
+        """Return the latest record of each, or 0. Only before the first call."""
+        return self._exchange(fingerprints, [0] * len(fingerprints))
+
+    def evict(self) -> None:
+        self._slots.evict()
+
+    def _exchange(self, fingerprints: list[int], records: list[int]) -> list[int]:
+        slots = self._slots.maps
+        _fingerprints.exchange(slots["key"], slots["value"], fingerprints, records)
+        return records
+
+    def _reserve(self, more: int) -> None:
+        old = self._slots
+        if self._count + more <= _MOST_FULL * old.size:
+            return
+        new = _Slots()
+        new.reserve(2 * (self._count + more))
+        source, target = (old.maps["key"], old.maps["value"]), (new.maps["key"], new.maps["value"])
+        for first in range(0, old.size, _MOVED_AT_ONCE):
+            _fingerprints.move(*source, first, first + _MOVED_AT_ONCE, *target)
+            old.evict()
+            new.evict()
+        self._slots = new

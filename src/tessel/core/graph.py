@@ -1,0 +1,433 @@
+"""The job's tasks and versions, and the read-after-write edges between them.
+
+A version is available as soon as its task has run, before it is done, so readers start without
+waiting for copies or the ledger. It can become unavailable again, when that attempt is squashed or
+every copy is lost. Each unfinished task counts its unavailable inputs, and is ready at zero.
+
+Failure flows the same way: a failed task's outputs count as settled, and a reader whose inputs have
+all settled fails with the earliest cause among them, as the sequential run would have. The cause
+itself goes ahead at once, to every task that it dooms, so that a sync need not wait for the rest.
+
+A task's state changes only here, and only as `tables.SOURCES` allows.
+"""
+
+import heapq
+import operator
+import re
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from itertools import accumulate, chain, compress, groupby, repeat
+
+from tessel.core.blobs import Blobs
+from tessel.core.columns import fill, gather, runs, write
+from tessel.core.extents import Extents
+from tessel.core.fingerprints import Fingerprints, context
+from tessel.core.tables import (
+    DONE,
+    FAILED,
+    RAN,
+    READY,
+    SENT,
+    SOURCES,
+    WAITING,
+    Arguments,
+    Edges,
+    Tasks,
+    Versions,
+)
+from tessel.wire import ground
+from tessel.wire.script import window_cost
+from tessel.wire.work import HELPER_PREFIX, Kind
+
+_UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
+
+Submission = tuple[int, int, bytes, list[int], int]
+#: Says which of the next tasks, with their inputs, are done already, or gives one answer for all.
+Skips = Callable[[range, Sequence[list[int]]], list[bool] | bool]
+
+
+@dataclass
+class Needs:
+    """What new tasks need lineage for."""
+
+    #: Versions that they read, and that were freed or never stored.
+    gone: list[int] = field(default_factory=list)
+    #: Those that were skipped, and read a version that has been remade since.
+    unproven: list[int] = field(default_factory=list)
+
+
+def owners_of(rows: Sequence[int], tickets: list[int]) -> list[int]:
+    """Return the producer of each version of a run of tasks, given the ticket after it too."""
+    counts = list(map(operator.sub, tickets[1:], tickets))
+    if len(set(counts)) == 1:
+        return list(chain.from_iterable(zip(*[rows] * counts[0], strict=True)))
+    return list(chain.from_iterable(map(repeat, rows, counts)))
+
+
+class Graph:
+    def __init__(self, extents: Extents, blobs: Blobs) -> None:
+        self.tasks, self.versions, self.edges = Tasks(), Versions(), Edges()
+        self.arguments = Arguments()
+        self.extents, self.blobs = extents, blobs
+        self.fingerprints = Fingerprints(self.tasks, self.versions, self.edges, blobs)
+        self.kinds: list[Kind] = []
+        self.sites: list[str] = []
+        self.count = 1  #: The next task's number.
+        self.tasks.ticket[1] = self.tasks.edges[1] = 1
+        self.unfinished: list[int] = []  #: Tasks, by kind.
+        self.ready_count = 0
+        self.skipped = self.failed = 0
+        self.released = 0  #: Bytes of the window.
+        self.reporting: list[int] = []  #: A heap of the tasks that printed or failed.
+        self.crashes: dict[int, str] = {}
+        #: Versions that lineage made again with no checksum to compare, and in which epoch.
+        self.remade: dict[int, int] = {}
+        self.has_grounds = False  #: Whether calls may have any; see `tessel.wire.ground`.
+        self._settled = 1
+        # These two are for the ready queue to take.
+        self.readied: list[int] = []  #: Tasks that became ready, other than by being submitted.
+        self.chained: list[int] = []  #: Ready tasks that got a successor.
+
+    @property
+    def next_ticket(self) -> int:
+        return self.tasks.ticket[self.count]
+
+    def evict(self) -> None:
+        """Hand the pages of every table back to the kernel."""
+        for table in (
+            self.tasks,
+            self.versions,
+            self.edges,
+            self.arguments,
+            self.extents,
+            self.blobs,
+        ):
+            table.evict()
+        self.fingerprints.evict()
+
+    def define(self, kind: Kind) -> None:
+        self.kinds.append(kind)
+        self.unfinished.append(0)
+
+    def inputs(self, task: int) -> list[int]:
+        inputs: list[int] = self.edges.version.span(self.tasks.edges, task)
+        return inputs
+
+    def context(self, task: int) -> int:
+        return context(self.arguments.data.span(self.tasks.arguments, task), self.inputs(task))
+
+    def ground(self, task: int) -> ground.Ground:
+        return ground.split(self.arguments.data.span(self.tasks.arguments, task), [])[2]
+
+    def outputs(self, task: int) -> range:
+        return range(self.tasks.ticket[task] + 1, self.tasks.ticket[task + 1])
+
+    def readers(self, version: int) -> Iterator[int]:
+        """Yield a task for each time that it reads the version."""
+        edge, tasks, previous = (
+            self.versions.last_edge[version],
+            self.edges.task,
+            self.edges.previous,
+        )
+        while edge:
+            yield tasks[edge]
+            edge = previous[edge]
+
+    def describe(self, task: int) -> str:
+        return f"{self.kinds[self.tasks.kind[task]].name} ({self.sites[self.tasks.site[task]]})"
+
+    def settled(self) -> int:
+        """Return the first task that is neither done nor failed."""
+        found = _UNSETTLED.search(self.tasks.maps["state"], self._settled, self.count)
+        self._settled = found.start() if found else self.count
+        return self._settled
+
+    def unsettle(self, task: int) -> None:
+        self._settled = min(self._settled, task)
+
+    def submit(self, calls: list[Submission], skips: Skips) -> Needs:
+        needs = Needs()
+        if not calls:
+            return needs
+        rows = range(self.count, self.count + len(calls))
+        kinds, sites, arguments, inputs, outputs = zip(*calls, strict=True)
+        read = list(chain.from_iterable(inputs))
+        tickets = self._describe(kinds, sites, arguments, inputs, read, outputs)
+        write(self.versions.producer, tickets[0], owners_of(rows, tickets))
+        counts = Counter(kinds)
+        digests = map({kind: self.kinds[kind].digest for kind in counts}.__getitem__, kinds)
+        if pure := {kind for kind in counts if self.kinds[kind].is_pure}:
+            for at in compress(range(len(rows)), map(pure.__contains__, kinds)):
+                self.tasks.constant[rows[at]] = max(inputs[at], default=0) <= 0
+        if self.has_grounds and any(map(ground.is_in, arguments)):
+            bare, fewer, _ = zip(*map(ground.split, arguments, inputs), strict=True)
+            self._describe(kinds, sites, bare, fewer, list(chain.from_iterable(fewer)), outputs)
+            self.fingerprints.derive(rows, digests, bare)
+            self._describe(kinds, sites, arguments, inputs, read, outputs)
+        else:
+            self.fingerprints.derive(rows, digests, arguments)
+        fill(self.versions.references, range(tickets[0], tickets[-1]), 1)
+        done = skips(rows, inputs)
+        self.count = rows.stop
+        for kind, count in counts.items():
+            self.unfinished[kind] += count
+        if done is True:
+            self._skip(rows, inputs, needs)
+        elif done:
+            end = 0
+            for is_done, alike in groupby(done):
+                part = slice(end, end := end + len(list(alike)))
+                (self._skip if is_done else self._await_inputs)(rows[part], inputs[part], needs)
+        elif read:
+            self._await_inputs(rows, inputs, needs)
+        else:
+            self._move_all(rows, READY)
+        return needs
+
+    def wake_readers(self, version: int) -> None:
+        """A version has become available."""
+        edge = self.versions.last_edge[version]
+        while edge:
+            task, edge = self.edges.task[edge], self.edges.previous[edge]
+            if self.tasks.state[task] < DONE:
+                self.tasks.waiting[task] -= 1
+                if self.tasks.state[task] == WAITING:
+                    self.requeue(task)
+
+    def withdraw(self, version: int) -> int:
+        """Make a version unavailable. Return its extent, whose reference passes to the caller."""
+        state = self.tasks.state
+        for task in self.readers(version):
+            if state[task] < DONE:
+                self.tasks.waiting[task] += 1
+                if state[task] == READY:
+                    self._move(task, WAITING)
+        extent, self.versions.extent[version] = self.versions.extent[version], 0
+        return extent
+
+    def requeue(self, task: int) -> None:
+        """Give a task that is in no unit the state that its inputs call for."""
+        tasks = self.tasks
+        if tasks.waiting[task]:
+            self._move(task, WAITING)
+        elif tasks.cause[task]:
+            self.fail(task)
+        else:
+            self._move(task, READY)
+            self.readied.append(task)
+
+    def suspend(self, task: int) -> None:
+        """Make a task that is in no unit wait, even if it was done, until it is requeued."""
+        self.unfinished[self.tasks.kind[task]] += self.tasks.state[task] >= DONE
+        self._move(task, WAITING)
+
+    def take(self, task: int) -> None:
+        """A task goes into a unit."""
+        self._move(task, SENT)
+
+    def take_all(self, rows: Sequence[int]) -> None:
+        """The same for several, in program order."""
+        self._move_all(rows, SENT)
+
+    def have_run(self, rows: Sequence[int]) -> None:
+        self._move_all(rows, RAN)
+
+    def end_attempt(self, rows: Iterable[int]) -> None:
+        """These tasks are in no unit any more, and have to run again."""
+        for task in rows:
+            self.requeue(task)
+
+    def release(self, versions: list[int]) -> None:
+        """Drop one reference to each version or blob."""
+        references, extent = self.versions.references, self.versions.extent
+        for version in versions:
+            if version < 0:
+                self.blobs.release(version)
+                continue
+            references[version] = left = references[version] - 1
+            if not left and extent[version]:
+                self.extents.release(extent[version])
+                extent[version] = 0
+
+    def finish(self, finished: list[int]) -> None:
+        """The ledger has these tasks, which are in program order."""
+        self._set_done(finished)
+        for run in runs(finished):
+            edges = self.tasks.edges
+            self.release(self.edges.version[edges[run.start] : edges[run.stop]].tolist())
+
+    def fail(self, first: int) -> None:
+        """Fail a task, and whatever then waits for nothing else.
+
+        Their inputs are kept: the job's next run will try them again.
+        """
+        tasks = self.tasks
+        if not tasks.cause[first]:
+            tasks.cause[first] = first
+            self.failed += 1
+        failing = [first]
+        for task in failing:
+            self._move(task, FAILED)
+            self.unfinished[tasks.kind[task]] -= 1
+            if self.reports_failure(task):
+                heapq.heappush(self.reporting, task)
+            self.release([version for version in self.inputs(task) if version < 0])
+            for version in self.outputs(task):
+                for reader in self.readers(version):
+                    self._taint(reader, tasks.cause[task])
+                    tasks.waiting[reader] -= 1
+                    if not tasks.waiting[reader] and tasks.state[reader] == WAITING:
+                        failing.append(reader)
+        self.leave_window(sorted(failing))
+
+    def reports_failure(self, task: int) -> bool:
+        """Whether the script is told: a task of Tessel's own may stand for one of its lines."""
+        tasks = self.tasks
+        return tasks.state[task] == FAILED and (
+            tasks.cause[task] == task or self.kinds[tasks.kind[task]].name.startswith(HELPER_PREFIX)
+        )
+
+    def cost(self, first: int, end: int) -> int:
+        """Return what a run of tasks takes of the window."""
+        arguments, edges, ticket = self.tasks.arguments, self.tasks.edges, self.tasks.ticket
+        outputs = ticket[end] - ticket[first] - (end - first)
+        inputs = edges[end] - edges[first]
+        return window_cost(arguments[end] - arguments[first], inputs, outputs, end - first)
+
+    def leave_window(self, leaving: list[int]) -> None:
+        """Give back the room of tasks, which are in program order."""
+        for run in runs(leaving):
+            self.released += self.cost(run.start, run.stop)
+
+    def _describe(
+        self,
+        kinds: Sequence[int],
+        sites: Sequence[int],
+        arguments: Sequence[bytes],
+        inputs: Sequence[list[int]],
+        read: list[int],
+        outputs: Sequence[int],
+    ) -> list[int]:
+        """Write down what the next calls are. Return their tickets, and the one after."""
+        tasks, first = self.tasks, self.count
+        tickets = list(accumulate([count + 1 for count in outputs], initial=tasks.ticket[first]))
+        positions = list(accumulate(map(len, arguments), initial=tasks.arguments[first]))
+        edges = list(accumulate(map(len, inputs), initial=tasks.edges[first]))
+        tasks.reserve(first + len(tickets))
+        self.versions.reserve(tickets[-1])
+        self.edges.reserve(edges[-1])
+        self.arguments.reserve(positions[-1])
+        self.arguments.data[positions[0] : positions[-1]] = b"".join(arguments)
+        write(self.edges.version, edges[0], read)
+        write(tasks.kind, first, kinds)
+        write(tasks.site, first, sites)
+        write(tasks.ticket, first, tickets)
+        write(tasks.arguments, first, positions)
+        write(tasks.edges, first, edges)
+        return tickets
+
+    def _skip(self, rows: range, inputs: Sequence[list[int]], needs: Needs) -> None:
+        tasks, edge = self.tasks, self.tasks.edges[rows.start]
+        readers, previous, last_edge = self.edges.task, self.edges.previous, self.versions.last_edge
+        for task, own in zip(rows, inputs, strict=True):
+            for version in own:
+                if version > 0:
+                    readers[edge], previous[edge] = task, last_edge[version]
+                    last_edge[version] = edge
+                edge += 1
+        self._set_done(rows)
+        self.skipped += len(rows)
+        self.released += self.cost(rows.start, rows.stop)
+        for task in compress(rows, gather(self.versions.size, gather(tasks.ticket, rows))):
+            heapq.heappush(self.reporting, task)
+        for task, own in zip(rows, inputs, strict=True) if self.remade else ():
+            if any(self.remade.get(version, 0) > tasks.epoch[task] for version in own):
+                needs.unproven.append(task)
+
+    def _move(self, task: int, new: int) -> None:
+        states = self.tasks.maps["state"]
+        old, states[task] = states[task], new
+        assert old in SOURCES[new], f"task {task} may not go from state {old} to {new}"
+        self.ready_count += (new == READY) - (old == READY)
+
+    def _move_all(self, rows: Sequence[int], new: int) -> None:
+        """Rows rise. A run of them costs no more than one."""
+        if len(rows) < 2 or rows[-1] - rows[0] != len(rows) - 1:
+            for task in rows:
+                self._move(task, new)
+            return
+        states, run = self.tasks.maps["state"], slice(rows[0], rows[-1] + 1)
+        old, states[run] = states[run], bytes([new]) * len(rows)
+        assert not old.translate(None, SOURCES[new]), f"tasks {run} may not go to state {new}"
+        self.ready_count += (new == READY) * len(rows) - old.count(READY)
+
+    def _set_done(self, rows: Sequence[int]) -> None:
+        self._move_all(rows, DONE)
+        kinds = gather(self.tasks.kind, rows)
+        for kind in set(kinds):
+            self.unfinished[kind] -= kinds.count(kind)
+
+    def _await_inputs(self, rows: range, inputs: Sequence[list[int]], needs: Needs) -> None:
+        """Give new tasks their edges and states. Every call pays for this loop, so it is flat."""
+        tasks, versions, edge = self.tasks, self.versions, self.tasks.edges[rows.start]
+        readers, previous, last_edge = self.edges.task, self.edges.previous, versions.last_edge
+        references, producers, extent = versions.references, versions.producer, versions.extent
+        state, depth, waiting = tasks.state, tasks.depth, tasks.waiting
+        extend_strand, gone, any_failed = self._strand_extender(), needs.gone, self.failed
+        for task, own in zip(rows, inputs, strict=True):
+            missing = parent = 0
+            for version in own:
+                if version < 0:
+                    self.blobs.acquire(version)
+                else:
+                    readers[edge], previous[edge] = task, last_edge[version]
+                    last_edge[version] = edge
+                    references[version] += 1
+                    its_state = state[producer := producers[version]]
+                    if its_state == FAILED:
+                        self._taint(task, tasks.cause[producer])
+                    elif not extent[version]:
+                        missing += 1
+                        if any_failed and tasks.cause[producer]:
+                            self._taint(task, tasks.cause[producer])
+                        if its_state == DONE:
+                            gone.append(version)
+                        elif not parent or depth[producer] > depth[parent]:
+                            parent = producer
+                edge += 1
+            if missing:
+                waiting[task] = missing
+            elif tasks.cause[task]:
+                self.fail(task)
+            else:
+                self._move(task, READY)
+            if parent:
+                extend_strand(parent, task)
+
+    def _strand_extender(self) -> Callable[[int, int], None]:
+        tasks = self.tasks
+        kind, successor, state = tasks.kind, tasks.successor, tasks.state
+        strands, depths, reach = tasks.strand, tasks.depth, tasks.reach
+
+        def extend(parent: int, task: int) -> None:
+            sibling = successor[parent]
+            if sibling and kind[sibling] == kind[task]:
+                return  # A fan-out: the task starts a strand of its own.
+            if not sibling or kind[task] == kind[parent]:
+                successor[parent] = task
+            strand = strands[task] = strands[parent] or parent
+            depth = depths[task] = depths[parent] + 1
+            if depth > reach[strand]:
+                reach[strand] = depth
+            if state[parent] == READY:
+                self.chained.append(parent)
+
+        return extend
+
+    def _taint(self, first: int, cause: int) -> None:
+        causes, doomed = self.tasks.cause, [first]
+        while doomed:
+            if not 0 < causes[task := doomed.pop()] <= cause:
+                causes[task] = cause
+                doomed += chain.from_iterable(map(self.readers, self.outputs(task)))

@@ -1,0 +1,52 @@
+"""What a master knows of each node that it is connected to."""
+
+from dataclasses import dataclass, field
+
+import xxhash
+
+from tessel.wire.heads import Member
+
+_FIRST_BENCH_SECONDS, _MAX_BENCH_SECONDS = 0.1, 8.0
+
+
+class Halt(Exception):
+    """The job cannot go on. It stays resumable, and the text tells the user why."""
+
+
+@dataclass(eq=False)
+class Host:
+    """One connection's worth of a node. A node that reconnects is a new Host."""
+
+    member: Member
+    alive: bool = True
+    unfit: str = ""  #: Why it can't run this job's tasks.
+    suspect: bool = False  #: It has yet to show that it reaches its peers. See `core/reach.py`.
+    cut_off: bool = False  #: It has failed to, while others work well.
+    slow: bool = False  #: See `core/laggards.py`.
+    low_on_space: bool = False
+    stored_bytes: int = 0
+    claim: float = 0.0  #: Cores that the job has laid claim to.
+    share: int = 0  #: Cores that are due to the job.
+    blocked: int = 0  #: The part of that which other jobs' long units have.
+    load: int = 0  #: Cores claimed by the units that it has.
+    bundled: int = 0  #: The part of that which is for bundles.
+    kinds: set[int] = field(default_factory=set)
+    strikes: int = 0
+    benched_until: float = 0.0
+    recall_after: float = 0.0
+
+    def __post_init__(self) -> None:
+        #: Its place on the ring that all jobs choose partners from.
+        self.rank = xxhash.xxh32_intdigest(self.member.name.encode())
+
+    @property
+    def open_cores(self) -> int:
+        """Those that the job has, or could have soon. A slow node's are not counted on."""
+        return 0 if self.slow else self.share - self.blocked
+
+    def bench(self, now: float) -> None:
+        """Give the node no work for a while: longer each time, until it stores something."""
+        if now >= self.benched_until:
+            pause = min(_FIRST_BENCH_SECONDS * 2 ** min(self.strikes, 16), _MAX_BENCH_SECONDS)
+            self.benched_until = now + pause
+            self.strikes += 1

@@ -1,0 +1,149 @@
+"""Which nodes are slow, as opposed to having slow tasks.
+
+A unit is measured against the longest that its functions have lately taken on a typical node, so
+uneven tasks get more rope, and a slow node's own times count for nothing. A node is *slow* once it
+has lost a race (see `races`), or has been late twice in a row while few others were. It then gets
+only work that no other has a core for, and no second copies. Each further offence benches it, for
+longer each time. A few units on time clear it. See `journal/stragglers.md`.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+from statistics import median_low
+
+from tessel.core.attempts import Unit
+from tessel.core.columns import gather
+from tessel.core.dispatch import Dispatcher
+from tessel.core.graph import Graph
+from tessel.core.hosts import Host
+from tessel.core.roster import Roster
+from tessel.core.writers import Writers
+from tessel.wire.work import Outcome
+
+NOISE_SECONDS = 0.2  #: A busy machine may delay anything by this much.
+_NOTED_SECONDS = 0.02
+_FADING = 0.97  # Of a node's longest time, with each unit.
+_ON_TIME, _LATE = 1.5, 2.0
+_LATE_TO_CONVICT = _ON_TIME_TO_CLEAR = 2
+_REST_GROWTH, _LONGEST_REST = 4, 64  # In times of the unit that was late.
+_LAPSE_SECONDS = 60.0
+_FEW = 4  # At most one host in this many is slow. With more, the tasks are.
+
+
+@dataclass
+class _Record:
+    offences: int
+    since: float
+    lapses_at: float
+    on_time: int = 0
+
+
+class Laggards:
+    def __init__(
+        self, graph: Graph, dispatcher: Dispatcher, roster: Roster, writers: Writers
+    ) -> None:
+        self._estimates, self._placement = dispatcher.estimates, dispatcher.placement
+        self._graph, self._roster, self._writers = graph, roster, writers
+        self._records: dict[Host, _Record] = {}  # They outlast being cleared.
+        self._late: dict[Host, int] = {}  # Units in a row.
+        self._late_until: dict[Host, float] = {}  # An idle host has no other way to be cleared.
+        self._longest: defaultdict[int, dict[Host, float]] = defaultdict(dict)  # By kind.
+        self._typical: dict[int, float] = {}  # The median of those, until the next tick.
+
+    def expect(self, tasks: list[int]) -> tuple[float, float]:
+        """Return the seconds that tasks usually take, and those if one of them is a long one."""
+        kinds, means = gather(self._graph.tasks.kind, tasks), self._estimates.seconds
+        usual = sum(map(means.__getitem__, kinds))
+        long = usual + max(self._typical_longest(kind) - means[kind] for kind in set(kinds))
+        return min(usual, long), long
+
+    def are_few(self, hosts: Collection[Host]) -> bool:
+        """Whether these could all be slow, beside those that are or seem to be."""
+        behind = {*hosts, *self._late, *(host for host in self._records if host.slow)}
+        return len(behind) <= max(1, len(behind.union(self._placement.usable)) // _FEW)
+
+    def learn(self, host: Host, unit: Unit, outcome: Outcome, now: float) -> bool:
+        """Take in a unit's times, before the estimates do. Return whether the host seems slow."""
+        record, spent = self._records[host] if host.slow else None, sum(outcome.seconds)
+        if not outcome.count or (spent < _NOTED_SECONDS and not record):
+            self._late.pop(host, None)
+            return False
+        tasks, late = unit.tasks[: outcome.count], self._late.pop(host, 0)
+        usual, long = self.expect(tasks)
+        self._note_longest(host, tasks, outcome)
+        if spent > _LATE * long + NOISE_SECONDS:
+            self._late[host], self._late_until[host] = late + 1, now + _REST_GROWTH * spent
+            return bool(record) or late + 1 >= _LATE_TO_CONVICT
+        if record and spent < _ON_TIME * usual:
+            record.on_time += 1
+            if record.on_time >= _ON_TIME_TO_CLEAR:
+                self._clear(host, now)
+        return False
+
+    def convict(self, host: Host, unit: Unit, now: float) -> None:
+        """The host has been slow with this unit."""
+        record, seconds = self._records.get(host), now - unit.sent_at
+        if record and host.slow and unit.sent_at < record.since:  # That has been counted.
+            record.on_time = 0
+            return
+        if not self._can_do_without(host):
+            return
+        offences = record.offences + 1 if record else 0
+        rest = seconds * min(_REST_GROWTH**offences, _LONGEST_REST)
+        self._records[host] = _Record(offences, now, now + _REST_GROWTH * rest + _LAPSE_SECONDS)
+        if offences:
+            host.benched_until = now + rest
+        host.slow = True
+        self._roster.refresh(host, now)
+        self._writers.spare(host)
+
+    def leave(self, host: Host) -> None:
+        self._records.pop(host, None)
+        self._late.pop(host, None)
+        for longest in self._longest.values():
+            longest.pop(host, None)
+
+    def tick(self, now: float) -> None:
+        self._typical.clear()
+        for host in [host for host, until in self._late_until.items() if now > until]:
+            del self._late_until[host]
+            self._late.pop(host, None)
+        for host, record in list(self._records.items()):
+            if has_lapsed := now > record.lapses_at:
+                del self._records[host]
+            if host.slow and (has_lapsed or not self._can_do_without(host)):
+                self._clear(host, now)
+
+    def _clear(self, host: Host, now: float) -> None:
+        self._late.pop(host, None)
+        host.slow, host.benched_until = False, 0.0
+        self._roster.refresh(host, now)
+
+    def _can_do_without(self, host: Host) -> bool:
+        cores, memory = host.member.cores, host.member.memory
+        largest = [kind for kind in self._graph.kinds if kind.cores <= cores]
+        needed_cores = max([kind.cores for kind in largest], default=0)
+        needed_memory = max([kind.memory for kind in largest if kind.memory <= memory], default=0)
+        return any(
+            not other.slow
+            and other is not host
+            and other.member.cores >= needed_cores
+            and other.member.memory >= needed_memory
+            for other in self._placement.usable
+        )
+
+    def _typical_longest(self, kind: int) -> float:
+        if kind not in self._typical:
+            if len(times := self._longest[kind].values()) < 2:
+                return self._estimates.seconds[kind]
+            self._typical[kind] = median_low(times)
+        return self._typical[kind]
+
+    def _note_longest(self, host: Host, tasks: list[int], outcome: Outcome) -> None:
+        handling = max(0.0, outcome.busy_seconds - sum(outcome.seconds))
+        handling /= len(outcome.pieces) or 1
+        kinds = gather(self._graph.tasks.kind, tasks)
+        for kind, seconds in dict(sorted(zip(kinds, outcome.seconds, strict=False))).items():
+            longest = self._longest[kind]
+            longest[host] = max(seconds + handling, _FADING * longest.get(host, 0.0))

@@ -1,0 +1,243 @@
+"""The last resort: making a version again by running its done task again.
+
+That is needed when every copy is gone, or when an edited script wants a version that was freed. The
+task is *revived*, with whatever it needs in turn, and each output must come out with the checksum
+that was recorded. An output that was never stored has none. So the tasks that read it are revived
+too, and none of that group commits until all have run and been checked.
+
+If an output comes out differently, the job stops. Where copies were lost, their nodes may return.
+Where none were, the old output is gone for good, so the group's records are revoked first. Later
+runs also do anew any other call of its functions that has an output gone, or each would stop one.
+"""
+
+from dataclasses import dataclass, field
+
+from tessel.core.columns import gather
+from tessel.core.copies import Copies
+from tessel.core.graph import Graph
+from tessel.core.hosts import Halt
+from tessel.core.ledger import Batch, Ledger
+from tessel.core.step import Outbox
+from tessel.core.tables import DONE, FAILED
+
+ABSENCE_SECONDS = 60.0  #: How long a node that may have the only copy is waited for.
+_NOTICE_SECONDS = 5.0
+
+
+@dataclass(eq=False)
+class _Group:
+    members: list[int]
+    unchecked: set[int]  # The members that have yet to run.
+    vouched: bool = False
+
+
+@dataclass
+class _Absence:
+    since: float
+    versions: set[int] = field(default_factory=set)
+    parked: list[int] = field(default_factory=list)
+    announced: bool = False
+
+
+class Lineage:
+    def __init__(self, graph: Graph, copies: Copies, ledger: Ledger, outbox: Outbox):
+        self._graph, self._copies, self._ledger, self._outbox = graph, copies, ledger, outbox
+        self.has_given_up = self._has_lost = False
+        self.may_revoke = True
+        self._trouble = ""
+        self.revived: dict[int, _Group] = {}
+        self.expected: dict[int, int] = {}  #: Checksums, by version.
+        self.absences: dict[int, _Absence] = {}  # By extent.
+        self._replaced: dict[int, int] = {}  # Lost extents, kept in case their nodes come back.
+        self._announced = False
+
+    def await_extent(self, extent: int, version: int, now: float, task: int = 0) -> None:
+        """No node in reach has the version. Park its reader until one does, or it is made again."""
+        absence = self.absences.setdefault(extent, _Absence(now))
+        absence.versions.add(version)
+        if task:
+            absence.parked.append(task)
+
+    def unpark(self) -> None:
+        """Put the parked tasks back, to be looked at again."""
+        for absence in self.absences.values():
+            self._graph.end_attempt(absence.parked)
+            absence.parked.clear()
+
+    def review(self, now: float, *, all_connected: bool) -> None:
+        graph = self._graph
+        for extent, absence in list(self.absences.items()):
+            lost = [v for v in absence.versions if graph.versions.extent[v] == extent]
+            if lost and not self._copies.reachable(extent):
+                if self._may_return(extent, absence, now, all_connected):
+                    continue
+                for version in lost:
+                    self._lose(version)
+            del self.absences[extent]
+            for task in absence.parked:
+                graph.requeue(task)
+
+    def need(self, version: int) -> None:
+        """Revive the done task behind an unavailable version."""
+        self.redo(self._graph.versions.producer[version])
+
+    def check(self, version: int, checksum: int) -> None:
+        if self.expected.get(version, checksum) != checksum:
+            self.give_up(self._graph.versions.producer[version], "gave a different result")
+
+    def give_up(self, task: int, what: str) -> None:
+        """Stop the job: at once, or when the ledger has the revocations."""
+        trouble = (
+            f"{self._graph.describe(task)} had to run again because its output is no longer stored,"
+            f" and {what}."
+        )
+        if not self.may_revoke:
+            raise Halt(trouble)
+        if self._has_lost:
+            raise Halt(
+                f"{trouble} If nodes are down, start them and run the same command again."
+                " Otherwise start the job afresh, with --fresh."
+            )
+        if not self.has_given_up:
+            self.has_given_up, self._trouble = True, trouble
+            graph, batch, group = self._graph, self._ledger.batch, self.revived[task].members
+            kinds = [graph.kinds[kind] for kind in gather(graph.tasks.kind, group)]
+            batch.revoked += gather(graph.tasks.fingerprint, group)
+            own = graph.kinds[graph.tasks.kind[task]]
+            batch.varying += sorted(
+                {kind.name for kind in kinds if kind is own or not kind.is_pure}
+            )
+
+    def on_recorded(self, batch: Batch) -> None:
+        if batch.varying:
+            raise Halt(
+                f"{self._trouble} Run the same command again: it will be done anew, and so will all"
+                " that depends on it."
+            )
+
+    def set_checked(self, task: int, checked: bool) -> None:
+        unchecked = self.revived[task].unchecked
+        (unchecked.discard if checked else unchecked.add)(task)
+
+    def may_commit(self, tasks: list[int]) -> bool:
+        revived = self.revived
+        if self.has_given_up:
+            return False
+        return not revived or not any(revived[t].unchecked for t in tasks if t in revived)
+
+    def vouch(self, tasks: list[int]) -> list[tuple[int, list[int]]]:
+        """The first of a group to commit speaks for all, in case the master then dies."""
+        checked = set(tasks)
+        for group in {self.revived[task] for task in tasks}:
+            if not group.vouched:
+                group.vouched = True
+                checked.update(m for m in group.members if self.revived.get(m) is group)
+        return [(task, self.unchecked_outputs(task)) for task in sorted(checked)]
+
+    def unvouch(self, tasks: list[int]) -> None:
+        """The record of these tasks was taken back."""
+        for task in tasks:
+            self.revived[task].vouched = False
+
+    def unchecked_outputs(self, task: int) -> list[int]:
+        outputs = () if self._graph.tasks.constant[task] else self._graph.outputs(task)
+        return [version for version in outputs if version not in self.expected]
+
+    def finished(self, task: int) -> None:
+        del self.revived[task]
+        for version in self._graph.tasks.ticket[task], *self._graph.outputs(task):
+            self.expected.pop(version, None)
+            if version in self._replaced:
+                self._graph.extents.release(self._replaced.pop(version))
+
+    def _may_return(self, extent: int, absence: _Absence, now: float, all_connected: bool) -> bool:
+        extents = self._graph.extents
+        absent = (each for each in extents.with_bases(extent) if not self._copies.holders(each))
+        pack = self._copies.packs[extents.pack[next(absent, extent)]]
+        waited = now - absence.since
+        if pack.asked or pack.unchecked:
+            return True
+        away = pack.away | self._copies.unseen if pack.inherited else pack.away
+        if away and waited > _NOTICE_SECONDS and not absence.announced:
+            for other in self.absences.values():
+                other.announced = True
+            self._outbox.notify(
+                f"waiting for nodes that may hold a needed value: {', '.join(sorted(away)[:8])}"
+            )
+        return waited < ABSENCE_SECONDS and (bool(away) or not all_connected)
+
+    def _lose(self, version: int) -> None:
+        graph = self._graph
+        task = graph.versions.producer[version]
+        if graph.tasks.state[task] == FAILED:
+            graph.extents.release(graph.versions.extent[version])
+            graph.versions.extent[version] = graph.versions.size[version] = 0
+            graph.crashes.setdefault(task, "failed, and the nodes that held its error were lost")
+        elif graph.tasks.state[task] == DONE and version not in self._replaced:
+            self._replaced[version], self._has_lost = graph.withdraw(version), True
+            self.need(version)
+        # Otherwise its task is on its way to the ledger, and we shall be asked again.
+
+    def redo(self, first: int) -> None:
+        """Revive a task, if it is done, and whatever that takes."""
+        graph = self._graph
+        if graph.tasks.state[first] != DONE:
+            return
+        if not (self._announced or graph.tasks.constant[first]):
+            self._announced = True
+            producer = graph.describe(first)
+            self._outbox.notify(
+                f"{producer} runs again: its output is needed, and is no longer stored"
+            )
+        todo = [(first, 0)]
+        while todo:
+            task, companion = todo.pop()
+            if graph.tasks.state[task] == DONE:
+                todo += self._revive(task)
+            if companion and task in self.revived:
+                self._join(task, companion)
+
+    def _revive(self, task: int) -> list[tuple[int, int]]:
+        """Return the tasks to revive next, each with the task whose group it must join, or 0."""
+        graph, versions, state = self._graph, self._graph.versions, self._graph.tasks.state
+        self.revived[task] = _Group([task], {task})
+        if not versions.extent[graph.tasks.ticket[task]]:
+            versions.size[graph.tasks.ticket[task]] = 0  # What it prints this time will stand.
+        more, missing = [], 0
+        for version in graph.inputs(task):
+            if version < 0:
+                if not graph.blobs.exists(version):
+                    raise Halt(
+                        f"{graph.describe(task)} has to run again, and needs a value that only the"
+                        " script can supply. Run the same command again. If this comes back,"
+                        " give TMPDIR more room, or use --fresh."
+                    )
+                graph.blobs.acquire(version)
+                continue
+            versions.references[version] += 1
+            missing += not versions.extent[version]
+            if not versions.extent[version]:
+                more.append((versions.producer[version], 0 if versions.checksum[version] else task))
+        for version in graph.outputs(task):
+            if versions.extent[version]:
+                # It may be lost too. Found out later, that would leave the group waiting on itself.
+                self._replaced[version] = graph.withdraw(version)
+            if versions.checksum[version]:
+                self.expected[version] = versions.checksum[version]
+            elif not graph.tasks.constant[task]:
+                graph.remade[version] = self._ledger.batch.epoch
+                more += [(r, task) for r in graph.readers(version) if state[r] == DONE]
+        graph.suspend(task)
+        graph.tasks.waiting[task] = missing
+        graph.requeue(task)
+        return more
+
+    def _join(self, task: int, other: int) -> None:
+        small, large = sorted(
+            (self.revived[task], self.revived[other]), key=lambda g: len(g.members)
+        )
+        if small is not large:
+            large.members += small.members
+            large.vouched = False
+            large.unchecked |= small.unchecked
+            self.revived.update({m: large for m in small.members if self.revived.get(m) is small})

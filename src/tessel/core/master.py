@@ -1,0 +1,413 @@
+"""One run of one job, as a state machine: events in, one `Step` out.
+
+Events only update state. `advance` then does whatever has become possible, and returns all that
+the world must do, so a burst of events costs one round of decisions and one write to each peer.
+The spool alone is called directly, since what is on it decides the very next line.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from tessel.core.adoptions import Adoptions
+from tessel.core.blobs import Blobs
+from tessel.core.commits import Commits
+from tessel.core.copies import Copies
+from tessel.core.deliveries import Deliveries
+from tessel.core.dispatch import Dispatcher
+from tessel.core.extents import Extents
+from tessel.core.graph import Graph
+from tessel.core.history import History
+from tessel.core.hosts import Halt, Host
+from tessel.core.laggards import Laggards
+from tessel.core.ledger import Ledger, read_batches
+from tessel.core.lineage import Lineage
+from tessel.core.placement import Placement
+from tessel.core.races import Races
+from tessel.core.reach import Reach
+from tessel.core.resume import Resume, load_packs
+from tessel.core.resume.keeping import Keeping
+from tessel.core.roster import Roster
+from tessel.core.space import Space, describe_largest
+from tessel.core.step import Outbox, Step
+from tessel.core.tables import RAN
+from tessel.core.timings import Timings
+from tessel.core.undeclared.forwarding import Forwarding
+from tessel.core.undeclared.order import Order
+from tessel.core.undeclared.redo import Redo
+from tessel.core.undeclared.retiring import Retiring
+from tessel.core.underway import Underway
+from tessel.core.writers import Writers
+from tessel.store.shelf import Shelf
+from tessel.store.transfer import Transfers
+from tessel.wire import nodes, script
+from tessel.wire.framing import Address
+from tessel.wire.heads import JobRecord
+from tessel.wire.offers import Lapsed
+from tessel.wire.work import Define
+
+STUCK_SECONDS = 60.0
+_LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
+_LAZIEST_SECONDS, _HORIZON_OVER_PAUSE = 0.25, 20
+_PLENTY_SECONDS = 5.0  # With this much work in the window, a blocked script costs nothing.
+_FEW_VALUES = 64  # With more to come, a sync gains nothing from one early append.
+_TICK_SECONDS = 0.09
+_MIN_CACHE_BYTES = 4 * 2**20
+
+
+@dataclass
+class Spool:
+    """The master's own store, for blobs and for values on their way to the script."""
+
+    address: Address
+    shelf: Shelf
+    transfers: Transfers
+
+
+class Master:
+    def __init__(
+        self,
+        job: JobRecord,
+        entries: Iterable[bytes],
+        window: int,
+        spool: Spool,
+        now: float,
+        keep: int = 0,
+    ) -> None:
+        """`keep` is the most bytes that the job may keep for `--reuse`, or 0 without that."""
+        self.now = now  #: The caller keeps it up to date.
+        self._window, self._spool = window, spool
+        self.outbox = outbox = Outbox()
+        extents = Extents(max(window // 16, _MIN_CACHE_BYTES))
+        blobs = Blobs(nodes.pack_number(job.epoch, 0), extents, spool.shelf)
+        self.graph = Graph(extents, blobs)
+        self.copies = Copies(extents, outbox, spool.address)
+        self.ledger = Ledger(job.epoch, job.length, outbox)
+        self._history = History()
+        self.resume = resume = Resume(self.graph, self.ledger, outbox, job.since)
+        timings = Timings(self.graph, self.ledger)
+        for batch in read_batches(self._history.replay(entries)):
+            load_packs(batch, extents, self.copies, now)
+            resume.load(batch)
+            timings.load(batch)
+        self.notes = resume.notes
+        self._met = set(self.copies.unseen)
+        self.lineage = Lineage(self.graph, self.copies, self.ledger, outbox)
+        underway = Underway(Placement(outbox), Space(self.copies), outbox)
+        self.commits = Commits(self.graph, self.copies, self.ledger, self.lineage, underway, outbox)
+        self.writers = Writers(job.epoch, self.copies, outbox)
+        self.order = order = Order(self.graph)
+        forwarding = Forwarding(self.graph, self.copies, order)
+        self.dispatcher = Dispatcher(
+            self.graph,
+            self.copies,
+            self.writers,
+            self.commits,
+            self.lineage,
+            forwarding,
+            underway,
+            timings,
+            outbox,
+        )
+        self.adoptions = Adoptions(
+            job.epoch, self.graph, self.dispatcher, self.commits, self.lineage, forwarding, outbox
+        )
+        self.roster = Roster(job, self.graph, self.copies, self.dispatcher, outbox, now)
+        laggards = Laggards(self.graph, self.dispatcher, self.roster, self.writers)
+        self.races = Races(self.graph, self.dispatcher, self.commits, laggards, outbox)
+        self._reach = Reach(self.copies.hosts, outbox)
+        self.deliveries = Deliveries(
+            self.graph,
+            self.copies,
+            self.lineage,
+            order,
+            self.dispatcher,
+            spool.shelf,
+            spool.transfers,
+            outbox,
+        )
+        redo = Redo(self.graph, order, self.dispatcher, self.commits, self.lineage, resume)
+        self._retiring = Retiring(
+            self.graph, order, forwarding, redo, self.deliveries, self.lineage, outbox
+        )
+        resume.begin()
+        self.graph.has_grounds, space = keep > 0, self.dispatcher.space
+        self.keeping = (
+            Keeping(self.graph, self.copies, space, resume, outbox, keep) if keep else None
+        )
+        self._measures: list[int] = []  # Requests.
+        self._taken = 0  # Bytes of the window.
+        self._progress = script.Progress(1, [], 0)
+        self._appended_at = self._reported_at = self._ticked_at = now
+        self._setbacks = now, now, -1  # The first and the latest, and the tasks done by then.
+
+    def on_script(self, message: script.ToMaster) -> None:
+        graph = self.graph
+        match message:
+            case script.Submit(calls, dropped, replaced, lent):
+                first, skipped = graph.count, graph.skipped
+                needs = graph.submit(calls, self.resume.skips)
+                if self.keeping:
+                    self.keeping.pin()
+                for version in needs.gone:
+                    self.lineage.need(version)
+                for task in needs.unproven:
+                    self.lineage.redo(task)
+                self._retiring.on_submit(
+                    range(first, graph.count), graph.skipped > skipped, replaced
+                )
+                self._taken += graph.cost(first, graph.count)
+                self.dispatcher.loans.offer(lent)
+                dropped = self.dispatcher.loans.settle(dropped)
+                graph.release([version for version in dropped if version > 0])
+                for blob in [version for version in dropped if version < 0]:
+                    graph.blobs.drop(blob)
+            case script.Fetch():
+                self.deliveries.fetch(message)
+            case script.Retired() | script.Redo() | script.Distrust() | script.Untrack():
+                self._retiring.on_script(message)
+            case script.Measure(request):
+                self._measures.append(request)
+            case script.Release(request):
+                self.deliveries.release(request)
+            case script.Put(part):
+                graph.blobs.put(part)
+            case Define(_, kind):
+                graph.define(kind)
+                self.dispatcher.add_kind()
+                self.roster.cover_kinds()
+                self.ledger.batch.kinds.append((kind.name, kind.digest))
+            case script.Site(file, line):
+                graph.sites.append(f"{file}:{line}")
+            case script.Note(request, key, value):
+                self.ledger.batch.notes[key] = value
+                self.ledger.answer_when_durable(request)
+
+    def on_attached(self, host: Host, message: nodes.Attached) -> None:
+        self.roster.join(host, message, self._history, self.now)
+        self.writers.join(host)
+        self.adoptions.on_attached(host, message.offers, self.now)
+        if host.member.name not in self._met:
+            self._met.add(host.member.name)
+            self.ledger.batch.nodes.append(host.member.name)
+
+    def on_lost(self, host: Host) -> None:
+        host.alive = False
+        self.dispatcher.abandon(host)
+        self.dispatcher.backlog.leave(host)
+        self.adoptions.on_lost(host)
+        self.races.laggards.leave(host)
+        for pack in self.writers.leave(host):
+            self.commits.on_writer_lost(pack)
+        self.roster.leave(host, self.now)
+        self.commits.review_packs()
+        self.writers.tick(self.now)
+
+    def on_node(self, host: Host, message: nodes.FromNode) -> None:
+        match message:
+            case nodes.Ran():
+                self.dispatcher.backlog.on_ran(host, message, self.now)
+                self.races.on_ran(host, message, self.now)
+                self.dispatcher.on_ran(host, message)
+            case nodes.Running():
+                self.races.on_running(message, self.now)
+            case nodes.Split():
+                self.dispatcher.on_split(host, message)
+            case nodes.Stored(pack, count, stored_bytes):
+                host.strikes = 0
+                self.dispatcher.space.set_stored(host, stored_bytes)
+                self.dispatcher.backlog.on_stored(host, pack, count, self.now)
+                self.commits.on_stored(pack, count)
+            case nodes.Returned():
+                self.races.on_returned(message)
+                self.dispatcher.on_returned(host, message, self.now)
+                if message.cause is nodes.Cause.FULL:
+                    self._on_full_disk(f"{host.member.name}: {message.detail}")
+                elif message.missing and message.missing.pack not in self.copies.packs:
+                    self._on_blob_out_of_reach(host)
+                elif message.missing:
+                    self._reach.suspect(host, self.now)
+                self.roster.refresh(host, self.now)
+            case Lapsed():
+                self.adoptions.on_lapsed(host, message)
+            case nodes.Stranded(pack):
+                self._on_stranded(pack)
+            case nodes.Probed(reached):
+                self._on_probed(host, reached)
+            case nodes.Sealed(pack):
+                self.dispatcher.backlog.on_sealed(host, pack)
+                self.writers.on_sealed(pack)
+            case nodes.Held():
+                self.copies.on_held(host, message, self.now)
+            case nodes.Pong():
+                self.commits.on_pong(host)
+            case nodes.Usage():
+                was_low = host.low_on_space
+                self.roster.on_usage(host, message, self.now)
+                if host.low_on_space and not was_low:
+                    self.writers.spare(host)
+            case nodes.Unfit(reason):
+                self.roster.on_unfit(host, reason, self.now)
+        self.commits.review_packs()
+
+    def on_appended(self) -> None:
+        self._history.add(self.ledger.appending)
+        if batch := self.ledger.on_appended():
+            self.commits.on_recorded(len(batch.units))
+            for extent in batch.freed:
+                self.copies.free(extent)
+            self.lineage.on_recorded(batch)
+        self.copies.announce(self._history.position)
+
+    def on_outdated(self) -> None:
+        """The heads have refused an append, because a node has left since we last asked."""
+        self.commits.take_back()
+
+    def tick(self) -> None:
+        """Call several times a second."""
+        if self.now - self._ticked_at < _TICK_SECONDS:
+            return
+        self._ticked_at = self.now
+        self.roster.tick(self.now, waiting=any(self.graph.unfinished))
+        self._reach.tick(self.now)
+        self.races.laggards.tick(self.now)
+        self.writers.tick(self.now)
+        self.copies.tick(self.now)
+        self.commits.review_packs()
+        self.dispatcher.space.tick()
+        if self.dispatcher.space.tight:
+            self.resume.shed()
+        if self.keeping:
+            self.keeping.tick(self.now)
+        self.deliveries.synced.tick()
+        fetched = (unit.fetched for unit in self.dispatcher.units.values())
+        self.graph.blobs.review(fetched, has_tasks=any(self.graph.unfinished))
+        self._spool.transfers.tick(self.now)
+        self._spool.shelf.reclaim()
+
+    def advance(self) -> Step:
+        now, roster = self.now, self.roster
+        for extent in self.graph.blobs.take_unused():
+            self.copies.evict(extent)
+        self.copies.review(now, may_copy=roster.surveyed(now))
+        self.lineage.review(now, all_connected=roster.all_connected)
+        self.dispatcher.overdrafts.review(now)
+        self._retiring.advance(now, is_short_of_space=self.dispatcher.space.tight)
+        answered = self.deliveries.answer(now)
+        while self._measures and (total := self.dispatcher.space.capacity) is not None:
+            room = b"%d %d" % (self.dispatcher.space.least_capacity, total)
+            self.outbox.tell(script.Values(self._measures[-1], 0, [room]))
+            self.outbox.tell(script.Answer(self._measures.pop()))
+        # Syncs and messages are shared between many tasks, unless somebody may be kept waiting.
+        dispatcher, ledger = self.dispatcher, self.ledger
+        cores = dispatcher.placement.cores
+        has_plenty = self.graph.ready_count > cores and dispatcher.ready.horizon > _PLENTY_SECONDS
+        urgent = (
+            sum(self.graph.unfinished) <= 2 * cores
+            or (self.window_used > 0.5 and not has_plenty)
+            or dispatcher.space.tight
+        )
+        if roster.has_enough and not self._retiring.stops_dispatch:
+            self.adoptions.advance(now)
+        if not self._retiring.stops_dispatch:
+            dispatcher.dispatch(now, urgent=urgent)
+            self.races.advance(now)
+        urgent |= not dispatcher.units and not self.graph.ready_count
+        ledger.batch.freed += self.graph.extents.take_dead()
+        may_append = ledger.pending and not ledger.busy and roster.trusts_ledger
+        if may_append and self._should_append(urgent=urgent):
+            self._appended_at = now
+            ledger.flush()
+        if answered or urgent or now - self._reported_at >= _LAZY_SECONDS:
+            self._report_progress()
+        for request in answered:
+            self.outbox.tell(script.Answer(request))
+        return self.outbox.take()
+
+    @property
+    def window_used(self) -> float:
+        """The fraction of the window that is taken."""
+        return (self._taken - self._released()) / self._window
+
+    def _should_append(self, *, urgent: bool) -> bool:
+        """All jobs share the heads, so one that has work in hand appends only now and then."""
+        ready, pause = self.dispatcher.ready, _LAZY_SECONDS
+        if self.graph.ready_count and not urgent:
+            pause = max(pause, min(ready.horizon / _HORIZON_OVER_PAUSE, _LAZIEST_SECONDS))
+        if self.ledger.is_awaited or self.now - self._appended_at >= pause:
+            return True
+        if not self.ledger.batch.units:
+            return False
+        return urgent or (
+            self.graph.tasks.state[ready.awaited] == RAN
+            and any(
+                len(request.fetch.versions) - request.sent - len(request.values) <= _FEW_VALUES
+                for request in self.deliveries.requests
+            )
+        )
+
+    def _released(self) -> int:
+        return self.graph.released - int(self._window * self.graph.blobs.fullness)
+
+    def _report_progress(self) -> None:
+        task, reports = self.deliveries.reports(self.now)
+        progress = script.Progress(self.graph.tasks.ticket[task], reports, self._released())
+        last = self._progress
+        if reports or (progress.settled, progress.released) != (last.settled, last.released):
+            self._progress, self._reported_at = progress, self.now
+            self.outbox.tell(progress)
+
+    def _on_stranded(self, pack: int) -> None:
+        pair = self.writers.pair(pack)
+        self.writers.on_stranded(pack, self.now)
+        for host in pair if all(host.alive for host in pair) else ():
+            self._reach.suspect(host, self.now)
+            self.roster.refresh(host, self.now)
+        if any(other.low_on_space for other in self.copies.hosts.values()):
+            self._on_full_disk("no node has room for a second copy")
+
+    def _on_probed(self, host: Host, reached: bool) -> None:
+        was_cut_off = host.cut_off
+        self._reach.on_probed(host, reached, self.now)
+        self.roster.refresh(host, self.now)
+        if host.cut_off and not was_cut_off:
+            self.writers.spare(host)
+            for pack in self.copies.packs_of(host):
+                self.copies.changed(pack)
+
+    def _on_blob_out_of_reach(self, host: Host) -> None:
+        if self._is_stuck():
+            address = "{}:{}".format(*self._spool.address)
+            raise Halt(
+                f"node {host.member.name} cannot fetch the script's values from {address}. Nodes"
+                " must be able to connect to this machine, and nothing may remove Tessel's files"
+                " from its TMPDIR."
+            )
+
+    def _on_full_disk(self, detail: str) -> None:
+        self.dispatcher.space.make_room()
+        self.resume.shed()
+        if self.keeping:
+            self.keeping.make_room(self.now)
+        self.dispatcher.overdrafts.make_room()
+        self.deliveries.synced.make_room()
+        if not self._is_stuck():
+            return
+        if self.deliveries.synced.shed():
+            self._setbacks = self.now, self.now, -1
+        else:
+            raise Halt(
+                f"the nodes' disks are full ({detail}), and nothing that could free space can run."
+                f" The job's values take {describe_largest(self.graph) or 'no room'}. A value is"
+                " kept while it may be read. Make room or add nodes, then run the same command to"
+                " resume."
+            )
+
+    def _is_stuck(self) -> bool:
+        """Note a setback. Return whether they keep coming, with nothing done or under way."""
+        now, executed = self.now, self.commits.executed
+        first, last, executed_then = self._setbacks
+        if executed != executed_then or now - last > STUCK_SECONDS / 2:
+            first = now
+        self._setbacks = first, now, executed
+        units = self.dispatcher.units.values()
+        return now - first > STUCK_SECONDS and all(unit.sent_at > first for unit in units)

@@ -1,0 +1,205 @@
+"""The calls that earlier runs did, in the ledger's order.
+
+Task and version numbers in the ledger are those of the run that wrote them, and mean nothing to
+another. So each done call becomes a *record*, with rows of its own for its ticket and outputs.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import accumulate, compress, count, repeat
+from operator import sub
+from typing import ClassVar
+
+from tessel.core.columns import Column, Table, fill, gather, joined, scatter, write
+from tessel.core.copies import Copies, Pack
+from tessel.core.extents import FREED, Extents
+from tessel.core.fingerprints import Fingerprints
+from tessel.core.ledger import Batch, Done
+from tessel.wire.ground import Ground
+
+#: The `batch` of a record that may not be used, and of record 0, which stands for none.
+VOID = 2**31 - 1
+_EVICTED_AFTER = 2**17  # Records.
+
+
+def load_packs(batch: Batch, extents: Extents, copies: Copies, now: float) -> None:
+    """Replay what a batch says of packs and extents."""
+    copies.unseen.update(batch.nodes)
+    for unit in batch.units:
+        for number, extent in enumerate(unit.extents, unit.first_extent):
+            if extent.pack not in copies.packs:
+                copies.add_pack(Pack(extent.pack, now, inherited=True))
+            copies.add_extent(extent, number)
+        for number, bases in unit.bases:
+            extents.tie(number, bases)
+    for number in batch.freed:
+        # The extents of squashed units are freed without ever having been recorded.
+        if number < extents.count and extents.references[number] > 0:
+            for base in extents.bases.pop(number, ()):
+                extents.references[base] -= extents.references[base] > 0
+            copies.free(number)
+
+
+class Results(Table):
+    """A row for each version of each record. The columns are as in `Versions`."""
+
+    extent: Column  #: It holds a reference, until a call takes it over.
+    start: Column
+    size: Column
+    checksum: Column
+
+    LAYOUT: ClassVar = {"extent": "i", "start": "i", "size": "q", "checksum": "Q"}
+
+
+class Places(Table):
+    """A row for each task number."""
+
+    record: Column  #: The latest that any run made there.
+
+    LAYOUT: ClassVar = {"record": "i"}
+
+
+class Records(Table):
+    first: Column  #: Its first row of results. The next record's is the end.
+    batch: Column  #: Which of the ledger's batches has it.
+    epoch: Column  #: Of the last run that ran it, if only to make an output again.
+    context: Column  #: 0 unless its results may depend on that.
+    place: Column  #: Its task number in its own run.
+    under: Column  #: The record that had that place before.
+    met: Column  #: Whether it has met its call, or never can.
+
+    LAYOUT: ClassVar = {
+        **dict.fromkeys(("first", "batch", "epoch", "place", "under"), "i"),
+        "context": "Q",
+        "met": "B",
+    }
+
+    def __init__(self, fingerprints: Fingerprints, extents: Extents) -> None:
+        super().__init__()
+        self.count = self.first[1] = self.end_place = 1
+        self.batch[0] = VOID
+        self.results, self.places = Results(), Places()
+        #: Rows of results that lineage made again with no checksum to compare, and in which epoch.
+        self.remade: dict[int, int] = {}
+        self.digests: defaultdict[str, set[int]] = defaultdict(set)  #: Of code, by name.
+        self.grounds: dict[int, Ground] = {}  #: Of those that did not run on bare ground.
+        self.varying: set[str] = set()  #: Names of functions.
+        self._fingerprints, self._extents = fingerprints, extents
+        self._batches = self._evicted_at = self._varied_at = 0
+
+    def versions(self, records: list[int]) -> Sequence[int]:
+        """Return the rows of records' results."""
+        return joined(gather(self.first, records), gather(self.first, records, 1))
+
+    def add(self, batch: Batch, revived: list[tuple[int, int]]) -> range:
+        """Load a batch, given the record and the ticket of each task that it has redone."""
+        self._batches += 1
+        if batch.varying:  # What is done anew for one of them may need the others' outputs.
+            self.varying, self._varied_at = self.varying.union(batch.varying), self._batches
+        for name, digest in batch.kinds:
+            self.digests[name].add(digest)
+        tasks = [task for unit in batch.units for task in unit.tasks]
+        tickets = [ticket for unit in batch.units for ticket in unit.tickets]
+        ends = [end for unit in batch.units for end in unit.ends]
+        new = range(self.count, self.count + len(tasks))
+        first = list(accumulate(map(sub, ends, tickets), initial=self.first[new.start]))
+        self.count = new.stop
+        self.reserve(new.stop + 1)
+        self.results.reserve(first[-1])
+        write(self.first, new.start, first)
+        fill(self.batch, new, self._batches)
+        fill(self.epoch, new, batch.epoch)
+        self._place(new, tasks)
+        rows = dict(zip(joined(tickets, ends), count(first[0])))
+        redone = [entry for unit in batch.units for entry in unit.redone]
+        for (_, unchecked), (record, ticket) in zip(redone, revived, strict=True):
+            rows.update(enumerate(self.versions([record]), ticket))
+            self.epoch[record] = batch.epoch
+            self.remade.update({rows[version]: batch.epoch for version in unchecked})
+        self._store(batch.units, rows)
+        if contexts := [entry for unit in batch.units for entry in unit.contexts]:
+            by_task = dict(zip(tasks, new, strict=True))
+            by_task |= {task: one for (task, _), (one, _) in zip(redone, revived, strict=True)}
+            for task, context in contexts:
+                self.context[by_task[task]] = context
+        if grounds := dict(entry for unit in batch.units for entry in unit.grounds):
+            self.grounds |= {r: grounds[t] for t, r in zip(tasks, new, strict=True) if t in grounds}
+        if self.count > self._evicted_at + _EVICTED_AFTER:
+            self._evicted_at = self.count
+            self.evict()
+        return new
+
+    def load(self, batch: Batch) -> None:
+        """Load a batch whose calls are known by content."""
+        find = self._fingerprints.records
+        self.void(list(filter(None, find(batch.revoked))))
+        revived = [entry for unit in batch.units for entry in unit.revived]
+        records = find([fingerprint for fingerprint, _ in revived])
+        new = self.add(
+            batch, [(r, ticket) for r, (_, ticket) in zip(records, revived, strict=True)]
+        )
+        fingerprints = [one for unit in batch.units for one in unit.fingerprints]
+        self.name(new, fingerprints)
+
+    def name(self, records: Sequence[int], fingerprints: list[int]) -> None:
+        """Let calls find these records, in place of any earlier ones."""
+        useless = self._fingerprints.enter(fingerprints, records)
+        if 0 in fingerprints:
+            useless += [r for r, one in zip(records, fingerprints, strict=True) if not one]
+        self.void(useless)
+        scatter(self.met, useless, repeat(1, len(useless)))
+
+    def void(self, records: list[int]) -> None:
+        """Only while loading: no call may take these."""
+        for record in records:
+            self.batch[record] = VOID
+            fill(self.results.extent, range(self.first[record], self.first[record + 1]), 0)
+
+    def count_references(self) -> None:
+        """End the loading. What no record holds is freed."""
+        extents, extent = self._extents, self.results.extent
+        references = extents.references
+        for row in compress(count(), extent[: self.first[self.count]]):
+            if references[extent[row]] == FREED:
+                extent[row] = 0
+            else:
+                references[extent[row]] += 1
+        for number in range(1, extents.count):
+            if references[number] > 0:
+                extents.release(number)
+        self.evict()
+
+    def may_be_needed_in_vain(self, record: int, name: str) -> bool:
+        """Return whether an output is gone, and its function has since been found to vary."""
+        is_older = name in self.varying and self.batch[record] <= self._varied_at
+        return is_older and not all(gather(self.results.extent, self.versions([record])[1:]))
+
+    def free(self, record: int) -> None:
+        """Give up a record's stored results. A call that still takes it finds them freed."""
+        extent = self.results.extent
+        for row in self.versions([record]):
+            if extent[row]:
+                self._extents.release(extent[row])
+                extent[row] = 0
+
+    def evict(self) -> None:
+        super().evict()
+        self.results.evict()
+        self.places.evict()
+
+    def _place(self, new: range, tasks: list[int]) -> None:
+        self.end_place = max(self.end_place, max(tasks, default=0) + 1)
+        self.places.reserve(self.end_place)
+        write(self.place, new.start, tasks)
+        write(self.under, new.start, gather(self.places.record, tasks))
+        scatter(self.places.record, tasks, new)
+
+    def _store(self, units: list[Done], rows: dict[int, int]) -> None:
+        if stored := [entry for unit in units for entry in unit.stored]:
+            versions, _, starts, sizes, checksums = zip(*stored, strict=True)
+            extents = [unit.first_extent + entry[1] for unit in units for entry in unit.stored]
+            results, at = self.results, list(map(rows.__getitem__, versions))
+            scatter(results.extent, at, extents)
+            scatter(results.start, at, starts)
+            scatter(results.size, at, sizes)
+            scatter(results.checksum, at, checksums)

@@ -1,0 +1,218 @@
+"""Which calls are skipped.
+
+The script submits everything again. A call is skipped if the ledger has a record with its
+fingerprint, and that record read the very results that the call would. A task that runs twice may
+give two results under one fingerprint. But a reader is recorded with or after what it read, so it
+is enough that every input's producer is skipped too, with a record from no later a batch, or
+else is a constant.
+
+A record that no call meets is kept, for the edit may be undone, until the nodes need the room.
+"""
+
+from array import array
+from collections.abc import Iterable, Sequence
+from itertools import chain, compress, count, repeat
+from operator import le
+
+from tessel.core.columns import copy, gather, joined, scatter
+from tessel.core.graph import Graph
+from tessel.core.ledger import Batch, Ledger, PositionalBatch
+from tessel.core.resume.positions import Positions
+from tessel.core.resume.reasons import Reasons
+from tessel.core.resume.records import VOID, Records, Results
+from tessel.core.step import Outbox
+from tessel.wire.ground import Ground
+from tessel.wire.script import BY_POSITION, FILES_NOTE
+
+_LEFT_NOTE = "left.1."
+
+
+class Resume:
+    def __init__(self, graph: Graph, ledger: Ledger, outbox: Outbox, since: int) -> None:
+        """`since` is the first epoch since the job last finished, and was kept."""
+        self._since = since
+        #: Each is a version's checksum, xor the token of a path as that version left it.
+        self._left: set[int] = set()
+        self.notes: dict[str, bytes] = {}
+        self._graph, self._records = graph, Records(graph.fingerprints, graph.extents)
+        self._ledger = ledger
+        self._positions = Positions(graph, self._records, ledger)
+        self._reasons = Reasons(graph, self._records, outbox, is_reused=since > 1)
+        self._new_constants: set[int] = set()  # Outputs of those that are not skipped.
+        self._shift = 0  # From the last skipped call's number to its record's place.
+        self._shed = 1  # Records that had a place before this one, and were not met, are freed.
+
+    def load(self, batch: Batch) -> None:
+        for key, value in batch.notes.items():
+            if key.startswith(_LEFT_NOTE):
+                self._left.update(array("Q", value))
+            elif batch.epoch >= self._since or not key.startswith(FILES_NOTE):
+                self.notes[key] = value
+        if isinstance(batch, PositionalBatch):
+            self.notes[BY_POSITION] = b""
+            self._positions.load(batch)
+        else:
+            self._positions.load_names(batch)
+            self._records.load(batch)
+
+    def begin(self) -> None:
+        """The whole ledger has been loaded."""
+        self._records.count_references()
+        self._graph.blobs.resuming = self._records.count > 1
+
+    def skips(self, rows: range, inputs: Sequence[list[int]]) -> list[bool] | bool:
+        """Give the next tasks their records' results. Return which are done, or if all are."""
+        graph, records = self._graph, self._records
+        if records.count == 1:
+            return False
+        self._positions.match(rows, inputs)
+        found = gather(graph.tasks.record, rows)
+        graph.blobs.resuming = any(found) or rows.start + self._shift < records.end_place
+        if not graph.blobs.resuming:
+            for task in rows if self._since > 1 else ():
+                self._reasons.unknown(task, task + self._shift)
+            self._note_constants(rows)
+            return False
+        scatter(records.met, found, repeat(1, len(found)))
+        known = list(filter(None, found))
+        are_plain = not (records.varying or any(gather(records.context, known)))
+        are_plain &= not (graph.has_grounds and any(map(any, map(graph.ground, rows))))
+        are_plain &= records.grounds.keys().isdisjoint(known)
+        are_valid = are_plain and self._read_the_same(known, list(compress(inputs, found)))
+        if are_valid and len(known) == len(found):
+            self._shift = records.place[found[-1]] - rows[-1]
+            self._take(rows, found, inputs)
+            return True
+        done = list(map(self._skips, rows, found, inputs, repeat(are_valid)))
+        self._note_constants(rows)
+        self._take(list(compress(rows, done)), list(compress(found, done)), compress(inputs, done))
+        return done
+
+    def revoke(self, tasks: list[int]) -> None:
+        """Withdraw the records of done tasks. Neither they nor later readers will be skipped."""
+        graph = self._graph
+        graph.skipped -= sum(map(bool, gather(graph.tasks.record, tasks)))
+        scatter(graph.tasks.record, tasks, repeat(0, len(tasks)))
+        for task in tasks if graph.remade else ():
+            for version in graph.outputs(task):
+                graph.remade.pop(version, None)
+        self._ledger.batch.revoked += gather(graph.tasks.fingerprint, tasks)
+
+    @property
+    def has_shed(self) -> bool:
+        return self._shed > 1
+
+    def shed(self) -> None:
+        """Free the results of records that the script has gone past without meeting them."""
+        records, reached = self._records, self._graph.count
+        end = min(reached, reached + self._shift, records.end_place)
+        for record in gather(records.places.record, range(self._shed, end)):
+            while record:
+                if not records.met[record]:
+                    records.free(record)
+                record = records.under[record]
+        self._shed = max(self._shed, end)
+
+    def shed_oldest(self, size: int) -> None:
+        """The script has ended. Free about so many bytes of the records that it has not met."""
+        records, results = self._records, self._records.results
+        for record in range(1, records.count) if size > 0 else ():
+            if size > 0 and not records.met[record]:
+                size -= sum(
+                    results.size[v] for v in records.versions([record]) if results.extent[v]
+                )
+                records.free(record)
+
+    def note_left(self, left: list[tuple[int, int]]) -> None:
+        """Take versions that the run has published, each with the token of its path."""
+        checksums = self._graph.versions.checksum
+        if new := {checksums[version] ^ token for version, token in left} - self._left:
+            batch = self._ledger.batch
+            batch.notes[f"{_LEFT_NOTE}{batch.epoch}"] = array("Q", new).tobytes()
+
+    @property
+    def most_tasks(self) -> int:
+        """Of any of the job's runs."""
+        return max(self._records.end_place, self._graph.count)
+
+    def evict(self) -> None:
+        self._records.evict()
+        self._positions.evict()
+
+    def _skips(self, task: int, record: int, inputs: list[int], is_valid: bool) -> bool:
+        graph, records = self._graph, self._records
+        if not record:
+            self._reasons.unknown(task, task + self._shift)
+            return False
+        self._shift = records.place[record] - task
+        if is_valid or not (reason := self._why_not(task, record, inputs)):
+            return True
+        self._reasons.say(task, f"runs again: {reason}")
+        graph.tasks.record[task] = 0
+        records.free(record)
+        if records.batch[record] != VOID:  # Its inputs may come back, but its results are gone.
+            self._ledger.batch.revoked.append(graph.tasks.fingerprint[task])
+        return False
+
+    def _why_not(self, task: int, record: int, inputs: list[int]) -> str:
+        """Say why a call can't take its record, if it can't."""
+        graph, records = self._graph, self._records
+        if records.batch[record] == VOID:
+            return "an earlier run found its result to be out of date"
+        if not self._read_the_same([record], [inputs]):
+            return "a task that it depends on has run again"
+        if records.context[record] and records.context[record] != graph.context(task):
+            return "its scratch paths, or the order of its files, have changed"
+        if not self._suits(record, graph.ground(task) if graph.has_grounds else Ground()):
+            return "a path that it writes holds something else now, or has lost its folder"
+        if records.may_be_needed_in_vain(record, graph.kinds[graph.tasks.kind[task]].name):
+            return "its output is no longer stored, and may come out differently"
+        return ""
+
+    def _suits(self, record: int, now: Ground) -> bool:
+        """Return whether a call finds what its record did, or else just what that one left."""
+        records = self._records
+        then = records.grounds.get(record, Ground())
+        if now.no_folder & ~then.no_folder or then.occupied & ~now.occupied:
+            return False
+        made = gather(records.results.checksum, records.versions([record]))
+        new = set(now.tokens).difference(then.tokens)
+        return all(any(token ^ checksum in self._left for checksum in made) for token in new)
+
+    def _note_constants(self, rows: range) -> None:
+        graph = self._graph
+        for task in compress(rows, gather(graph.tasks.constant, rows)):
+            if not graph.tasks.record[task]:
+                self._new_constants.update(graph.outputs(task))
+
+    def _read_the_same(self, found: list[int], inputs: Sequence[list[int]]) -> bool:
+        """Return whether all these records are valid, and read what their calls would."""
+        graph, batch = self._graph, self._records.batch
+        read, own = list(chain.from_iterable(inputs)), gather(batch, found)
+        if VOID in own or not read:
+            return VOID not in own
+        is_version = [version > 0 for version in read]
+        producers = gather(graph.versions.producer, compress(read, is_version))
+        theirs = gather(batch, gather(graph.tasks.record, producers))
+        for at in compress(count(), gather(graph.tasks.constant, producers)):
+            theirs[at] = 0
+        readers = chain.from_iterable(map(repeat, own, map(len, inputs)))
+        return max(theirs, default=0) <= min(own) or all(
+            map(le, theirs, compress(readers, is_version))
+        )
+
+    def _take(self, tasks: Sequence[int], found: list[int], inputs: Iterable[list[int]]) -> None:
+        graph, records = self._graph, self._records
+        if self._new_constants:
+            # Lineage can't revive a task that has yet to run, so its output must be stored.
+            for version in self._new_constants.intersection(chain.from_iterable(inputs)):
+                self._new_constants.remove(version)
+                graph.versions.references[version] += 1
+        starts, ends = gather(graph.tasks.ticket, tasks), gather(graph.tasks.ticket, tasks, 1)
+        versions, rows = joined(starts, ends), records.versions(found)
+        for name in Results.LAYOUT:
+            copy(getattr(records.results, name), rows, getattr(graph.versions, name), versions)
+        scatter(graph.tasks.epoch, tasks, gather(records.epoch, found))
+        if remade := records.remade:
+            pairs = zip(versions, rows, strict=True)
+            graph.remade.update({version: remade[row] for version, row in pairs if row in remade})

@@ -1,0 +1,41 @@
+"""All that a master asks of the world. Its parts fill one outbox, and the shell carries it out."""
+
+from dataclasses import dataclass, field
+
+from tessel.core.attempts import Unit
+from tessel.core.hosts import Host
+from tessel.wire.framing import Message
+from tessel.wire.script import Notice
+
+
+@dataclass(slots=True)
+class Step:
+    """The shell takes the fields in order, and each list in order."""
+
+    #: Send these. Those for a host that has been lost may be dropped.
+    to_nodes: list[tuple[Host, Message]] = field(default_factory=list)
+    to_script: list[Message] = field(default_factory=list)
+    #: A ledger index and its entry. Retry until the outcome is known, and then say so, with
+    #: `Master.on_appended` or `Master.on_outdated`. No other comes before that.
+    append: tuple[int, bytes] | None = None
+    done: list[Unit] = field(default_factory=list)  #: For whoever watches. It needs no action.
+
+
+class Outbox:
+    def __init__(self) -> None:
+        self.step = Step()
+
+    def send(self, host: Host, message: Message) -> None:
+        self.step.to_nodes.append((host, message))
+
+    def tell(self, message: Message) -> None:
+        """Send a message to the script."""
+        self.step.to_script.append(message)
+
+    def notify(self, text: str) -> None:
+        """Show the user a line."""
+        self.tell(Notice(text))
+
+    def take(self) -> Step:
+        step, self.step = self.step, Step()
+        return step

@@ -1,0 +1,137 @@
+"""Keeping a path's old version for the tasks that were called while it was the newest.
+
+Any of them could open the path without declaring it. Those that still might are *marked*, and a
+version is kept while any task between its producer and its replacer is. With none there, it is
+dropped at once, and fusing need not store it.
+"""
+
+from collections.abc import Iterable, Sequence
+from itertools import compress, count
+from typing import ClassVar
+
+from tessel.core.columns import Column, Table, gather
+from tessel.core.graph import Graph
+from tessel.core.tables import RAN
+from tessel.core.undeclared.doubts import Doubts
+from tessel.core.undeclared.trust import Trust
+from tessel.wire.tags import tag_of
+from tessel.wire.work import HELPER_PREFIX
+
+_MARK = b"\1"
+_EVICTION_TASKS = 2**18
+
+
+class _Tasks(Table):
+    mark: Column
+    first: Column  #: The first version that waits for it.
+
+    LAYOUT: ClassVar = {"mark": "B", "first": "i"}
+
+
+class _Versions(Table):
+    replacer: Column
+    is_kept: Column
+    next: Column  #: That waits for the same task.
+
+    LAYOUT: ClassVar = {"replacer": "i", "is_kept": "B", "next": "i"}
+
+
+class Replaced:
+    def __init__(self, graph: Graph, trust: Trust, doubts: Doubts) -> None:
+        self._graph, self._trust, self._doubts = graph, trust, doubts
+        self._tasks, self._versions = _Tasks(), _Versions()
+        self._start = self._end = 1  # Tasks before the one have retired. From the other on: unseen.
+        self._evict_at = _EVICTION_TASKS
+
+    def take(self, replaced: list[tuple[int, int]]) -> None:
+        """Take over the script's references. Each version comes with its replacer's ticket."""
+        graph = self._graph
+        self._tasks.reserve(graph.count)
+        self._versions.reserve(graph.next_ticket)
+        self._mark(range(max(self._start, self._end), graph.count))
+        self._end = graph.count
+        for version, ticket in replaced:
+            self._versions.replacer[version] = graph.versions.producer[ticket]
+            self._wait(version)
+
+    def review(self, tasks: Iterable[int]) -> None:
+        """Some of these may no longer need their marks."""
+        if self._start < self._end:
+            mark = self._tasks.mark
+            marked = [task for task in tasks if task < self._end and mark[task]]
+            self._unmark(sorted(set(marked).difference(self._might_read(marked))))
+
+    def review_all(self) -> None:
+        self.review(self._marked(self._end))
+
+    def retire(self, task: int) -> None:
+        """All before this one have retired."""
+        self._unmark(self._marked(min(task, self._end)))
+        self._start = max(self._start, task)
+        if self._start + self._end > self._evict_at:
+            self._evict_at = self._start + self._end + _EVICTION_TASKS
+            self._tasks.evict()
+            self._versions.evict()
+
+    def reclaim(self) -> None:
+        """More tasks need marks. What was let go is kept again, unless it is too late."""
+        if self._start >= self._end:
+            return
+        graph, own = self._graph, self._versions
+        self._mark(range(self._start, self._end))
+        replacers = own.replacer[: graph.tasks.ticket[self._end]]
+        for version in compress(count(), map(self._start.__lt__, replacers)):
+            if not own.is_kept[version]:
+                graph.versions.references[version] += 1
+                self._wait(version)
+
+    def _might_read(self, rows: Sequence[int]) -> list[int]:
+        graph, tasks, trust = self._graph, self._graph.tasks, self._trust
+        sites, found = gather(tasks.site, rows), list[int]()
+        if trust.sites.issuperset(sites) and not (graph.skipped or self._doubts.any):
+            return found
+        is_own = [kind.name.startswith(HELPER_PREFIX) for kind in graph.kinds]
+        for task, site in zip(rows, sites, strict=True):
+            if site in trust.sites:  # It may have run before that, or in an earlier run.
+                is_user = tag_of(graph.versions.size[tasks.ticket[task]])
+                might = bool(is_user) and (tasks.record[task] > 0 or self._doubts.has(task))
+            elif tasks.state[task] >= RAN:
+                might = self._doubts.has(task)
+            else:
+                might = not is_own[tasks.kind[task]] or trust.may_use_files(task)
+            if might:
+                found.append(task)
+        return found
+
+    def _marked(self, end: int) -> list[int]:
+        if end <= self._start or self._tasks.maps["mark"].find(_MARK, self._start, end) < 0:
+            return []
+        rows = range(self._start, end)
+        return list(compress(rows, gather(self._tasks.mark, rows)))
+
+    def _mark(self, rows: range) -> None:
+        for task in self._might_read(rows):
+            self._tasks.mark[task] = 1
+
+    def _unmark(self, tasks: list[int]) -> None:
+        first, own = self._tasks.first, self._versions
+        for task in tasks:
+            self._tasks.mark[task] = 0
+        for task in compress(tasks, gather(first, tasks)):
+            version, first[task] = first[task], 0
+            while version:
+                after = own.next[version]
+                self._wait(version)
+                version = after
+
+    def _wait(self, version: int) -> None:
+        """Queue a version behind the last marked task that could read it, or else let it go."""
+        graph, own, marks = self._graph, self._versions, self._tasks.maps["mark"]
+        start, task = max(graph.versions.producer[version] + 1, self._start), own.replacer[version]
+        while start < task and (task := marks.rfind(_MARK, start, task)) > 0:
+            if version not in graph.inputs(task):  # For those that declare it, see `doubts`.
+                own.next[version], self._tasks.first[task] = self._tasks.first[task], version
+                own.is_kept[version] = 1
+                return
+        own.is_kept[version] = 0
+        graph.release([version])

@@ -1,0 +1,115 @@
+"""Keeping what tasks with undeclared files may turn out to need, so that no done task runs again.
+
+What untrusted lines may need is kept whatever it takes: if space is short, the oldest task runs,
+and its retirement frees some. The stored inputs of other units are kept too, within a limit.
+"""
+
+import heapq
+import math
+from collections.abc import Iterable, Sequence
+from itertools import chain
+
+from tessel.core.columns import gather, spans
+from tessel.core.copies import Copies
+from tessel.core.graph import Graph
+from tessel.core.tables import RAN
+from tessel.core.undeclared.doubts import Doubts
+from tessel.core.undeclared.order import Order
+from tessel.core.undeclared.replaced import Replaced
+from tessel.core.undeclared.trust import Trust
+from tessel.core.units import Plan
+from tessel.wire.tags import tag_of
+
+_MAX_BYTES, _VERSION_BYTES = 2**30, 1024  # Each counts as this much more than its size.
+
+_Lots = list[tuple[int, int, list[int]]]  # A heap: last ticket, bytes of the limit, versions.
+
+
+class Reserve:
+    def __init__(self, graph: Graph, copies: Copies, order: Order) -> None:
+        self._graph, self._order, self._room = graph, order, _MAX_BYTES
+        self.trust, self._doubts = Trust(graph, copies, order), Doubts(graph, order)
+        self.replaced = Replaced(graph, self.trust, self._doubts)
+        self._needed: _Lots = []
+        self._spare: _Lots = []
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no task is in doubt, or is expected to be."""
+        unfinished, kinds = self._graph.unfinished, self.trust.suspects.values()
+        return not (self._doubts.any or any(unfinished[kind] for kind in kinds))
+
+    @property
+    def wants_oldest(self) -> bool:
+        """Whether much may be kept until the oldest task has retired."""
+        return self._doubts.any and self.trust.is_dear
+
+    def would_keep(self, unit: Sequence[int]) -> set[int]:
+        """Return the inputs of these tasks that are likely to outlast them."""
+        if self._doubts.any or self.trust.any_may_use_files(unit):
+            return self._doubts.foresee(unit, self.trust.may_use_files)
+        return set()
+
+    def prepare(self, plan: Plan) -> None:
+        """Have a unit store those of its own outputs that will be kept."""
+        if plan.body.unstored and (kept := self.would_keep(plan.tasks)):
+            plan.body.unstored = [version for version in plan.body.unstored if version not in kept]
+
+    def note(self, rows: Sequence[int], reports: list[int], *, is_skipped: bool) -> None:
+        """Take in tasks, of which some or all have run. `reports` are their tickets'."""
+        graph, trust, versions = self._graph, self.trust, self._graph.versions
+        states = gather(graph.tasks.state, rows)
+        if min(states, default=RAN) < RAN:
+            rows = [task for task, state in zip(rows, states, strict=True) if state >= RAN]
+        users = [versions.producer[ticket] for ticket in reports if tag_of(versions.size[ticket])]
+        trust.saw(rows, users, is_skipped=is_skipped)
+        doubted = set(filter(trust.may_use_files, users))
+        for until, needed in (
+            self._doubts.note(rows, doubted) if doubted or self._doubts.any else ()
+        ):
+            self._keep(self._needed, until, 0, self._stored(needed))
+        if self._order.is_waiting and rows:
+            self._keep_spare(rows)
+        self.replaced.review(rows)
+
+    def advance(self, *, is_short_of_space: bool) -> None:
+        graph, trust, retired = self._graph, self.trust, self._order.retired
+        trust.review()
+        if trust.was_lost:
+            self.replaced.reclaim()
+        if trust.was_gained:
+            self.replaced.review_all()
+        trust.was_lost = trust.was_gained = False
+        self._release(self._spare, math.inf if is_short_of_space else retired)
+        if is_short_of_space and self._order.behind:  # No retirement may ever come.
+            retired = graph.tasks.ticket[graph.settled()]
+        self._release(self._needed, retired)
+        is_known = retired < graph.next_ticket
+        self.replaced.retire(graph.versions.producer[retired] if is_known else graph.count)
+
+    def _keep_spare(self, unit: Sequence[int]) -> None:
+        """Whole units, since an input from within one was never stored."""
+        graph = self._graph
+        kept = self._stored(
+            chain.from_iterable(spans(graph.edges.version, graph.tasks.edges, unit))
+        )
+        size = sum(gather(graph.versions.size, kept)) + _VERSION_BYTES * len(kept)
+        if size <= self._room:
+            self._keep(self._spare, graph.tasks.ticket[unit[-1]], size, kept)
+
+    def _stored(self, read: Iterable[int]) -> list[int]:
+        extent = self._graph.versions.extent
+        return [version for version in set(read) if version > 0 and extent[version]]
+
+    def _keep(self, lots: _Lots, until: int, size: int, kept: list[int]) -> None:
+        if kept:
+            self._room -= size
+            for version in kept:
+                self._graph.versions.references[version] += 1
+            heapq.heappush(lots, (until, size, kept))
+
+    def _release(self, lots: _Lots, ticket: float) -> None:
+        while lots and lots[0][0] < ticket:
+            _, size, kept = heapq.heappop(lots)
+            self._room += size
+            self._graph.release(kept)

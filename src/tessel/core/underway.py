@@ -1,0 +1,44 @@
+"""The units that nodes have, and the cores and space that are set aside for them."""
+
+from tessel.core.attempts import Unit
+from tessel.core.placement import Placement
+from tessel.core.space import Space
+from tessel.core.step import Outbox
+from tessel.wire.nodes import Cancel
+
+
+class Underway:
+    def __init__(self, placement: Placement, space: Space, outbox: Outbox) -> None:
+        self.units: dict[int, Unit] = {}  #: By number.
+        self.placement, self.space, self._outbox = placement, space, outbox
+
+    def add(self, unit: Unit) -> None:
+        self.units[unit.number] = unit
+        self._count(unit, 1)
+
+    def remove(self, unit: Unit) -> None:
+        del self.units[unit.number]
+        self._count(unit, -1)
+
+    def cancel(self, unit: Unit) -> None:
+        if unit.number in self.units and unit.host:
+            self.remove(unit)
+            self._outbox.send(unit.host, Cancel(unit.number))
+
+    def split(self, bundle: Unit, part: Unit, pieces: int) -> None:
+        """Make some of a bundle's pieces one unit. If they are several, they have all ended."""
+        assert bundle.host is not None
+        part.cores = bundle.cores // bundle.pieces
+        bundle.pieces -= pieces
+        bundle.cores -= part.cores * pieces
+        bundle.host.bundled -= part.cores * pieces
+        self.units[part.number] = part
+        self.placement.charge(bundle.host, part.cores - part.cores * pieces)
+        if not bundle.pieces:
+            self.remove(bundle)
+
+    def _count(self, unit: Unit, sign: int) -> None:
+        assert unit.host is not None
+        unit.host.bundled += sign * unit.cores if unit.pieces else 0
+        self.placement.charge(unit.host, sign * unit.cores)
+        self.space.expected_bytes += sign * unit.expected_bytes

@@ -1,0 +1,93 @@
+"""Keeping apart the results that a job got in different environments.
+
+A program that a task starts may read any variable, unseen. So all count, but for those that only
+describe a login or an allocation. The ledger has a note of each environment that the job has run
+in, with a digest in place of each value, which may be a secret. Each has a *salt* that goes into
+its calls' fingerprints. The first has 0, as have the runs of releases that kept no such note.
+
+Installed packages and programs count as variables too. One that is missing on either
+side makes no difference, so installing something new spoils nothing.
+"""
+
+import fnmatch
+import hashlib
+import os
+import re
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import xxhash
+from msgspec.msgpack import decode, encode
+
+from tessel.wire.environment import NODES_OWN
+
+#: docs/resuming.md has this list. Those that tasks take from their node are ignored too.
+IGNORED = """
+    _ SHLVL PWD OLDPWD SHELL PS[0-4] PROMPT_* HIST* MAIL MOTD_SHOWN EDITOR VISUAL PAGER LESS*
+    LS_COLORS MANPATH INFOPATH BASH_* ZSH_* CONDA_SHLVL CONDA_PREFIX_* *_PROMPT *_PROMPT_MODIFIER
+    TERM* COLORTERM COLORFGBG COLUMNS LINES DISPLAY WAYLAND_DISPLAY XAUTHORITY WINDOW* STY TMUX*
+    VSCODE_* GIT_ASKPASS BROWSER VTE_* GNOME_* KONSOLE_* KITTY_* ITERM_* LC_TERMINAL* WT_*
+    WSL_INTEROP JPY_* PYTEST_CURRENT_TEST
+    DBUS_* SESSION_MANAGER KRB5CCNAME GPG_* SELINUX_* SUDO_* REMOTEHOST INVOCATION_ID
+    JOURNAL_STREAM SYSTEMD_*
+    LOADEDMODULES _LMFILES_* _ModuleTable* __LMOD_* __MODULES_* *_modshare
+    ENVIRONMENT SLURM*_JOB_ID SLURM_ARRAY_TASK_[CMS]* SLURM_SUBMIT_DIR SLURMD_* SRUN_* SBATCH_*
+    SALLOC_* *HYDRA_BOOTSTRAP* HYDRA_LAUNCHER_EXTRA_ARGS PRTE_MCA_plm_* GPU_DEVICE_ORDINAL
+    ZE_AFFINITY_MASK SLINGSHOT_* PALS_* PBS_O_WORKDIR PBS_ARRAY_ID NCPUS LSF_* LS_*
+    LSB_JOBINDEX_* JOB_ID JOB_NAME JOB_SCRIPT NSLOTS NHOSTS NQUEUES QUEUE REQUEST REQNAME RESTARTED
+    PE PE_HOSTFILE SGE_[!T]* _CONDOR_*
+    PYTHONHASHSEED PYTHONUNBUFFERED PYTHONDONTWRITEBYTECODE PYTHONFAULTHANDLER
+""".split()  # noqa: SIM905
+_MORE_IGNORED = "TESSEL_IGNORE_ENV"
+_NOTE = "environment.1."
+_SOFTWARE = b"package:", b"program:"
+_MOST_NAMED = 20
+
+
+class Verdict(NamedTuple):
+    salt: int
+    #: Of the variables that count. Attempts need it: their run's note may never have been recorded.
+    digest: int
+    notes: dict[str, bytes]  #: For the ledger, before any task of this run.
+    notice: str
+
+
+def compare(environment: Mapping[bytes, bytes], job_id: str, notes: Mapping[str, bytes]) -> Verdict:
+    """Find this run's environment among those of the job's earlier runs, or add it."""
+    more = os.fsdecode(environment.get(_MORE_IGNORED.encode(), b"")).replace(",", " ").split()
+    ignored = re.compile("|".join([NODES_OWN.pattern, *map(fnmatch.translate, IGNORED + more)]))
+    ours = {name: _digest(name, value, job_id) for name, value in environment.items()}
+    counted = sorted(own for name, own in ours.items() if not ignored.fullmatch(os.fsdecode(name)))
+    digest = xxhash.xxh3_64_intdigest(b"".join(counted))
+    keys = sorted(key for key in notes if key.startswith(_NOTE))
+    differences: list[str] = []
+    for number, key in reversed(list(enumerate(keys))):
+        theirs = decode(notes[key], type=dict[bytes, bytes])
+        unmatched = {name for name in ours.keys() ^ theirs.keys() if name.startswith(_SOFTWARE)}
+        names = {os.fsdecode(n) for n, _ in ours.items() ^ theirs.items() if n not in unmatched}
+        if not (found := sorted(name for name in names if not ignored.fullmatch(name))):
+            new = {name: ours[name] for name in unmatched & ours.keys()}
+            return Verdict(_salt(number), digest, {key: encode(theirs | new)} if new else {}, "")
+        differences = differences or found
+    note = {f"{_NOTE}{len(keys):06}": encode(ours)}
+    return Verdict(_salt(len(keys)), digest, note, _describe(differences) if keys else "")
+
+
+def _salt(number: int) -> int:
+    return number * 0x9E3779B97F4A7C15 % 2**64  # Any two differ in many bits.
+
+
+def _digest(name: bytes, value: bytes, job_id: str) -> bytes:
+    if name.endswith(b"PATH"):  # A batch job's shell adds the same folders again.
+        value = b":".join(dict.fromkeys(value.split(b":")))
+    return hashlib.blake2b(name + b"=" + value, digest_size=8, key=job_id.encode()).digest()
+
+
+def _describe(names: list[str]) -> str:
+    shown = [ascii(name)[1:-1] for name in names[:_MOST_NAMED]]
+    rest = f" and {len(names) - len(shown)} more" if len(names) > len(shown) else ""
+    return (
+        f"the environment differs from that of the job's earlier runs in {', '.join(shown)}{rest}."
+        " Any program may read a variable, so done tasks run again. To keep them, stop this run,"
+        f" and restore the environment or set {_MORE_IGNORED}={','.join(shown)}"
+    )

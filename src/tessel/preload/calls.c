@@ -1,0 +1,342 @@
+/* libc's functions that take or return a path. Its own calls between them pass no hook, so each
+ * needs one. */
+#include "view.h"
+
+#include <sys/inotify.h>
+#include <sys/socket.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <sys/time.h>
+#include <sys/un.h>
+#include <sys/xattr.h>
+#include <utime.h>
+
+/* A hook that readies `place`, and then makes its call. */
+#define HOOK(type, name, parameters, ready, call)                                                  \
+    type name parameters {                                                                         \
+        Place place;                                                                               \
+        return (ready) < 0 ? (type) - 1 : (call);                                                  \
+    }
+#define LOOK(at, following) look(&place, at, path, following, LOOKED)
+#define CHANGE(at, following) prepare_change(&place, at, path, following)
+
+/* Opening. */
+
+static int open_in_view(int at, const char *path, int flags, mode_t mode) {
+    Place place;
+    bool is_lent = false;
+    if (prepare_open(&place, at, path, flags, &is_lent) < 0)
+        return -1;
+    int file =
+        KERNEL(openat, at, place.path, is_lent ? flags & ~(O_ACCMODE | O_CREAT) : flags, mode);
+    if (is_lent && file >= 0)
+        lend(file);
+    return file;
+}
+
+#define MODE_AFTER(flags)                                                                          \
+    ({                                                                                             \
+        va_list rest;                                                                              \
+        va_start(rest, flags);                                                                     \
+        mode_t mode = va_arg(rest, mode_t);                                                        \
+        va_end(rest);                                                                              \
+        mode;                                                                                      \
+    })
+
+int open(const char *path, int flags, ...) {
+    return open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags));
+}
+int openat(int at, const char *path, int flags, ...) {
+    return open_in_view(at, path, flags, MODE_AFTER(flags));
+}
+int creat(const char *path, mode_t mode) { return open(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
+ALIAS(open64, open);
+ALIAS(__open_2, open);
+ALIAS(__open64_2, open);
+ALIAS(openat64, openat);
+ALIAS(__openat_2, openat);
+ALIAS(__openat64_2, openat);
+ALIAS(creat64, creat);
+
+static int prepare_stream(Place *place, const char *path, const char *mode) {
+    size_t length = strcspn(mode, ",");
+    int flags = memchr(mode, '+', length) ? O_RDWR : mode[0] == 'r' ? O_RDONLY : O_WRONLY;
+    flags |= mode[0] == 'w' ? O_CREAT | O_TRUNC : mode[0] == 'a' ? O_CREAT | O_APPEND : 0;
+    return prepare_open(place, AT_FDCWD, path, flags | (memchr(mode, 'x', length) ? O_EXCL : 0),
+                        NULL);
+}
+
+FILE *fopen(const char *path, const char *mode) {
+    Place place;
+    return prepare_stream(&place, path, mode) < 0 ? NULL : NEXT(fopen)(place.path, mode);
+}
+
+FILE *freopen(const char *path, const char *mode, FILE *stream) {
+    Place place;
+    return prepare_stream(&place, path, mode) < 0 ? NULL : NEXT(freopen)(place.path, mode, stream);
+}
+ALIAS(fopen64, fopen);
+ALIAS(freopen64, freopen);
+
+int truncate(const char *path, off_t size) {
+    Place place;
+    int flags = size ? O_WRONLY : O_WRONLY | O_TRUNC;
+    return prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0
+               ? -1
+               : KERNEL(truncate, place.path, size);
+}
+ALIAS(truncate64, truncate);
+
+/* Looking. Programs that were built before glibc 2.33 call the `__xstat` family. */
+
+HOOK(int, fstatat, (int at, const char *path, struct stat *status, int flags),
+     LOOK(at, FOLLOWING(flags)), KERNEL(newfstatat, at, place.path, status, flags))
+int stat(const char *path, struct stat *status) { return fstatat(AT_FDCWD, path, status, 0); }
+int lstat(const char *path, struct stat *status) {
+    return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+HOOK(int, __fxstatat, (int version, int at, const char *path, struct stat *status, int flags),
+     LOOK(at, FOLLOWING(flags)), KERNEL(newfstatat, at, place.path, status, flags))
+int __xstat(int version, const char *path, struct stat *status) {
+    return __fxstatat(version, AT_FDCWD, path, status, 0);
+}
+int __lxstat(int version, const char *path, struct stat *status) {
+    return __fxstatat(version, AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+ALIAS(fstatat64, fstatat);
+ALIAS(stat64, stat);
+ALIAS(lstat64, lstat);
+ALIAS(__fxstatat64, __fxstatat);
+ALIAS(__xstat64, __xstat);
+ALIAS(__lxstat64, __lxstat);
+
+HOOK(int, statx, (int at, const char *path, int flags, unsigned mask, struct statx *status),
+     LOOK(at, FOLLOWING(flags)), NEXT(statx)(at, place.path, flags, mask, status))
+HOOK(int, access, (const char *path, int mode), LOOK(AT_FDCWD, FOLLOW),
+     KERNEL(faccessat, AT_FDCWD, place.path, mode))
+HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, FOLLOWING(flags)),
+     NEXT(faccessat)(at, place.path, mode, flags))
+int euidaccess(const char *path, int mode) { return faccessat(AT_FDCWD, path, mode, AT_EACCESS); }
+ALIAS(eaccess, euidaccess);
+HOOK(int, chdir, (const char *path), LOOK(AT_FDCWD, FOLLOW), KERNEL(chdir, place.path))
+HOOK(int, statfs, (const char *path, struct statfs *status), LOOK(AT_FDCWD, FOLLOW),
+     KERNEL(statfs, place.path, status))
+HOOK(int, statvfs, (const char *path, struct statvfs *status), LOOK(AT_FDCWD, FOLLOW),
+     NEXT(statvfs)(place.path, status))
+ALIAS(statfs64, statfs);
+ALIAS(statvfs64, statvfs);
+HOOK(long, pathconf, (const char *path, int name), LOOK(AT_FDCWD, FOLLOW),
+     NEXT(pathconf)(place.path, name))
+HOOK(int, inotify_add_watch, (int watcher, const char *path, uint32_t mask), LOOK(AT_FDCWD, FOLLOW),
+     KERNEL(inotify_add_watch, watcher, place.path, mask))
+HOOK(ssize_t, getxattr, (const char *path, const char *name, void *value, size_t size),
+     LOOK(AT_FDCWD, FOLLOW), KERNEL(getxattr, place.path, name, value, size))
+HOOK(ssize_t, lgetxattr, (const char *path, const char *name, void *value, size_t size),
+     LOOK(AT_FDCWD, NO_FOLLOW), KERNEL(lgetxattr, place.path, name, value, size))
+HOOK(ssize_t, listxattr, (const char *path, char *names, size_t size), LOOK(AT_FDCWD, FOLLOW),
+     KERNEL(listxattr, place.path, names, size))
+HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_FDCWD, NO_FOLLOW),
+     KERNEL(llistxattr, place.path, names, size))
+
+/* Making and removing. `overlay.c` has `unlinkat`, `renameat2` and `linkat`. */
+
+HOOK(int, mkdirat, (int at, const char *path, mode_t mode), prepare_new(&place, at, path),
+     KERNEL(mkdirat, at, place.path, mode))
+HOOK(int, symlinkat, (const char *target, int at, const char *path), prepare_new(&place, at, path),
+     KERNEL(symlinkat, target, at, place.path))
+HOOK(int, __xmknodat, (int version, int at, const char *path, mode_t mode, dev_t *device),
+     prepare_new(&place, at, path), KERNEL(mknodat, at, place.path, mode, *device))
+int __xmknod(int version, const char *path, mode_t mode, dev_t *device) {
+    return __xmknodat(version, AT_FDCWD, path, mode, device);
+}
+int mknodat(int at, const char *path, mode_t mode, dev_t device) {
+    return __xmknodat(0, at, path, mode, &device);
+}
+int mknod(const char *path, mode_t mode, dev_t device) {
+    return mknodat(AT_FDCWD, path, mode, device);
+}
+int mkfifoat(int at, const char *path, mode_t mode) { return mknodat(at, path, mode | S_IFIFO, 0); }
+int mkfifo(const char *path, mode_t mode) { return mkfifoat(AT_FDCWD, path, mode); }
+int mkdir(const char *path, mode_t mode) { return mkdirat(AT_FDCWD, path, mode); }
+int symlink(const char *target, const char *path) { return symlinkat(target, AT_FDCWD, path); }
+int link(const char *from, const char *to) { return linkat(AT_FDCWD, from, AT_FDCWD, to, 0); }
+int renameat(int from_at, const char *from, int to_at, const char *to) {
+    return renameat2(from_at, from, to_at, to, 0);
+}
+int rename(const char *from, const char *to) { return renameat2(AT_FDCWD, from, AT_FDCWD, to, 0); }
+int unlink(const char *path) { return unlinkat(AT_FDCWD, path, 0); }
+int rmdir(const char *path) { return unlinkat(AT_FDCWD, path, AT_REMOVEDIR); }
+int remove(const char *path) { return unlink(path) == 0 ? 0 : errno == EISDIR ? rmdir(path) : -1; }
+
+/* Fills in a template's six letters until the name is new. With O_DIRECTORY, it makes a folder. */
+static int make_unique(char *template, int suffix, int flags) {
+    static const char letters[] = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789";
+    char *blank = template + strlen(template) - suffix - 6;
+    if (suffix < 0 || blank < template || strncmp(blank, "XXXXXX", 6))
+        return fail(EINVAL);
+    for (;;) {
+        unsigned char random[6];
+        if (KERNEL(getrandom, random, sizeof random, 0) < 0)
+            return -1;
+        for (int at = 0; at < 6; at++)
+            blank[at] = letters[random[at] % (sizeof letters - 1)];
+        int result = flags & O_DIRECTORY
+                         ? mkdir(template, 0700)
+                         : open(template, (flags & ~O_ACCMODE) | O_RDWR | O_CREAT | O_EXCL, 0600);
+        if (result >= 0 || errno != EEXIST)
+            return result;
+    }
+}
+
+int mkstemp(char *template) { return make_unique(template, 0, 0); }
+int mkostemp(char *template, int flags) { return make_unique(template, 0, flags); }
+int mkstemps(char *template, int suffix) { return make_unique(template, suffix, 0); }
+int mkostemps(char *template, int suffix, int flags) {
+    return make_unique(template, suffix, flags);
+}
+char *mkdtemp(char *template) {
+    return make_unique(template, 0, O_DIRECTORY) < 0 ? NULL : template;
+}
+ALIAS(mkstemp64, mkstemp);
+ALIAS(mkostemp64, mkostemp);
+ALIAS(mkstemps64, mkstemps);
+ALIAS(mkostemps64, mkostemps);
+
+/* A socket in one of the disk's folders is used in place. A private path is too long for an
+ * address, so its folder is named by a descriptor. */
+static int at_address(__typeof__(bind) *call, int socket, const struct sockaddr *address,
+                      socklen_t size) {
+    struct sockaddr_un named = {0};
+    Place place;
+    if (address && size > sizeof named.sun_family && address->sa_family == AF_UNIX)
+        memcpy(&named, address, size < sizeof named ? size : sizeof named - 1);
+    if (resolve(&place, AT_FDCWD, named.sun_path, FOLLOW) < 0 || place.side != PRIVATE)
+        return call(socket, address, size);
+    char *name = strrchr(place.private, '/');
+    *name++ = 0;
+    int folder = KERNEL(openat, AT_FDCWD, place.private, O_PATH | O_CLOEXEC);
+    if (folder < 0)
+        return -1;
+    snprintf(named.sun_path, sizeof named.sun_path, "/proc/self/fd/%d/%s", folder, name);
+    int result = call(socket, &named, sizeof named);
+    KERNEL(close, folder);
+    return result;
+}
+
+int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+    return at_address(NEXT(bind), socket, address.__sockaddr__, size);
+}
+int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+    return at_address(NEXT(connect), socket, address.__sockaddr__, size);
+}
+
+/* Changing attributes. */
+
+HOOK(int, chmod, (const char *path, mode_t mode), CHANGE(AT_FDCWD, FOLLOW),
+     KERNEL(fchmodat, AT_FDCWD, place.path, mode))
+HOOK(int, fchmodat, (int at, const char *path, mode_t mode, int flags),
+     CHANGE(at, FOLLOWING(flags)), NEXT(fchmodat)(at, place.path, mode, flags))
+int lchmod(const char *path, mode_t mode) {
+    return fchmodat(AT_FDCWD, path, mode, AT_SYMLINK_NOFOLLOW);
+}
+HOOK(int, fchownat, (int at, const char *path, uid_t user, gid_t group, int flags),
+     CHANGE(at, FOLLOWING(flags)), KERNEL(fchownat, at, place.path, user, group, flags))
+int chown(const char *path, uid_t user, gid_t group) {
+    return fchownat(AT_FDCWD, path, user, group, 0);
+}
+int lchown(const char *path, uid_t user, gid_t group) {
+    return fchownat(AT_FDCWD, path, user, group, AT_SYMLINK_NOFOLLOW);
+}
+HOOK(int, utimensat, (int at, const char *path, const struct timespec times[2], int flags),
+     CHANGE(at, FOLLOWING(flags)), KERNEL(utimensat, at, place.path, times, flags))
+HOOK(int, futimesat, (int at, const char *path, const struct timeval times[2]), CHANGE(at, FOLLOW),
+     NEXT(futimesat)(at, place.path, times))
+HOOK(int, lutimes, (const char *path, const struct timeval times[2]), CHANGE(AT_FDCWD, NO_FOLLOW),
+     NEXT(lutimes)(place.path, times))
+int utimes(const char *path, const struct timeval times[2]) {
+    return futimesat(AT_FDCWD, path, times);
+}
+HOOK(int, utime, (const char *path, const struct utimbuf *times), CHANGE(AT_FDCWD, FOLLOW),
+     NEXT(utime)(place.path, times))
+HOOK(int, setxattr, (const char *path, const char *name, const void *value, size_t size, int flags),
+     CHANGE(AT_FDCWD, FOLLOW), KERNEL(setxattr, place.path, name, value, size, flags))
+HOOK(int, lsetxattr,
+     (const char *path, const char *name, const void *value, size_t size, int flags),
+     CHANGE(AT_FDCWD, NO_FOLLOW), KERNEL(lsetxattr, place.path, name, value, size, flags))
+HOOK(int, removexattr, (const char *path, const char *name), CHANGE(AT_FDCWD, FOLLOW),
+     KERNEL(removexattr, place.path, name))
+HOOK(int, lremovexattr, (const char *path, const char *name), CHANGE(AT_FDCWD, NO_FOLLOW),
+     KERNEL(lremovexattr, place.path, name))
+
+/* Returning a path. The fortified forms only add an argument. */
+
+char *getcwd(char *result, size_t size) {
+    char real[PATH_MAX];
+    start();
+    if (KERNEL(getcwd, real, sizeof real) < 0 || real[0] != '/')
+        return NEXT(getcwd)(result, size);
+    char *name = without_root(real);
+    if ((result || size) && strlen(name) >= size) {
+        errno = size ? ERANGE : EINVAL;
+        return NULL;
+    }
+    result = result ? result : malloc(size ? size : strlen(name) + 1);
+    return result ? strcpy(result, name) : NULL;
+}
+ALIAS(__getcwd_chk, getcwd);
+
+char *get_current_dir_name(void) {
+    struct stat named, here;
+    const char *name = getenv("PWD");
+    bool holds = name && stat(name, &named) == 0 && stat(".", &here) == 0;
+    return holds && named.st_ino == here.st_ino && named.st_dev == here.st_dev ? strdup(name)
+                                                                               : getcwd(NULL, 0);
+}
+
+char *realpath(const char *path, char *result) {
+    Place place;
+    char real[PATH_MAX];
+    if (LOOK(AT_FDCWD, FOLLOW) < 0 || !NEXT_OF_VERSION(realpath, "GLIBC_2.3")(place.path, real))
+        return NULL;
+    const char *name = place.side == OUTSIDE ? without_root(real) : place.name;
+    return result ? strcpy(result, name) : strdup(name);
+}
+ALIAS(__realpath_chk, realpath);
+char *canonicalize_file_name(const char *path) { return realpath(path, NULL); }
+
+ssize_t readlinkat(int at, const char *path, char *result, size_t size) {
+    Place place;
+    char target[PATH_MAX + 1];
+    ssize_t length =
+        LOOK(at, NO_FOLLOW) < 0 ? -1 : KERNEL(readlinkat, at, place.path, target, PATH_MAX);
+    if (length < 0)
+        return -1;
+    target[length] = 0;
+    const char *name = without_root(target); /* As in /proc/self/cwd. */
+    length = strnlen(name, size);
+    memcpy(result, name, length);
+    return length;
+}
+ssize_t readlink(const char *path, char *result, size_t size) {
+    return readlinkat(AT_FDCWD, path, result, size);
+}
+ALIAS(__readlinkat_chk, readlinkat);
+ALIAS(__readlink_chk, readlink);
+
+/* For libraries, such as libuv, that ask for system calls by number. */
+long syscall(long number, ...) {
+    va_list rest;
+    long with[6];
+    va_start(rest, number);
+    for (int at = 0; at < 6; at++)
+        with[at] = va_arg(rest, long);
+    va_end(rest);
+    const PathCall *call = find_path_call(number);
+    if (!call || !is_viewing())
+        return kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
+    Place place;
+    long result;
+    if (!redirect(call, with, &place, &result))
+        return result;
+    return kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
+}

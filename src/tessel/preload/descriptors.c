@@ -1,0 +1,156 @@
+/* Changes that a task makes through a descriptor of a file on the disk.
+ *
+ * Fortran, HDF5 and SQLite open their inputs for writing. A large one is *lent*: opened only to
+ * read, and copied when the kernel first refuses a write. The mark is the descriptor's signal for
+ * asynchronous input, which means nothing for a file, and which follows `dup` and `fork`.
+ */
+#include "view.h"
+
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+#include <sys/xattr.h>
+
+enum { LENT_MARK = 61 };
+
+void lend(int descriptor) { KERNEL(fcntl, descriptor, F_SETSIG, LENT_MARK); }
+
+static bool is_lent(int descriptor) { return KERNEL(fcntl, descriptor, F_GETSIG) == LENT_MARK; }
+
+static int open_flags(int descriptor) {
+    int flags = KERNEL(fcntl, descriptor, F_GETFL);
+    return flags >= 0 && is_lent(descriptor) ? flags | O_RDWR : flags;
+}
+
+typedef struct {
+    const struct stat *old;
+    const char *copy;
+} Move;
+
+static int move_if_same(const struct dirent64 *entry, void *context) {
+    Move *move = context;
+    struct stat status;
+    int descriptor = atoi(entry->d_name);
+    if (is_dots(entry->d_name) || KERNEL(fstat, descriptor, &status) < 0)
+        return 0;
+    if (status.st_ino != move->old->st_ino || status.st_dev != move->old->st_dev)
+        return 0;
+    int copy = KERNEL(openat, AT_FDCWD, move->copy, open_flags(descriptor) | O_CLOEXEC);
+    if (copy >= 0) {
+        KERNEL(lseek, copy, KERNEL(lseek, descriptor, 0, SEEK_CUR), SEEK_SET);
+        KERNEL(dup3, copy, descriptor, KERNEL(fcntl, descriptor, F_GETFD) ? O_CLOEXEC : 0);
+        KERNEL(close, copy);
+    }
+    return 0;
+}
+
+/* Points this process's descriptors of a file at its copy. */
+void move_descriptors(const struct stat *old, const char *copy) {
+    each_entry("/proc/self/fd", move_if_same, &(Move){old, copy});
+}
+
+/* Before a change through a descriptor: if it is of a file on the disk, makes it one of a copy. */
+void prepare_descriptor(int descriptor) {
+    char path[PATH_MAX];
+    struct stat status;
+    Place place;
+    if (!is_viewing() || KERNEL(fstat, descriptor, &status) < 0 || !S_ISREG(status.st_mode))
+        return;
+    if (descriptor_path(descriptor, path) < 0)
+        return;
+    char *name = without_root(path);
+    if (resolve(&place, AT_FDCWD, flags_of(name) & SHARED ? name : path, NO_FOLLOW) < 0)
+        return;
+    if (is_borrowed(&place) && place.status.st_ino == status.st_ino)
+        copy_up(&place, READ);
+    else if (place.side == PRIVATE && place.flags & COPIED) /* By another process. */
+        move_descriptors(&status, place.private);
+}
+
+/* After a call has failed: whether it may work now. */
+static bool reclaim(int descriptor) {
+    int error = errno;
+    bool may_work = (error == EBADF || error == EINVAL || error == EACCES) && is_lent(descriptor);
+    if (may_work)
+        prepare_descriptor(descriptor);
+    errno = error;
+    return may_work;
+}
+
+#define WRITING(type, name, parameters, ...)                                                       \
+    type name parameters {                                                                         \
+        type result = NEXT(name)(__VA_ARGS__);                                                     \
+        return result < 0 && reclaim(file) ? NEXT(name)(__VA_ARGS__) : result;                     \
+    }
+
+WRITING(ssize_t, write, (int file, const void *data, size_t size), file, data, size)
+WRITING(ssize_t, pwrite, (int file, const void *data, size_t size, off_t at), file, data, size, at)
+WRITING(ssize_t, writev, (int file, const struct iovec *parts, int count), file, parts, count)
+WRITING(ssize_t, pwritev, (int file, const struct iovec *parts, int count, off_t at), file, parts,
+        count, at)
+WRITING(ssize_t, pwritev2, (int file, const struct iovec *parts, int count, off_t at, int flags),
+        file, parts, count, at, flags)
+WRITING(ssize_t, sendfile, (int file, int from, off_t *at, size_t size), file, from, at, size)
+WRITING(ssize_t, copy_file_range,
+        (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,
+        from_at, file, at, size, flags)
+WRITING(int, ftruncate, (int file, off_t size), file, size)
+WRITING(int, fallocate, (int file, int mode, off_t at, off_t size), file, mode, at, size)
+ALIAS(pwrite64, pwrite);
+ALIAS(pwritev64, pwritev);
+ALIAS(pwritev64v2, pwritev2);
+ALIAS(sendfile64, sendfile);
+ALIAS(ftruncate64, ftruncate);
+ALIAS(fallocate64, fallocate);
+
+void *mmap(void *address, size_t size, int protection, int flags, int file, off_t at) {
+    long result = KERNEL(mmap, address, size, protection, flags, file, at);
+    if (result == -1 && reclaim(file))
+        result = KERNEL(mmap, address, size, protection, flags, file, at);
+    return (void *)result;
+}
+ALIAS(mmap64, mmap);
+
+int fcntl(int file, int command, ...) {
+    va_list rest;
+    va_start(rest, command);
+    void *argument = va_arg(rest, void *);
+    va_end(rest);
+    if (command == F_GETFL)
+        return open_flags(file);
+    int result = KERNEL(fcntl, file, command, argument); /* A lock for writing may be refused. */
+    return result < 0 && errno == EBADF && reclaim(file) ? KERNEL(fcntl, file, command, argument)
+                                                         : result;
+}
+ALIAS(fcntl64, fcntl);
+
+/* The kernel allows these on a descriptor that only reads, or libc goes on to write unseen. */
+#define CHANGING(type, name, parameters, ...)                                                      \
+    type name parameters {                                                                         \
+        prepare_descriptor(file);                                                                  \
+        return NEXT(name)(file, __VA_ARGS__);                                                      \
+    }
+
+CHANGING(int, fchmod, (int file, mode_t mode), mode)
+CHANGING(int, fchown, (int file, uid_t user, gid_t group), user, group)
+CHANGING(int, futimens, (int file, const struct timespec times[2]), times)
+CHANGING(int, futimes, (int file, const struct timeval times[2]), times)
+CHANGING(int, fsetxattr, (int file, const char *name, const void *value, size_t size, int flags),
+         name, value, size, flags)
+CHANGING(int, posix_fallocate, (int file, off_t at, off_t size), at, size)
+ALIAS(posix_fallocate64, posix_fallocate);
+
+/* Other tasks may have the same file open. */
+int flock(int file, int operation) {
+    if (operation & LOCK_EX && is_lent(file))
+        prepare_descriptor(file);
+    return KERNEL(flock, file, operation);
+}
+
+FILE *fdopen(int file, const char *mode) {
+    if (strpbrk(mode, "wa+") && is_lent(file))
+        prepare_descriptor(file);
+    return NEXT(fdopen)(file, mode);
+}

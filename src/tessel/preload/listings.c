@@ -1,0 +1,295 @@
+/* Listing folders. One that is both on the disk and in the private tree is read whole as it is
+ * opened, and served from memory. */
+#include "view.h"
+
+#include <fts.h>
+#include <ftw.h>
+#include <glob.h>
+#include <pthread.h>
+
+typedef struct Listing {
+    struct Listing *next;
+    DIR *stream;
+    char *entries;
+    size_t size, room, position;
+} Listing;
+
+static Listing *listings;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+
+static void take_lock(void) { pthread_mutex_lock(&lock); }
+static void give_lock(void) { pthread_mutex_unlock(&lock); }
+__attribute__((constructor)) static void guard_forks(void) {
+    pthread_atfork(take_lock, give_lock, give_lock);
+}
+
+static Listing *find_listing(DIR *stream, bool removes) {
+    if (!listings)
+        return NULL;
+    take_lock();
+    Listing **link = &listings;
+    while (*link && (*link)->stream != stream)
+        link = &(*link)->next;
+    Listing *listing = *link;
+    if (listing && removes)
+        *link = listing->next;
+    give_lock();
+    return listing;
+}
+
+static void drop_listing(DIR *stream) {
+    Listing *listing = find_listing(stream, true);
+    if (listing)
+        free(listing->entries);
+    free(listing);
+}
+
+static int add_entry(const struct dirent64 *entry, void *context) {
+    Listing *listing = context;
+    if (listing->size + sizeof *entry > listing->room) {
+        char *larger = realloc(listing->entries, listing->room = 2 * listing->room + 4096);
+        if (!larger)
+            return -1;
+        listing->entries = larger;
+    }
+    memcpy(listing->entries + listing->size, entry, entry->d_reclen);
+    listing->size += entry->d_reclen;
+    return 0;
+}
+
+static DIR *merge(DIR *stream, const Place *folder) {
+    struct stat own;
+    int error = errno;
+    if (stream && folder->name && folder->side != PRIVATE && status_of(folder->private, &own)) {
+        Listing *listing = calloc(1, sizeof *listing);
+        if (!listing || each_name(folder, add_entry, listing) < 0)
+            return NULL;
+        listing->stream = stream;
+        take_lock();
+        listing->next = listings;
+        listings = listing;
+        give_lock();
+    }
+    errno = error;
+    return stream;
+}
+
+#define PYTHON(type, name, ...) ((type(*)(__VA_ARGS__))dlsym(RTLD_DEFAULT, #name))
+
+/* Python lists its script's folder to find modules, and cares for none of the outputs there. */
+static bool is_import_system(void *caller) {
+    Dl_info its, pythons;
+    int (*ensure)() = PYTHON(int, PyGILState_Ensure);
+    if (!ensure || !dladdr(caller, &its) || !dladdr(ensure, &pythons) ||
+        its.dli_fbase != pythons.dli_fbase || !PYTHON(int, Py_IsInitialized)())
+        return false;
+    int state = ensure();
+    void *globals = PYTHON(void *, PyEval_GetGlobals)();
+    void *name =
+        globals ? PYTHON(void *, PyDict_GetItemString, void *, char *)(globals, "__name__") : NULL;
+    const char *text = name ? PYTHON(const char *, PyUnicode_AsUTF8, void *)(name) : NULL;
+    bool is_it = text && strstr(text, "importlib");
+    PYTHON(void, PyGILState_Release, int)(state);
+    return is_it;
+}
+
+DIR *opendir(const char *path) {
+    Place place;
+    if (look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)
+        return NULL;
+    if (place.side != OUTSIDE && !is_import_system(__builtin_return_address(0)))
+        note(&place, LISTED);
+    return merge(NEXT(opendir)(place.path), &place);
+}
+
+DIR *fdopendir(int descriptor) {
+    Place place;
+    DIR *stream = NEXT(fdopendir)(descriptor);
+    return stream && look(&place, descriptor, ".", FOLLOW, LISTED) == 0 ? merge(stream, &place)
+                                                                        : stream;
+}
+
+void rewinddir(DIR *stream) {
+    Place place;
+    NEXT(rewinddir)(stream);
+    drop_listing(stream);
+    if (look(&place, dirfd(stream), ".", FOLLOW, LISTED) == 0)
+        merge(stream, &place);
+}
+
+int closedir(DIR *stream) {
+    drop_listing(stream);
+    return NEXT(closedir)(stream);
+}
+
+struct dirent *readdir(DIR *stream) {
+    Listing *listing = find_listing(stream, false);
+    if (!listing)
+        return NEXT(readdir)(stream);
+    if (listing->position >= listing->size)
+        return NULL;
+    struct dirent *entry = (struct dirent *)(listing->entries + listing->position);
+    listing->position += entry->d_reclen;
+    return entry;
+}
+ALIAS(readdir64, readdir);
+
+int readdir_r(DIR *stream, struct dirent *entry, struct dirent **result) {
+    struct dirent *found = readdir(stream);
+    *result = found ? memcpy(entry, found, strchr(found->d_name, 0) + 1 - (char *)found) : NULL;
+    return 0;
+}
+ALIAS(readdir64_r, readdir_r);
+
+long telldir(DIR *stream) {
+    Listing *listing = find_listing(stream, false);
+    return listing ? (long)listing->position : NEXT(telldir)(stream);
+}
+
+void seekdir(DIR *stream, long position) {
+    Listing *listing = find_listing(stream, false);
+    if (listing)
+        listing->position = position;
+    else
+        NEXT(seekdir)(stream, position);
+}
+
+/* libc's own walkers would not call the functions above. */
+
+typedef int Filter(const struct dirent *);
+typedef int Order(const struct dirent **, const struct dirent **);
+
+int scandirat(int at, const char *path, struct dirent ***result, Filter *keeps, Order *order) {
+    int descriptor = openat(at, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC), count = 0;
+    DIR *stream = descriptor < 0 ? NULL : fdopendir(descriptor);
+    if (!stream)
+        return -1;
+    *result = NULL;
+    for (struct dirent *entry; (entry = readdir(stream));) {
+        if (keeps && !keeps(entry))
+            continue;
+        struct dirent *copy = malloc(entry->d_reclen);
+        if (!copy || !(*result = reallocarray(*result, count + 1, sizeof copy)))
+            return -1;
+        (*result)[count++] = memcpy(copy, entry, entry->d_reclen);
+    }
+    closedir(stream);
+    if (order && count)
+        qsort(*result, count, sizeof **result, (__compar_fn_t)order);
+    return count;
+}
+
+int scandir(const char *path, struct dirent ***result, Filter *keeps, Order *order) {
+    return scandirat(AT_FDCWD, path, result, keeps, order);
+}
+ALIAS(scandirat64, scandirat);
+ALIAS(scandir64, scandir);
+
+int glob(const char *pattern, int flags, int (*on_error)(const char *, int), glob_t *result) {
+    if (!(flags & GLOB_ALTDIRFUNC)) {
+        result->gl_opendir = (void *)opendir;
+        result->gl_readdir = (void *)readdir;
+        result->gl_closedir = (void *)closedir;
+        result->gl_stat = stat;
+        result->gl_lstat = lstat;
+        return NEXT_OF_VERSION(glob, "GLIBC_2.27")(pattern, flags | GLOB_ALTDIRFUNC, on_error,
+                                                   result);
+    }
+    /* Such a caller may have been built before `gl_lstat` was used, as GNU make 4.2 was. */
+    return NEXT_OF_VERSION(glob, "GLIBC_2.2.5")(pattern, flags, on_error, result);
+}
+ALIAS(glob64, glob);
+
+typedef struct {
+    __nftw_func_t visit;
+    int flags, start; /* The last is a descriptor of the first working directory. */
+    char path[PATH_MAX];
+} Walk;
+
+typedef struct Above {
+    const struct Above *above;
+    struct stat status;
+} Above;
+
+static int visit_item(Walk *walk, const struct stat *status, int kind, struct FTW where) {
+    if (walk->flags & FTW_CHDIR) {
+        char folder[PATH_MAX];
+        strcpy(mempcpy(folder, walk->path, where.base), ".");
+        if (fchdir(walk->start) < 0 || chdir(folder) < 0)
+            return -1;
+    }
+    return walk->visit(walk->path, status, kind, &where);
+}
+
+static int walk_item(Walk *walk, struct FTW where, const Above *above) {
+    Above here = {above};
+    struct stat *status = &here.status;
+    bool has_actions = walk->flags & FTW_ACTIONRETVAL;
+    if (fstatat(walk->start, walk->path, status, walk->flags & FTW_PHYS ? AT_SYMLINK_NOFOLLOW : 0) <
+        0) {
+        bool is_link = fstatat(walk->start, walk->path, status, AT_SYMLINK_NOFOLLOW) == 0;
+        return above || is_link ? visit_item(walk, status, is_link ? FTW_SLN : FTW_NS, where) : -1;
+    }
+    if (!S_ISDIR(status->st_mode))
+        return visit_item(walk, status, S_ISLNK(status->st_mode) ? FTW_SL : FTW_F, where);
+    for (; above; above = above->above)
+        if (above->status.st_ino == status->st_ino && above->status.st_dev == status->st_dev)
+            return 0;
+    struct dirent **entries;
+    int count = scandirat(walk->start, walk->path, &entries, NULL, NULL);
+    if (count < 0)
+        return visit_item(walk, status, FTW_DNR, where);
+    int result = walk->flags & FTW_DEPTH ? 0 : visit_item(walk, status, FTW_D, where);
+    bool is_entered = !result;
+    size_t length = strlen(walk->path), base = length + (walk->path[length - 1] != '/');
+    for (int at = 0; at < count; free(entries[at++])) {
+        if (result || is_dots(entries[at]->d_name) || base + NAME_MAX >= PATH_MAX)
+            continue;
+        walk->path[length] = '/';
+        strcpy(walk->path + base, entries[at]->d_name);
+        result = walk_item(walk, (struct FTW){base, where.level + 1}, &here);
+        result = has_actions && result == FTW_SKIP_SUBTREE ? 0 : result;
+    }
+    free(entries);
+    walk->path[length] = 0;
+    result = has_actions && is_entered && result == FTW_SKIP_SIBLINGS ? 0 : result;
+    return !result && walk->flags & FTW_DEPTH ? visit_item(walk, status, FTW_DP, where) : result;
+}
+
+int nftw(const char *path, __nftw_func_t visit, int descriptors, int flags) {
+    Walk walk = {visit, flags, flags & FTW_CHDIR ? open(".", O_PATH | O_CLOEXEC) : AT_FDCWD};
+    size_t length = strnlen(path, PATH_MAX - 1);
+    while (length > 1 && path[length - 1] == '/')
+        length--;
+    char *slash = strrchr(memcpy(walk.path, path, length), '/');
+    int result = walk_item(&walk, (struct FTW){slash ? slash + 1 - walk.path : 0, 0}, NULL);
+    if (flags & FTW_CHDIR) {
+        KERNEL(fchdir, walk.start);
+        KERNEL(close, walk.start);
+    }
+    bool is_skip = result == FTW_SKIP_SUBTREE || result == FTW_SKIP_SIBLINGS;
+    return flags & FTW_ACTIONRETVAL && is_skip ? 0 : result;
+}
+
+int ftw(const char *path, __ftw_func_t visit, int descriptors) {
+    return nftw(path, (__nftw_func_t)(void *)visit, descriptors, 0);
+}
+ALIAS(nftw64, nftw);
+ALIAS(ftw64, ftw);
+
+/* This one is given the real paths to start from, so it shows those of declared folders. */
+FTS *fts_open(char *const *paths, int flags, int (*order)(const FTSENT **, const FTSENT **)) {
+    int count = 0;
+    while (paths[count])
+        count++;
+    char *real[count + 1];
+    for (int at = 0; at < count; at++) {
+        Place place;
+        bool is_private =
+            look(&place, AT_FDCWD, paths[at], FOLLOW, LISTED) == 0 && place.side == PRIVATE;
+        real[at] = strdupa(is_private ? place.path : paths[at]);
+    }
+    real[count] = NULL;
+    return NEXT(fts_open)(real, flags, order);
+}
+ALIAS(fts64_open, fts_open);

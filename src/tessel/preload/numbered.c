@@ -1,0 +1,111 @@
+/* System calls by number, as `syscall` is given them and as foreign programs make them. */
+#include "view.h"
+
+enum { NONE = -1, IO_URING_SETUP = 425, OPENAT2 = 437, FACCESSAT2 = 439, FCHMODAT2 = 452 };
+
+const PathCall path_calls[] = {
+    /* number, action, at, path, flags, second at, second path */
+    {SYS_openat, OPENS, 0, 1, 2},
+    {SYS_newfstatat, LOOKS, 0, 1, 3},
+    {SYS_statx, LOOKS, 0, 1, 2},
+    {SYS_faccessat, LOOKS, 0, 1, NONE},
+    {FACCESSAT2, LOOKS, 0, 1, 3},
+    {SYS_chdir, LOOKS, NONE, 0, NONE},
+    {SYS_statfs, LOOKS, NONE, 0, NONE},
+    {SYS_getxattr, LOOKS, NONE, 0, NONE},
+    {SYS_listxattr, LOOKS, NONE, 0, NONE},
+    {SYS_lgetxattr, LOOKS_AT_LINK, NONE, 0, NONE},
+    {SYS_llistxattr, LOOKS_AT_LINK, NONE, 0, NONE},
+    {SYS_readlinkat, READS_LINK, 0, 1, NONE},
+    {SYS_execve, EXECUTES, NONE, 0, NONE},
+    {SYS_mkdirat, MAKES, 0, 1, NONE},
+    {SYS_mknodat, MAKES, 0, 1, NONE},
+    {SYS_symlinkat, MAKES, 1, 2, NONE},
+    {SYS_truncate, CHANGES, NONE, 0, NONE},
+    {SYS_fchmodat, CHANGES, 0, 1, NONE},
+    {FCHMODAT2, CHANGES, 0, 1, 3},
+    {SYS_fchownat, CHANGES, 0, 1, 4},
+    {SYS_utimensat, CHANGES, 0, 1, 3},
+    {SYS_unlinkat, UNLINKS, 0, 1, 2},
+    {SYS_renameat2, RENAMES, 0, 1, 4, 2, 3},
+    {SYS_linkat, LINKS, 0, 1, 4, 2, 3},
+    /* Callers do without these, as on an older kernel. */
+    {OPENAT2, IS_MISSING, NONE, NONE, NONE},
+    {IO_URING_SETUP, IS_MISSING, NONE, NONE, NONE},
+#ifdef SYS_renameat
+    {SYS_renameat, RENAMES, 0, 1, NONE, 2, 3},
+#endif
+#ifdef SYS_open /* Younger ports have only the calls above. */
+    {SYS_open, OPENS, NONE, 0, 1},
+    {SYS_creat, OPENS, NONE, 0, NONE},
+    {SYS_stat, LOOKS, NONE, 0, NONE},
+    {SYS_access, LOOKS, NONE, 0, NONE},
+    {SYS_lstat, LOOKS_AT_LINK, NONE, 0, NONE},
+    {SYS_readlink, READS_LINK, NONE, 0, NONE},
+    {SYS_mkdir, MAKES, NONE, 0, NONE},
+    {SYS_mknod, MAKES, NONE, 0, NONE},
+    {SYS_symlink, MAKES, NONE, 1, NONE},
+    {SYS_chmod, CHANGES, NONE, 0, NONE},
+    {SYS_chown, CHANGES, NONE, 0, NONE},
+    {SYS_utime, CHANGES, NONE, 0, NONE},
+    {SYS_utimes, CHANGES, NONE, 0, NONE},
+    {SYS_unlink, UNLINKS, NONE, 0, NONE},
+    {SYS_rmdir, REMOVES_FOLDER, NONE, 0, NONE},
+    {SYS_rename, RENAMES, NONE, 0, NONE, NONE, 1},
+    {SYS_link, LINKS, NONE, 0, NONE, NONE, 1},
+#endif
+    {NONE},
+};
+
+const PathCall *find_path_call(long number) {
+    const PathCall *call = path_calls;
+    while (call->number != NONE && call->number != number)
+        call++;
+    return call->number == NONE ? NULL : call;
+}
+
+/* Returns whether the kernel is to make the call, `with` a path that lies in `place`. If not, the
+ * call has been made or has failed, with `result`. */
+bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
+    int at = call->at == NONE ? AT_FDCWD : with[call->at];
+    int second_at = call->second_at == NONE ? AT_FDCWD : with[call->second_at];
+    int flags = call->flags == NONE ? 0 : with[call->flags];
+    const char *path = call->path == NONE ? NULL : (char *)with[call->path];
+    switch (call->action) {
+    case OPENS:
+        flags = call->flags == NONE ? O_WRONLY | O_CREAT | O_TRUNC : flags;
+        *result = prepare_open(place, at, path, flags, NULL);
+        break;
+    case LOOKS:
+        *result = look(place, at, path, FOLLOWING(flags), LOOKED);
+        break;
+    case LOOKS_AT_LINK:
+    case READS_LINK:
+        *result = look(place, at, path, NO_FOLLOW, LOOKED);
+        break;
+    case EXECUTES:
+        *result = look(place, at, path, FOLLOW, EXECUTED);
+        break;
+    case MAKES:
+        *result = prepare_new(place, at, path);
+        break;
+    case CHANGES:
+        *result = prepare_change(place, at, path, FOLLOWING(flags));
+        break;
+    case UNLINKS:
+    case REMOVES_FOLDER:
+        *result = unlinkat(at, path, call->action == UNLINKS ? flags : AT_REMOVEDIR);
+        return false;
+    case RENAMES:
+        *result = renameat2(at, path, second_at, (char *)with[call->second_path], flags);
+        return false;
+    case LINKS:
+        *result = linkat(at, path, second_at, (char *)with[call->second_path], flags);
+        return false;
+    case IS_MISSING:
+        *result = fail(ENOSYS);
+    }
+    if (*result == 0)
+        with[call->path] = (long)place->path;
+    return *result == 0;
+}

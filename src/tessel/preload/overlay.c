@@ -1,0 +1,335 @@
+/* Making a task's changes in the private tree: new files, copies, removals, renames and links. */
+#include "view.h"
+
+/* A smaller file is copied as soon as it is opened for writing. See `descriptors.c`. */
+enum { LENT_FROM_BYTES = 1 << 20 };
+
+static bool is_folder(const Place *place) { return S_ISDIR(place->status.st_mode); }
+
+/* Whether a file has to be copied before it may change. */
+bool is_borrowed(const Place *place) {
+    return place->side == DISK || (place->flags & SHARED && place->status.st_nlink > 1);
+}
+
+static int check_access(const char *path, int mode) {
+    return KERNEL(faccessat, AT_FDCWD, path, mode);
+}
+
+/* The task must meet the protection of the disk's folder. */
+static int check_parent(Place *place) {
+    char *slash = strrchr(place->name, '/');
+    if (place->flags & HIDING || slash == place->name)
+        return 0;
+    *slash = 0;
+    int result = check_access(place->name, W_OK | X_OK);
+    *slash = '/';
+    return result;
+}
+
+static int make_parents(char *path) {
+    char *slash = strrchr(path, '/');
+    *slash = 0;
+    int result = KERNEL(mkdirat, AT_FDCWD, path, 0700);
+    if (result < 0 && errno == ENOENT && make_parents(path) == 0)
+        result = KERNEL(mkdirat, AT_FDCWD, path, 0700);
+    *slash = '/';
+    return result < 0 && errno != EEXIST ? -1 : 0;
+}
+
+/* From now on, the place is the private one, whether or not anything is there yet. */
+static int take_over(Place *place, unsigned flags) {
+    if (place->side == OUTSIDE)
+        return 0;
+    if (place->flags & APPENDED) /* It is no longer only added to. */
+        flags |= READ;
+    if (!(place->flags & DECLARED))
+        add_flags(place->name, WRITTEN | flags,
+                  place->side == DISK || place->flags & GIVEN ? &place->status : NULL);
+    else if (flags_of(place->name) & DECLARED)
+        add_flags(place->name, WRITTEN, NULL);
+    bool has_parents = place->side == PRIVATE && (place->status.st_mode || place->flags & DECLARED);
+    place->side = PRIVATE;
+    place->path = place->private;
+    return has_parents ? 0 : make_parents(place->private);
+}
+
+static int copy_attributes(const char *to, const struct stat *status) {
+    struct timespec times[] = {status->st_atim, status->st_mtim};
+    if (!S_ISLNK(status->st_mode) && KERNEL(fchmodat, AT_FDCWD, to, status->st_mode & 07777) < 0)
+        return -1;
+    return KERNEL(utimensat, AT_FDCWD, to, times, AT_SYMLINK_NOFOLLOW);
+}
+
+static int copy_content(const char *from, const char *to) {
+    int source = KERNEL(openat, AT_FDCWD, from, O_RDONLY | O_CLOEXEC);
+    if (source < 0)
+        return -1;
+    int target = KERNEL(openat, AT_FDCWD, to, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600);
+    long sent = -1;
+    while (target >= 0 && (sent = KERNEL(sendfile, target, source, NULL, 1 << 30)) > 0) {}
+    KERNEL(close, source);
+    if (target >= 0)
+        KERNEL(close, target);
+    return sent;
+}
+
+/* Copies a file or a link. */
+static int copy_item(const char *from, const char *to, const struct stat *status) {
+    if (S_ISLNK(status->st_mode)) {
+        char target[PATH_MAX] = "";
+        if (KERNEL(readlinkat, AT_FDCWD, from, target, sizeof target - 1) < 0)
+            return -1;
+        return KERNEL(symlinkat, target, AT_FDCWD, to);
+    }
+    if (!S_ISREG(status->st_mode))
+        return fail(EXDEV);
+    return copy_content(from, to) < 0 ? -1 : copy_attributes(to, status);
+}
+
+/* Gives the task its own copy of a file or link. Other processes may be doing the same. */
+int copy_up(Place *place, unsigned use) {
+    note(place, use);
+    if (!is_borrowed(place))
+        return 0;
+    char draft[ROOT_MAX + 32];
+    const char *from = place->path;
+    sprintf(draft, "%s-copy-%ld", view_root(), KERNEL(gettid, 0));
+    KERNEL(unlinkat, AT_FDCWD, draft, 0);
+    if (take_over(place, COPIED) < 0 || copy_item(from, draft, &place->status) < 0)
+        return -1;
+    int result = place->flags & SHARED
+                     ? KERNEL(renameat2, AT_FDCWD, draft, AT_FDCWD, place->private, 0)
+                     : KERNEL(linkat, AT_FDCWD, draft, AT_FDCWD, place->private, 0);
+    if (result < 0 && errno != EEXIST)
+        return -1;
+    KERNEL(unlinkat, AT_FDCWD, draft, 0);
+    move_descriptors(&place->status, place->private);
+    return 0;
+}
+
+/* For a call that changes a file's attributes. Those of the disk's folders are changed in place. */
+int prepare_change(Place *place, int at, const char *path, int following) {
+    if (look(place, at, path, following, LOOKED) < 0)
+        return -1;
+    return place->status.st_mode && !is_folder(place) ? copy_up(place, READ) : 0;
+}
+
+static int claim(Place *place, unsigned flags) {
+    if (place->side == OUTSIDE)
+        return 0;
+    note(place, CLAIMED);
+    if (place->status.st_mode)
+        return fail(EEXIST);
+    return check_parent(place) < 0 ? -1 : take_over(place, flags);
+}
+
+/* For a call that makes something where nothing may be. */
+int prepare_new(Place *place, int at, const char *path) {
+    return resolve(place, at, path, NO_FOLLOW) < 0 ? -1 : claim(place, ABSENT);
+}
+
+static bool only_appends(int flags) {
+    return (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+}
+
+static int prepare_creation(Place *place, int flags) {
+    if (place->wants_folder)
+        return fail(EISDIR);
+    if (!(flags & O_TRUNC) && !(place->flags & DECLARED))
+        note(place, only_appends(flags) ? APPENDED : LOOKED);
+    else if ((flags & (O_APPEND | O_TRUNC)) == O_APPEND && !(place->flags & USES))
+        note(place, APPENDED);
+    return check_parent(place) < 0 ? -1 : take_over(place, 0);
+}
+
+/* An empty file takes the place of the disk's, with its permissions. */
+static int prepare_overwrite(Place *place) {
+    if (take_over(place, 0) < 0)
+        return -1;
+    if (KERNEL(mknodat, AT_FDCWD, place->private, S_IFREG | 0600, 0) < 0)
+        return errno == EEXIST ? 0 : -1;
+    move_descriptors(&place->status, place->private);
+    return KERNEL(fchmodat, AT_FDCWD, place->private, place->status.st_mode & 07777);
+}
+
+/* If the caller can `lend` a descriptor, `is_lent` says whether to open the file only to read. */
+int prepare_open(Place *place, int at, const char *path, int flags, bool *is_lent) {
+    if (flags & O_CREAT && flags & O_EXCL)
+        return prepare_new(place, at, path);
+    if (resolve(place, at, path, flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW) < 0)
+        return -1;
+    mode_t mode = place->status.st_mode;
+    if (place->side == OUTSIDE)
+        return 0;
+    count_open();
+    if (!mode && flags & O_CREAT)
+        return prepare_creation(place, flags);
+    bool is_file = S_ISREG(mode) && !(flags & (O_PATH | O_DIRECTORY));
+    unsigned use = !is_file ? LOOKED : only_appends(flags) ? APPENDED : READ;
+    if (is_file && place->side == PRIVATE && flags & O_TRUNC)
+        return is_borrowed(place) ? copy_up(place, 0) : take_over(place, 0);
+    if (!is_file || !is_borrowed(place) || !(flags & (O_ACCMODE | O_TRUNC))) {
+        note(place, use);
+        return 0;
+    }
+    if (check_access(place->path, W_OK) < 0)
+        return -1;
+    if (flags & O_TRUNC)
+        return prepare_overwrite(place);
+    if (is_lent && (flags & (O_ACCMODE | O_APPEND)) == O_RDWR &&
+        place->status.st_size >= LENT_FROM_BYTES) {
+        note(place, READ);
+        *is_lent = true;
+        return 0;
+    }
+    return copy_up(place, use);
+}
+
+static int stop_at_name(const struct dirent64 *entry, void *context) {
+    return is_dots(entry->d_name) ? 0 : fail(ENOTEMPTY);
+}
+
+static int check_empty(const Place *folder) {
+    note(folder, LISTED);
+    return each_name(folder, stop_at_name, NULL);
+}
+
+/* Hides the disk at a place, whatever the private tree may hold there later. */
+static int hide(Place *place) { return take_over(place, REMOVED); }
+
+int unlinkat(int at, const char *path, int flags) {
+    Place place;
+    if (is_dots(basename(path))) /* Never allowed, which resolving it would hide. */
+        return fail(!(flags & AT_REMOVEDIR) ? EISDIR : basename(path)[1] ? ENOTEMPTY : EINVAL);
+    if (look(&place, at, path, NO_FOLLOW, LOOKED) < 0)
+        return -1;
+    if (place.side == DISK) {
+        if (!place.status.st_mode)
+            return fail(ENOENT);
+        if (is_folder(&place) != !!(flags & AT_REMOVEDIR))
+            return fail(is_folder(&place) ? EISDIR : ENOTDIR);
+        if (check_parent(&place) < 0 || (is_folder(&place) && check_empty(&place) < 0))
+            return -1;
+        KERNEL(unlinkat, AT_FDCWD, place.private, flags);
+        return hide(&place);
+    }
+    int result = KERNEL(unlinkat, at, place.path, flags);
+    return result < 0 ? -1 : hide(&place);
+}
+
+typedef struct {
+    const char *from, *to;
+} Pair;
+
+static int carry(const char *from, const char *to);
+
+static int carry_child(const struct dirent64 *entry, void *context) {
+    Pair *folders = context;
+    if (is_dots(entry->d_name))
+        return 0;
+    size_t length = strlen(entry->d_name) + 2;
+    char from[strlen(folders->from) + length], to[strlen(folders->to) + length];
+    sprintf(from, "%s/%s", folders->from, entry->d_name);
+    sprintf(to, "%s/%s", folders->to, entry->d_name);
+    return carry(from, to);
+}
+
+/* Moves what the view has at `from` to the real path `to`, by copying what is not the task's own
+ * or is on another device. The disk's files stay, for the caller to hide. */
+static int carry(const char *from, const char *to) {
+    Place place;
+    if (look(&place, AT_FDCWD, from, NO_FOLLOW, LOOKED) < 0)
+        return -1;
+    bool is_own = !is_borrowed(&place) &&
+                  (place.flags & DECLARED || !is_folder(&place) || !(place.flags & ABOVE_MARK));
+    note(&place, is_folder(&place) ? LISTED : READ);
+    if (is_own) {
+        int result = KERNEL(renameat2, AT_FDCWD, place.path, AT_FDCWD, to, 0);
+        if (result == 0 || errno != EXDEV || !status_of(place.path, &place.status))
+            return result;
+    }
+    if (!is_folder(&place)) {
+        KERNEL(unlinkat, AT_FDCWD, to, 0);
+        if (copy_item(place.path, to, &place.status) < 0)
+            return -1;
+        move_descriptors(&place.status, to);
+        return place.side == DISK ? 0 : KERNEL(unlinkat, AT_FDCWD, place.path, 0);
+    }
+    KERNEL(unlinkat, AT_FDCWD, to, AT_REMOVEDIR);
+    if (KERNEL(mkdirat, AT_FDCWD, to, 0700) < 0 ||
+        each_name(&place, carry_child, &(Pair){from, to}) < 0)
+        return -1;
+    KERNEL(unlinkat, AT_FDCWD, place.side == DISK ? place.private : place.path, AT_REMOVEDIR);
+    return copy_attributes(to, &place.status);
+}
+
+/* The checks that the kernel cannot make, since it does not see both sides. */
+static int check_rename(Place *from, Place *to, unsigned flags) {
+    size_t length = strlen(from->name);
+    if (!strncmp(from->name, to->name, length) && to->name[length] == '/')
+        return fail(EINVAL);
+    if ((from->side == DISK && check_parent(from) < 0) ||
+        (to->side == DISK && check_parent(to) < 0))
+        return -1;
+    if (flags & RENAME_NOREPLACE)
+        note(to, CLAIMED);
+    if (!to->status.st_mode)
+        return to->wants_folder && !is_folder(from) ? fail(ENOTDIR) : 0;
+    if (flags & RENAME_NOREPLACE)
+        return fail(EEXIST);
+    if (is_folder(from) != is_folder(to))
+        return fail(is_folder(to) ? EISDIR : ENOTDIR);
+    return is_folder(to) && strcmp(from->name, to->name) ? check_empty(to) : 0;
+}
+
+/* A process stays in a folder that it renames. */
+static void stay_inside(const Place *from, const Place *to) {
+    char here[PATH_MAX], there[sizeof to->private + PATH_MAX];
+    size_t length = strlen(from->name);
+    if (subject || descriptor_path(AT_FDCWD, here) < 0 || strncmp(here, from->name, length))
+        return;
+    strcpy(stpcpy(there, to->path), here + length);
+    if (!here[length] || here[length] == '/')
+        KERNEL(chdir, there);
+}
+
+int renameat2(int from_at, const char *from_path, int to_at, const char *to_path, unsigned flags) {
+    Place from, to;
+    if (look(&from, from_at, from_path, NO_FOLLOW, LOOKED) < 0 ||
+        resolve(&to, to_at, to_path, NO_FOLLOW) < 0)
+        return -1;
+    if (!from.name || !to.name || (from.side == OUTSIDE && to.side == OUTSIDE))
+        return KERNEL(renameat2, from_at, from.path, to_at, to.path, flags);
+    if (flags & ~RENAME_NOREPLACE)
+        return fail(EINVAL); /* As on NFS. */
+    if (!status_of(from.path, &from.status))
+        return -1;
+    status_of(to.path, &to.status);
+    if (check_rename(&from, &to, flags) < 0)
+        return -1;
+    if (!strcmp(from.name, to.name))
+        return 0;
+    unsigned hiding = !is_folder(&from) ? 0 : to.status.st_mode ? REMOVED : ABSENT;
+    if (take_over(&to, hiding) < 0 || carry(from.name, to.path) < 0)
+        return -1;
+    stay_inside(&from, &to);
+    return hide(&from);
+}
+
+int linkat(int from_at, const char *from_path, int to_at, const char *to_path, int flags) {
+    Place from, to;
+    int following = flags & AT_SYMLINK_FOLLOW ? FOLLOW : NO_FOLLOW;
+    if (prepare_change(&from, from_at, from_path, following) < 0 ||
+        prepare_new(&to, to_at, to_path) < 0)
+        return -1;
+    if (from.flags & DECLARED) /* It may now change with no sign in its folder. */
+        add_flags(from.name, COPIED, NULL);
+    int result = KERNEL(linkat, from_at, from.path, to_at, to.path, flags);
+    if (result == 0 || errno != EXDEV || (from.side != PRIVATE && to.side != PRIVATE))
+        return result;
+    /* Line by line, the two may well be on one device. */
+    if (KERNEL(newfstatat, from_at, from.path, &from.status, following ? AT_SYMLINK_NOFOLLOW : 0) <
+        0)
+        return -1;
+    return copy_item(from.path, to.path, &from.status);
+}

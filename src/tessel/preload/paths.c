@@ -1,0 +1,274 @@
+/* Resolving a path as the kernel would, if the view were a file system. */
+#include "view.h"
+
+enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT };
+typedef enum { DONE, FAILED, AGAIN } Outcome;
+
+pid_t subject;
+
+/* Finds where a descriptor, or AT_FDCWD, really leads. `path` has room for PATH_MAX bytes. */
+int descriptor_path(int descriptor, char *path) {
+    char link[64];
+    long length;
+    if (descriptor == AT_FDCWD && !subject) {
+        length = KERNEL(getcwd, path, PATH_MAX) - 1;
+    } else {
+        int end = subject ? sprintf(link, "/proc/%d", subject) : sprintf(link, "/proc/self");
+        if (descriptor == AT_FDCWD)
+            strcpy(link + end, "/cwd");
+        else
+            sprintf(link + end, "/fd/%d", descriptor);
+        length = KERNEL(readlinkat, AT_FDCWD, link, path, PATH_MAX - 1);
+    }
+    if (length <= 0 || path[0] != '/')
+        return -1;
+    path[length] = 0;
+    return 0;
+}
+
+static bool is_exempt(unsigned flags) { return flags & (EXEMPT | DIRECT) && !(flags & HIDING); }
+
+void note(const Place *place, unsigned use) {
+    if (place->side == OUTSIDE || place->flags & REMOVED)
+        return;
+    if (place->flags & DECLARED) {
+        if (!place->status.st_mode && flags_of(place->name) & DECLARED)
+            add_flags(place->name, use, NULL);
+        return;
+    }
+    bool has_old_content = place->flags & APPENDED || (place->flags & (GIVEN | WRITTEN)) == GIVEN;
+    bool is_own = place->side == PRIVATE && place->status.st_mode && !has_old_content;
+    bool is_on_the_way = place->flags & ABOVE_MARK && S_ISDIR(place->status.st_mode);
+    if (use & LISTED || !(is_own || is_on_the_way))
+        add_flags(place->name, use, &place->status);
+}
+
+/* Finds out what is at `place->name`, whose flags are known. */
+static void examine(Place *place) {
+    struct stat *status = &place->status, own = {0};
+    bool is_shared = is_exempt(place->flags);
+    if (place->flags & HIDING ||
+        (!(place->flags & FOLDER) && (!is_shared || place->flags & ABOVE_MARK)))
+        status_of(place->private, &own);
+    if (!(place->flags & HIDING) && (!own.st_mode || S_ISDIR(own.st_mode))) {
+        status_of(place->name, status);
+        /* A folder of the script's machine may be a link to one on this node. */
+        if (own.st_mode && S_ISLNK(status->st_mode))
+            KERNEL(newfstatat, AT_FDCWD, place->name, status, 0);
+        mode_t mode = status->st_mode;
+        if (!own.st_mode || S_ISDIR(mode)) {
+            bool is_special = mode && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode);
+            place->side = is_shared || is_special ? OUTSIDE : DISK;
+            if (S_ISDIR(mode) && place->side == DISK && !(place->flags & FOLDER))
+                add_flags(place->name, FOLDER, NULL);
+            return;
+        }
+        place->flags |= ABSENT;
+    }
+    place->side = PRIVATE;
+    *status = own;
+}
+
+/* Makes `text` the first `length` bytes of `start`, a slash and `rest`, which lies in `text`. */
+static Outcome go_on_from(char *text, const char *start, size_t length, const char *rest) {
+    if (length + strlen(rest) >= PATH_MAX) {
+        errno = ENAMETOOLONG;
+        return FAILED;
+    }
+    memmove(text + length, rest, strlen(rest) + 1);
+    memcpy(text, start, length);
+    return AGAIN;
+}
+
+static Outcome follow_link(Place *place, char *text, const char *rest) {
+    char target[PATH_MAX];
+    size_t folder = strrchr(place->name, '/') + 1 - place->name;
+    const char *link = place->side == PRIVATE ? place->private : place->name;
+    note(place, LOOKED);
+    memcpy(target, place->name, folder);
+    long length = KERNEL(readlinkat, AT_FDCWD, link, target + folder, sizeof target - folder);
+    if (length <= 0)
+        return FAILED;
+    if (target[folder] == '/')
+        return go_on_from(text, target + folder, length, rest);
+    return go_on_from(text, target, folder + length, rest);
+}
+
+/* A folder on the way is missing. What the task wanted is the whole path. */
+static Outcome end_early(Place *place, const char *rest) {
+    int error = place->status.st_mode ? ENOTDIR : ENOENT;
+    if (error == ENOENT && !strstr(rest, "/./") && !strstr(rest, "/..") && !strstr(rest, "//")) {
+        char *end = stpcpy(place->name + strlen(place->name), rest);
+        end[end[-1] == '/' ? -1 : 0] = 0;
+    }
+    note(place, LOOKED);
+    errno = error;
+    return FAILED;
+}
+
+/* Goes down an absolute path. At a link or "..", it rewrites `text`, to start again from the top.
+ */
+static Outcome walk(Place *place, char *text, int following) {
+    char *name = place->name, *end = name;
+    const char *rest = text;
+    place->flags = 0;
+    while (*(rest += strspn(rest, "/"))) {
+        const char *part = rest;
+        size_t length = strcspn(part, "/");
+        rest += length;
+        if (length == 1 && part[0] == '.')
+            continue;
+        if (length == 2 && part[0] == '.' && part[1] == '.') {
+            while (end > name && *--end != '/') {}
+            return go_on_from(text, name, end - name, rest);
+        }
+        *end++ = '/';
+        end = mempcpy(end, part, length);
+        *end = 0;
+        unsigned own = flags_of(name), above = place->flags & INHERITED;
+        place->flags = own & TRACKED ? (own | above) & ~(EXEMPT | DIRECT) : own | above;
+        if (!strcmp(end - length, "__pycache__"))
+            place->flags |= EXEMPT;
+        if ((place->flags & (DIRECT | HIDING | ABOVE_MARK)) == DIRECT && !strstr(rest, "/..")) {
+            strcpy(end, rest);
+            place->side = OUTSIDE;
+            memset(&place->status, 0, sizeof place->status);
+            return DONE;
+        }
+        bool is_last = !rest[strspn(rest, "/")];
+        if (!is_last && (place->flags & (FOLDER | HIDING)) == FOLDER && strcmp(rest, "/."))
+            continue;
+        examine(place);
+        mode_t mode = place->status.st_mode;
+        if (S_ISLNK(mode) && (*rest || following == FOLLOW))
+            return follow_link(place, text, rest);
+        if (!mode && place->side == OUTSIDE) { /* The kernel says why. */
+            strcpy(end, rest);
+            return DONE;
+        }
+        if (!S_ISDIR(mode) && (!is_last || (mode && *rest)))
+            return end_early(place, rest);
+        if (is_last) {
+            place->wants_folder = *rest;
+            return DONE;
+        }
+    }
+    if (end == name)
+        strcpy(name, "/");
+    examine(place);
+    return DONE;
+}
+
+/* Python tells a module's versions apart by size and second, which two tasks' may share. */
+static bool is_bytecode_of_private_source(const Place *place) {
+    char source[sizeof place->private];
+    const char *folder = strstr(place->name, "/__pycache__/");
+    if (!folder || !strstr(folder, ".pyc"))
+        return false;
+    const char *name = strchr(folder + 1, '/');
+    char *end = mempcpy(source, place->private, folder - place->private);
+    strcpy(mempcpy(end, name, strcspn(name, ".")), ".py");
+    return KERNEL(faccessat, AT_FDCWD, source, F_OK) == 0;
+}
+
+static int locate(Place *place, int at, const char *path, int following) {
+    char buffer[PATH_MAX], *text = buffer;
+    size_t length = 0;
+    if (!strncmp(path, "/proc/self/cwd/", 15) && path[15] && path[15] != '/') {
+        at = AT_FDCWD;
+        path += 15;
+    }
+    if (path[0] != '/') {
+        if (descriptor_path(at, buffer) < 0)
+            return subject ? fail(ENOENT) : 0; /* A tracer's own folders must not stand in. */
+        text = without_root(buffer);
+        length = strlen(text);
+        memmove(buffer, text, length);
+        buffer[length++] = '/';
+    }
+    if (length + strlen(path) >= PATH_MAX)
+        return subject ? fail(ENAMETOOLONG) : 0;
+    strcpy(buffer + length, path);
+    place->name = stpcpy(place->private, view_root());
+    Outcome outcome;
+    for (int links = 0; (outcome = walk(place, buffer, following)) == AGAIN;) {
+        if (S_ISLNK(place->status.st_mode) && ++links > MAX_LINKS)
+            return fail(ELOOP);
+        place->status.st_mode = 0;
+    }
+    place->path = place->side == PRIVATE ? place->private : place->name;
+    if (outcome == DONE && place->side == OUTSIDE && !(place->flags & DIRECT) &&
+        is_bytecode_of_private_source(place))
+        return fail(EACCES);
+    return outcome == DONE ? 0 : -1;
+}
+
+/* These refuse a file that has another name, or take a new one for a change. */
+static bool minds_links(void) {
+    return strstr("gzip unpigz bzip2 bunzip2 unxz gtar bsdtar", program_invocation_short_name);
+}
+
+/* Fails only if the way to the last name is broken. Where the view has no say, `name` is NULL. */
+int resolve(Place *place, int at, const char *path, int following) {
+    int error = errno;
+    place->side = OUTSIDE;
+    place->path = path;
+    place->name = NULL;
+    place->flags = place->status.st_mode = place->wants_folder = 0;
+    if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
+        return -1;
+    if (place->flags & SHARED && minds_links() && copy_up(place, 0) == 0)
+        status_of(place->private, &place->status);
+    errno = error;
+    return 0;
+}
+
+/* For a call that changes nothing. */
+int look(Place *place, int at, const char *path, int following, unsigned use) {
+    if (resolve(place, at, path, following) < 0)
+        return -1;
+    note(place, place->status.st_mode ? use : LOOKED);
+    return 0;
+}
+
+typedef struct {
+    const Place *folder;
+    bool is_private;
+    Visitor *visit;
+    void *context;
+} Merge;
+
+/* Each name is given by the disk if it shows there, so that a listing keeps the disk's order. */
+static int visit_if_first(const struct dirent64 *entry, void *context) {
+    Merge *merge = context;
+    const Place *folder = merge->folder;
+    if (is_dots(entry->d_name))
+        return merge->is_private ? 0 : merge->visit(entry, merge->context);
+    char private[sizeof folder->private + NAME_MAX + 1];
+    char *name = private + (folder->name - folder->private),
+         *end = stpcpy(private, folder->private);
+    strcpy(stpcpy(end, folder->name[1] ? "/" : ""), entry->d_name);
+    struct stat status;
+    if (merge->is_private)
+        return status_of(name, &status) ? 0 : merge->visit(entry, merge->context);
+    unsigned flags = flags_of(name);
+    if (!(flags & (HIDING | WRITTEN | ABOVE_MARK)))
+        return merge->visit(entry, merge->context);
+    if (!status_of(private, &status))
+        return flags & HIDING ? 0 : merge->visit(entry, merge->context);
+    struct dirent64 own;
+    memcpy(&own, entry, entry->d_reclen);
+    own.d_type = IFTODT(status.st_mode);
+    return merge->visit(&own, merge->context);
+}
+
+/* As `each_entry`, for a folder of the view. */
+int each_name(const Place *folder, Visitor *visit, void *context) {
+    struct stat own;
+    if (folder->side == PRIVATE || !folder->name || !status_of(folder->private, &own))
+        return each_entry(folder->path, visit, context);
+    Merge merge = {folder, false, visit, context};
+    int result = each_entry(folder->name, visit_if_first, &merge);
+    merge.is_private = true;
+    return result ? result : each_entry(folder->private, visit_if_first, &merge);
+}

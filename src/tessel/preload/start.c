@@ -1,0 +1,113 @@
+/* A process's start, and the libraries that it loads. */
+#include "view.h"
+
+#include <link.h>
+
+static char library[PATH_MAX];
+
+const char *library_path(void) { return library; }
+
+static void drop_variable(char **setting) {
+    for (; *setting; setting++)
+        setting[0] = setting[1];
+}
+
+/* Takes out what `programs.c` added to the environment, and joins the view. Other libraries'
+ * constructors may call a hook before this library's own has run. */
+void start(void) {
+    static bool has_started;
+    if (has_started || !environ)
+        return;
+    has_started = true;
+    char **setting = find_variable(environ, "LD_PRELOAD");
+    if (!setting)
+        return;
+    char *colon = strrchr(*setting, ':');
+    strncpy(library, (colon ? colon : strchr(*setting, '=')) + 1, sizeof library - 1);
+    if (colon)
+        *colon = 0;
+    else
+        drop_variable(setting);
+    if (!(setting = find_variable(environ, VIEW_VARIABLE)))
+        return;
+    char *address;
+    size_t added = strtoul(strchr(*setting, '=') + 1, &address, 10);
+    attach(address + !!*address);
+    drop_variable(setting);
+    if ((setting = find_variable(environ, DIRECTORY_VARIABLE))) {
+        if (KERNEL(chdir, strchr(*setting, '=') + 1) < 0)
+            _exit(127);
+        drop_variable(setting);
+    }
+    if (added && (setting = find_variable(environ, "LD_LIBRARY_PATH"))) {
+        char *folders = strchr(*setting, '=') + 1;
+        if (strlen(folders) > added)
+            memmove(folders, folders + added, strlen(folders + added) + 1);
+        else
+            drop_variable(setting);
+    }
+}
+
+static int note_library(struct dl_phdr_info *loaded, size_t size, void *context) {
+    Place place;
+    if (strchr(loaded->dlpi_name, '/'))
+        look(&place, AT_FDCWD, loaded->dlpi_name, FOLLOW, LOADED);
+    return 0;
+}
+
+__attribute__((constructor)) static void before_main(int count, char **arguments) {
+    start();
+    NEXT(write); /* It may first be called in a signal handler. */
+    char **setting = find_variable(environ, FOREIGN_VARIABLE);
+    if (setting) {
+        const char *path = strchr(*setting, '=') + 1;
+        drop_variable(setting);
+        run_foreign(path, arguments);
+    }
+    int error = errno;
+    if (is_viewing())
+        dl_iterate_phdr(note_library, NULL);
+    errno = error;
+}
+
+static __attribute__((noinline)) const char *library_in_view(const char *path) {
+    static __thread char *kept;
+    Place place;
+    if (!path || !strchr(path, '/') || path[0] == '$' ||
+        look(&place, AT_FDCWD, path, FOLLOW, LOADED) < 0)
+        return path;
+    if (place.side == OUTSIDE || !strcmp(place.path, path))
+        return path;
+    free(kept);
+    return kept = strdup(place.path);
+}
+
+/* This must end in a jump: the loader finds the caller's run path from the return address. */
+void *dlopen(const char *path, int flags) { return NEXT(dlopen)(library_in_view(path), flags); }
+
+/* AddressSanitizer would refuse to run behind a preloaded library. */
+const char *__asan_default_options(void) { return "verify_asan_link_order=0"; }
+
+static int add_fortran_runtime(struct dl_phdr_info *loaded, size_t size, void *context) {
+    const char **names = context;
+    if (strstr(loaded->dlpi_name, "libgfortran")) {
+        while (*names)
+            names++;
+        *names = loaded->dlpi_name;
+    }
+    return 0;
+}
+
+/* Writes out what C and Fortran hold back until the exit. Wheels bring Fortran runtimes of their
+ * own. */
+void tessel_view_flush(void) {
+    const char *names[256] = {0};
+    fflush(NULL);
+    dl_iterate_phdr(add_fortran_runtime, names);
+    for (const char **name = names; *name; name++) {
+        void *runtime = NEXT(dlopen)(*name, RTLD_LAZY | RTLD_NOLOAD);
+        void (*flush)(int *unit) = runtime ? dlsym(runtime, "_gfortran_flush_i4") : NULL;
+        if (flush)
+            flush(NULL);
+    }
+}

@@ -1,0 +1,194 @@
+/* The table of paths, in memory that a worker shares with all its children.
+ *
+ * It takes no lock, since any of them may be killed. Entries are only ever added, at the head of a
+ * chain, until the worker clears them between calls. Lasting entries have chains of their own.
+ */
+#include "view.h"
+
+#include <sys/mman.h>
+
+enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27 };
+enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
+
+typedef struct {
+    uint32_t next, bytes, flags, mode;
+    int64_t size, mtime_ns, ctime_ns;
+    uint64_t inode;
+    char name[];
+} Entry;
+
+typedef struct {
+    uint32_t state;      /* Since the last clearing. */
+    uint32_t first, end; /* The offsets of the call's entries. */
+    uint32_t opens;      /* Of paths that are not exempt. */
+    uint32_t root_length;
+    char root[ROOT_MAX];
+    uint32_t lasting[BUCKETS], chains[BUCKETS];
+} Table;
+
+static Table *table;
+static __thread __attribute__((tls_model("initial-exec"))) int pauses;
+char view_address[128];
+
+#define ENTRY(offset) ((Entry *)((char *)table + (offset)))
+#define SET(field, bits) __atomic_fetch_or(&(field), bits, __ATOMIC_ACQ_REL)
+
+static unsigned bucket_of(const char *name) {
+    uint32_t hash = 2166136261;
+    while (*name)
+        hash = (hash ^ (unsigned char)*name++) * 16777619;
+    return hash % BUCKETS;
+}
+
+/* Offsets fall along a chain. One that does not was left by a child that outlived its call. */
+static Entry *search(uint32_t offset, const char *name) {
+    for (uint32_t limit = TABLE_BYTES; offset && offset < limit; offset = ENTRY(offset)->next) {
+        if (!strcmp(ENTRY(offset)->name, name))
+            return ENTRY(offset);
+        limit = offset;
+    }
+    return NULL;
+}
+
+static Entry *find_or_add(const char *name) {
+    unsigned bucket = bucket_of(name);
+    uint32_t bytes = (sizeof(Entry) + strlen(name) + 8) & ~7;
+    for (;;) {
+        uint32_t head = __atomic_load_n(&table->chains[bucket], __ATOMIC_ACQUIRE);
+        Entry *entry = search(head, name);
+        if (entry)
+            return entry;
+        if (table->end > TABLE_BYTES - (1 << 20)) { /* The margin is for those that add at once. */
+            SET(table->state, FULL | NOTED);
+            return NULL;
+        }
+        uint32_t offset = __atomic_fetch_add(&table->end, bytes, __ATOMIC_ACQ_REL);
+        entry = ENTRY(offset);
+        *entry = (Entry){.next = head, .bytes = bytes};
+        strcpy(entry->name, name);
+        if (__sync_bool_compare_and_swap(&table->chains[bucket], head, offset))
+            return entry;
+    }
+}
+
+unsigned flags_of(const char *name) {
+    unsigned bucket = bucket_of(name);
+    Entry *lasting = search(table->lasting[bucket], name);
+    Entry *entry = search(__atomic_load_n(&table->chains[bucket], __ATOMIC_ACQUIRE), name);
+    return (lasting ? lasting->flags : 0) | (entry ? entry->flags : 0);
+}
+
+static int64_t nanoseconds(struct timespec time) { return time.tv_sec * 1000000000 + time.tv_nsec; }
+
+/* The first status that is `found` stays. */
+void add_flags(const char *name, unsigned flags, const struct stat *found) {
+    Entry *entry = find_or_add(name);
+    if (!entry)
+        return;
+    unsigned before = SET(entry->flags, flags | (found ? FOUND : 0));
+    if (found && !(before & FOUND)) {
+        entry->mode = found->st_mode;
+        entry->size = found->st_size;
+        entry->mtime_ns = nanoseconds(found->st_mtim);
+        entry->ctime_ns = nanoseconds(found->st_ctim);
+        entry->inode = found->st_ino;
+    }
+    bool is_news = flags & APPENDED || (flags & USES && !(before & DECLARED));
+    SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
+}
+
+void count_open(void) { table->opens++; }
+
+bool is_viewing(void) {
+    start();
+    return table && !pauses;
+}
+
+const char *view_root(void) { return table->root; }
+
+char *without_root(char *path) {
+    size_t length = table ? table->root_length : 0;
+    if (!length || strncmp(path, table->root, length))
+        return path;
+    return path[length] == '/' ? path + length : path[length] ? path : strcpy(path, "/");
+}
+
+/* An address is a worker's descriptor in /proc, a space, and the name of its file in memory. On
+ * another machine or in a container, the same descriptor may be anything. */
+void attach(const char *address) {
+    char path[sizeof view_address] = "", target[2 * sizeof view_address] = "";
+    const char *name = strchr(address, ' ');
+    if (!name || strlen(address) >= sizeof view_address)
+        return;
+    memcpy(path, address, name - address);
+    KERNEL(readlinkat, AT_FDCWD, path, target, sizeof target - 1);
+    if (!strstr(target, name + 1))
+        return;
+    int file = KERNEL(openat, AT_FDCWD, path, O_RDWR | O_CLOEXEC);
+    long memory = KERNEL(mmap, 0, TABLE_BYTES, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    KERNEL(close, file);
+    if (memory != -1) {
+        strcpy(view_address, address);
+        table = (Table *)memory;
+    }
+}
+
+/* The rest is for the worker. */
+
+/* Returns the descriptor of the new table, or -1. */
+int tessel_view_create(const char *root, const char *name) {
+    char address[sizeof view_address];
+    if (strlen(root) >= ROOT_MAX)
+        return fail(ENAMETOOLONG);
+    int file = KERNEL(memfd_create, name, 1 /* MFD_CLOEXEC */);
+    if (file < 0 || KERNEL(ftruncate, file, TABLE_BYTES) < 0)
+        return -1;
+    snprintf(address, sizeof address, "/proc/%d/fd/%d %s", getpid(), file, name);
+    attach(address);
+    if (!table)
+        return -1;
+    table->root_length = stpcpy(table->root, root) - table->root;
+    table->first = table->end = sizeof(Table);
+    return file;
+}
+
+void tessel_view_mark(const char *path, unsigned flags) {
+    char name[PATH_MAX];
+    if (strlen(path) >= sizeof name)
+        return;
+    add_flags(strcpy(name, path), flags, NULL);
+    for (char *slash; (slash = strrchr(name, '/')) && slash != name;) {
+        *slash = 0;
+        if (flags_of(name) & ABOVE_MARK)
+            break;
+        add_flags(name, ABOVE_MARK, NULL);
+    }
+}
+
+/* Forgets the call's entries. */
+void tessel_view_clear(void) {
+    for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
+        table->chains[bucket_of(ENTRY(at)->name)] = 0;
+    table->end = table->first;
+    table->state = 0;
+}
+
+/* Forgets the lasting entries too. */
+void tessel_view_clear_all(void) {
+    memset(table->lasting, 0, sizeof table->lasting);
+    table->first = sizeof(Table);
+    tessel_view_clear();
+}
+
+/* Makes the entries since `tessel_view_clear_all` last. */
+void tessel_view_keep(void) {
+    memcpy(table->lasting, table->chains, sizeof table->lasting);
+    memset(table->chains, 0, sizeof table->chains);
+    table->first = table->end;
+    table->state = 0;
+}
+
+unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
+
+/* While a thread's pauses add up to more than 0, it sees the disk as it is. */
+void tessel_view_pause(int change) { pauses += change; }

@@ -1,0 +1,322 @@
+/* Showing the view to a foreign program and all that it starts.
+ *
+ * A seccomp filter stops it at each system call that takes a path. The tracer then changes the
+ * path, or makes the call itself. Other calls run at full speed.
+ */
+#include "view.h"
+
+#if defined(__x86_64__) || defined(__aarch64__)
+
+#include <elf.h>
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <signal.h>
+#include <stddef.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+
+typedef struct user_regs_struct Registers;
+
+#ifdef __x86_64__
+#define ARCHITECTURE AUDIT_ARCH_X86_64
+#define NUMBER(r) (r).orig_rax
+#define RESULT(r) (r).rax
+#define ARGUMENT(r, at)                                                                            \
+    *(unsigned long long *[]){&(r).rdi, &(r).rsi, &(r).rdx, &(r).r10, &(r).r8, &(r).r9}[at]
+#define REPEAT_CALL(r) ((r).rip -= 2, (r).rax = (r).orig_rax)
+#else
+#define ARCHITECTURE AUDIT_ARCH_AARCH64
+#define NUMBER(r) (r).regs[8]
+#define RESULT(r) (r).regs[0]
+#define ARGUMENT(r, at) (r).regs[at]
+#define REPEAT_CALL(r) ((r).pc -= 4)
+#endif
+
+enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 128, NO_CALL = -1 };
+
+typedef struct Thread {
+    struct Thread *next;
+    pid_t id;
+    long room;       /* Memory of its own for a changed path. Go's stacks have none to spare. */
+    Registers saved; /* As its present call found them. */
+} Thread;
+
+/* A folder that is being listed. */
+typedef struct Reading {
+    struct Reading *next;
+    int process, descriptor;
+    ino_t inode;
+    DIR *stream;
+} Reading;
+
+static Thread *threads;
+static Reading *readings;
+
+static Thread **link_to(pid_t id) {
+    Thread **link = &threads;
+    while (*link && (*link)->id != id)
+        link = &(*link)->next;
+    return link;
+}
+
+static Thread *thread_of(pid_t id) {
+    Thread **link = link_to(id);
+    if (!*link) {
+        *link = calloc(1, sizeof **link);
+        (*link)->id = id;
+    }
+    return *link;
+}
+
+static void forget_thread(pid_t id) {
+    Thread **link = link_to(id), *thread = *link;
+    if (thread)
+        *link = thread->next;
+    free(thread);
+}
+
+static long move_registers(int request, Registers *registers) {
+    return ptrace(request, subject, NT_PRSTATUS, &(struct iovec){registers, sizeof *registers});
+}
+
+/* The stopped thread makes this call in place of its own. */
+static void replace_call(Registers registers, int number) {
+#ifdef __x86_64__
+    NUMBER(registers) = number;
+#else
+    ptrace(PTRACE_SETREGSET, subject, NT_ARM_SYSTEM_CALL, &(struct iovec){&number, sizeof number});
+#endif
+    move_registers(PTRACE_SETREGSET, &registers);
+}
+
+static int open_of_subject(const char *name) {
+    char path[64];
+    sprintf(path, "/proc/%d/%s", subject, name);
+    return KERNEL(openat, AT_FDCWD, path, strcmp(name, "mem") ? O_RDONLY : O_RDWR);
+}
+
+/* `number` is that of pread64 or pwrite64. */
+static long move_bytes(long number, const void *data, size_t size, long address) {
+    int memory = open_of_subject("mem");
+    long moved = kernel(number, memory, (long)data, size, address, 0, 0);
+    KERNEL(close, memory);
+    return moved < 0 ? fail(EFAULT) : moved;
+}
+
+/* Returns a copy, in `text`, that means the same to the tracer. One that cannot be read is "". */
+static long fetch_path(long address, char *text) {
+    char given[PATH_MAX] = "";
+    if (!address)
+        return 0;
+    move_bytes(SYS_pread64, given, sizeof given - 32, address);
+    if (strncmp(given, "/proc/self/", 11))
+        strcpy(text, given);
+    else
+        strcpy(text + sprintf(text, "/proc/%d/", subject), given + 11);
+    return (long)text;
+}
+
+static int process_of_subject(void) {
+    char text[512] = "";
+    int file = open_of_subject("status");
+    KERNEL(read, file, text, sizeof text - 1);
+    KERNEL(close, file);
+    const char *line = strstr(text, "Tgid:");
+    return line ? atoi(line + 5) : subject;
+}
+
+static Reading **link_to_reading(ino_t inode, int descriptor) {
+    Reading **link = &readings;
+    int process = process_of_subject();
+    while (*link && ((*link)->inode != inode || (*link)->process != process ||
+                     (*link)->descriptor != descriptor))
+        link = &(*link)->next;
+    return link;
+}
+
+static void end_reading(Reading **link) {
+    Reading *reading = *link;
+    if (reading) {
+        *link = reading->next;
+        closedir(reading->stream);
+        free(reading);
+    }
+}
+
+/* As getdents64. Returns whether the kernel is to do it. */
+static bool list(int descriptor, long address, size_t size, long *result) {
+    Place place;
+    if (look(&place, descriptor, ".", FOLLOW, LISTED) < 0 || place.side != DISK)
+        return true;
+    Reading **link = link_to_reading(place.status.st_ino, descriptor);
+    if (!*link) {
+        DIR *stream = opendir(place.name);
+        if (!stream)
+            return true;
+        *link = malloc(sizeof **link);
+        **link = (Reading){NULL, process_of_subject(), descriptor, place.status.st_ino, stream};
+    }
+    char block[8192];
+    struct dirent *entry;
+    size = size < sizeof block ? size : sizeof block;
+    for (*result = 0; *result + sizeof *entry <= size && (entry = readdir((*link)->stream));
+         *result += entry->d_reclen)
+        memcpy(block + *result, entry, entry->d_reclen);
+    if (!*result)
+        end_reading(link);
+    move_bytes(SYS_pwrite64, block, *result, address);
+    return false;
+}
+
+static long tell_directory(long address, size_t size) {
+    char real[PATH_MAX];
+    if (descriptor_path(AT_FDCWD, real) < 0)
+        return fail(ENOENT);
+    const char *name = without_root(real);
+    return strlen(name) >= size ? fail(ERANGE)
+                                : move_bytes(SYS_pwrite64, name, strlen(name) + 1, address);
+}
+
+static long tell_target(const PathCall *call, const long with[6]) {
+    char target[PATH_MAX];
+    size_t size = with[call->path + 2] < PATH_MAX ? with[call->path + 2] : PATH_MAX;
+    long length = readlinkat(call->at < 0 ? AT_FDCWD : with[call->at], (char *)with[call->path],
+                             target, size);
+    return length < 0 ? -1 : move_bytes(SYS_pwrite64, target, length, with[call->path + 1]);
+}
+
+/* Returns whether the kernel is to make the call, with `registers`. If not, it has its `result`. */
+static bool answer(Thread *thread, Registers *registers, long *result) {
+    long number = NUMBER(*registers), with[6];
+    for (int at = 0; at < 6; at++)
+        with[at] = ARGUMENT(*registers, at);
+    if (number == SYS_getdents64)
+        return list(with[0], with[1], (unsigned)with[2], result);
+    if (number == SYS_getcwd) {
+        *result = tell_directory(with[0], with[1]);
+        return false;
+    }
+    const PathCall *call = find_path_call(number);
+    char path[PATH_MAX] = "", second_path[PATH_MAX];
+    if (call->path >= 0 && !(with[call->path] = fetch_path(with[call->path], path), *path))
+        return true;
+    if (call->second_path > 0)
+        with[call->second_path] = fetch_path(with[call->second_path], second_path);
+    if (call->action == READS_LINK) {
+        *result = tell_target(call, with);
+        return false;
+    }
+    Place place;
+    if (!redirect(call, with, &place, result))
+        return false;
+    if (strcmp(place.path, path)) {
+        move_bytes(SYS_pwrite64, place.path, strlen(place.path) + 1, thread->room);
+        ARGUMENT(*registers, call->path) = thread->room;
+    }
+    return true;
+}
+
+static void before_call(Thread *thread) {
+    long result;
+    if (move_registers(PTRACE_GETREGSET, &thread->saved) < 0)
+        return;
+    Registers registers = thread->saved;
+    if (!thread->room) {
+        long with[] = {0, ROOM_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0};
+        for (int at = 0; at < 6; at++)
+            ARGUMENT(registers, at) = with[at];
+        replace_call(registers, SYS_mmap);
+    } else if (answer(thread, &registers, &result)) {
+        move_registers(PTRACE_SETREGSET, &registers);
+    } else {
+        RESULT(registers) = result < 0 ? -errno : result;
+        replace_call(registers, NO_CALL);
+    }
+}
+
+/* A program may count on finding its registers as it left them. */
+static void after_call(Thread *thread) {
+    Registers now, registers = thread->saved;
+    if (move_registers(PTRACE_GETREGSET, &now) < 0)
+        return;
+    if (thread->room) {
+        RESULT(registers) = RESULT(now);
+    } else {
+        thread->room = RESULT(now);
+        REPEAT_CALL(registers);
+    }
+    move_registers(PTRACE_SETREGSET, &registers);
+    /* A descriptor that was given up half way through a listing may now be in use again. */
+    Place place;
+    bool has_opened = NUMBER(thread->saved) == SYS_openat && (long)RESULT(now) >= 0;
+    if (readings && has_opened && resolve(&place, RESULT(now), ".", FOLLOW) == 0)
+        end_reading(link_to_reading(place.status.st_ino, RESULT(now)));
+}
+
+bool seize(pid_t program) {
+    long options =
+        PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL | PTRACE_O_TRACEEXEC;
+    options |= PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK;
+    return ptrace(PTRACE_SEIZE, program, 0, options) == 0;
+}
+
+/* Returns when no traced process is left. */
+void trace(void) {
+    for (int status; (subject = waitpid(-1, &status, __WALL)) > 0;) {
+        int event = status >> 16, signal = WSTOPSIG(status), request = PTRACE_CONT;
+        unsigned long former;
+        if (!WIFSTOPPED(status)) {
+            forget_thread(subject);
+            continue;
+        }
+        if (event == PTRACE_EVENT_SECCOMP) {
+            before_call(thread_of(subject));
+            request = PTRACE_SYSCALL;
+        } else if (event == PTRACE_EVENT_EXEC) {
+            ptrace(PTRACE_GETEVENTMSG, subject, 0, &former);
+            forget_thread(former);
+            forget_thread(subject);
+        } else if (event == PTRACE_EVENT_STOP && signal != SIGTRAP) {
+            request = PTRACE_LISTEN; /* It has been stopped, as by Ctrl-Z. */
+        } else if (signal == (SIGTRAP | 0x80)) {
+            after_call(thread_of(subject));
+        }
+        ptrace(request, subject, 0, event || signal & 0x80 ? 0 : signal);
+    }
+}
+
+static struct sock_filter *add_stop(struct sock_filter *rule, int number) {
+    *rule++ = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1);
+    *rule++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE);
+    return rule;
+}
+
+bool stop_at_path_calls(void) {
+    struct sock_filter rules[MAX_RULES] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, arch)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ARCHITECTURE, 1, 0),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+    };
+    struct sock_filter *end = add_stop(add_stop(rules + 4, SYS_getcwd), SYS_getdents64);
+    for (const PathCall *call = path_calls; call->number >= 0; call++)
+        end = add_stop(end, call->number);
+    *end++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+    struct sock_fprog filter = {end - rules, rules};
+    /* Without the flag, kernels before 5.16 would turn off speculative stores, and slow a model. */
+    return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+           KERNEL(seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter) == 0;
+}
+
+#else
+
+bool seize(pid_t program) { return false; }
+void trace(void) {}
+bool stop_at_path_calls(void) { return false; }
+
+#endif

@@ -1,0 +1,182 @@
+/* The library that workers, and all that they start, preload. `tessel.worker.files.table` drives
+ * it.
+ *
+ * A task's *view* is the node's disk with a private tree laid over it: the script's /a/b is
+ * ROOT/a/b if that exists, or if the table hides the disk there, and else /a/b itself. All writes
+ * go to the private tree, and the first use of each path on the disk is noted in the table.
+ *
+ * Hooks run after vfork, in signal handlers and inside allocators. So, apart from listings and
+ * streams, they use only the stack and the kernel.
+ */
+#define _GNU_SOURCE
+#undef _FORTIFY_SOURCE
+#undef _FILE_OFFSET_BITS
+
+#include <dirent.h>
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <limits.h>
+#include <stdarg.h>
+#include <stdbool.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+/* An entry's flags. `table.py` and `footprint.py` have the same numbers. */
+enum {
+    /* How the task used the path. */
+    LOOKED = 1 << 0,
+    READ = 1 << 1,
+    LISTED = 1 << 2,
+    EXECUTED = 1 << 3,
+    LOADED = 1 << 4,
+    CLAIMED = 1 << 5,
+    APPENDED = 1 << 6, /* For a declared file: it was made so, with no look first. */
+    WRITTEN = 1 << 7,
+    COPIED = 1 << 8, /* The private file began as a copy of the disk's. If declared: linked to. */
+    USES = (1 << 9) - 1,
+    /* These hold for all below the path too. The first three hide the disk. */
+    DECLARED = 1 << 9,
+    REMOVED = 1 << 10,
+    ABSENT = 1 << 11,  /* The disk counts as having nothing here. */
+    EXEMPT = 1 << 12,  /* Used in place and not noted. */
+    DIRECT = 1 << 13,  /* The same, and its links do not lead back into the view. */
+    TRACKED = 1 << 14, /* Ends those two. */
+    HIDING = DECLARED | REMOVED | ABSENT,
+    /* What is known of the path itself. */
+    ABOVE_MARK = 1 << 15,
+    FOLDER = 1 << 16, /* On the disk. */
+    FOUND = 1 << 17,  /* The entry has the disk's status. */
+    GIVEN = 1 << 18,  /* The worker has put a private file there, which stands for the disk's. */
+    SHARED = 1 << 19, /* The private file may be a link to the store's, and must not change. */
+};
+
+enum { ROOT_MAX = 1024, FOLLOW = 0, NO_FOLLOW = 1 };
+
+/* Where a path leads. */
+typedef struct {
+    enum { OUTSIDE, DISK, PRIVATE } side; /* Outside the view's rules, the kernel decides alone. */
+    const char *path;                     /* For the kernel, with the caller's descriptor. */
+    char *name;                           /* The script's path: the end of `private`. */
+    unsigned flags;                       /* Its own, and those that it inherits. */
+    bool wants_folder;                    /* It was spelled with a final slash. */
+    struct stat status;                   /* All zero if nothing is there. */
+    char private[ROOT_MAX + PATH_MAX];
+} Place;
+
+/* What has to be known of a program before it starts. */
+typedef struct {
+    enum { FOLLOWED, SCRIPT, FOREIGN } kind; /* A foreign one does not load or call this library. */
+    char text[PATH_MAX];                     /* A script's first line, or a program's run path. */
+} Program;
+
+/* A system call that takes a path. */
+typedef struct {
+    int number;
+    enum {
+        OPENS,
+        LOOKS,
+        LOOKS_AT_LINK,
+        READS_LINK,
+        EXECUTES,
+        MAKES,
+        CHANGES,
+        UNLINKS,
+        REMOVES_FOLDER,
+        RENAMES,
+        LINKS,
+        IS_MISSING
+    } action;
+    int at, path, flags, second_at, second_path; /* Positions of arguments, or -1. */
+} PathCall;
+
+typedef int Visitor(const struct dirent64 *entry, void *context);
+
+#define NEXT(name) NEXT_OF_VERSION(name, NULL)
+#define NEXT_OF_VERSION(name, version)                                                             \
+    ({                                                                                             \
+        static void *next_;                                                                        \
+        (__typeof__(name) *)(next_ ? next_ : (next_ = next_symbol(#name, version)));               \
+    })
+/* On 64-bit machines, each function with "64" in its name is the same as the one without. */
+#define ALIAS(name, target) __asm__(".globl " #name "\n.set " #name ", " #target)
+#define KERNEL(...) KERNEL_(__VA_ARGS__, 0, 0, 0, 0, 0, 0)
+#define KERNEL_(name, a, b, c, d, e, f, ...)                                                       \
+    kernel(SYS_##name, (long)(a), (long)(b), (long)(c), (long)(d), (long)(e), (long)(f))
+#define FOLLOWING(flags) ((flags) & AT_SYMLINK_NOFOLLOW ? NO_FOLLOW : FOLLOW)
+#define VIEW_VARIABLE "TESSEL_VIEW"
+#define DIRECTORY_VARIABLE "TESSEL_VIEW_DIRECTORY"
+#define FOREIGN_VARIABLE "TESSEL_VIEW_FOREIGN"
+
+static inline int fail(int error) {
+    errno = error;
+    return -1;
+}
+
+static inline bool is_dots(const char *name) { return !strcmp(name, ".") || !strcmp(name, ".."); }
+
+#pragma GCC visibility push(hidden)
+
+/* system.c */
+long kernel(long number, long a, long b, long c, long d, long e, long f);
+void *next_symbol(const char *name, const char *version);
+bool status_of(const char *path, struct stat *status); /* Does not follow a link. */
+int each_entry(const char *folder, Visitor *visit, void *context);
+char **find_variable(char *const *environment, const char *name);
+
+/* table.c */
+extern char view_address[]; /* The value of VIEW_VARIABLE that leads a child to this view. */
+void attach(const char *address);
+void count_open(void);
+bool is_viewing(void);
+const char *view_root(void);
+char *without_root(char *path);
+unsigned flags_of(const char *name);
+void add_flags(const char *name, unsigned flags, const struct stat *found);
+
+/* paths.c */
+extern pid_t subject; /* The process whose paths are being resolved, if it is not this one. */
+int descriptor_path(int descriptor, char *path);
+int resolve(Place *place, int at, const char *path, int following);
+void note(const Place *place, unsigned use);
+int look(Place *place, int at, const char *path, int following, unsigned use);
+int each_name(const Place *folder, Visitor *visit, void *context);
+
+/* overlay.c */
+bool is_borrowed(const Place *place);
+int copy_up(Place *place, unsigned use);
+int prepare_change(Place *place, int at, const char *path, int following);
+int prepare_new(Place *place, int at, const char *path);
+int prepare_open(Place *place, int at, const char *path, int flags, bool *is_lent);
+
+/* descriptors.c */
+void lend(int descriptor);
+void move_descriptors(const struct stat *old, const char *copy);
+void prepare_descriptor(int descriptor);
+
+/* numbered.c */
+extern const PathCall path_calls[];
+const PathCall *find_path_call(long number);
+bool redirect(const PathCall *call, long with[6], Place *place, long *result);
+
+/* elf.c */
+void inspect(const char *path, Program *program);
+
+/* start.c */
+void start(void);
+const char *library_path(void);
+
+/* foreign.c */
+void run_foreign(const char *path, char **arguments);
+
+/* tracer.c */
+bool seize(pid_t program);
+void trace(void);
+bool stop_at_path_calls(void);
+
+#pragma GCC visibility pop

@@ -1,0 +1,1 @@
+"""What tasks leave changed in their processes, followed in program order."""

@@ -1,0 +1,53 @@
+"""Tasks, and the script, that fill one entry of a `functools.cache`, each in its own process.
+
+Line by line only the first would run the function. So what the others print is hidden, and it is an
+error if they find another result because a global or a file has changed since.
+"""
+
+import collections
+from typing import Any
+
+from tessel.script.printing.output import Output
+from tessel.values import hooks
+from tessel.values.catalog import catalog
+from tessel.values.errors import TaskMisuse
+
+_MAX_REMEMBERED = 4096
+
+
+class Fills:
+    def __init__(self, output: Output) -> None:
+        self._output = output
+        #: By cache and arguments: digests of the result, and of the globals behind it.
+        self._entries: dict[str, dict[str, Any]] = collections.defaultdict(dict)
+        self._repeated: list[bool] = []  # For each fill that has begun.
+        output.notices |= {"filling": self._begin, "filled": self._end, "cleared": self._forget}
+        hooks.tell = output.tell
+
+    def _begin(self, cache: str, arguments: str) -> None:
+        self._repeated.append(arguments in self._entries[cache])
+        self._output.is_muted = any(self._repeated)
+
+    def _end(self, cache: str, arguments: str, digests: tuple[Any, Any] | None) -> None:
+        self._repeated.pop()
+        self._output.is_muted = any(self._repeated)
+        entries, function = self._entries[cache], catalog.objects.get(cache)
+        if digests is None or function is None:
+            return
+        first = entries[arguments] = entries.pop(arguments, digests)
+        limit = function.cache_parameters()["maxsize"]
+        if len(entries) > (_MAX_REMEMBERED if limit is None else limit):
+            del entries[next(iter(entries))]
+        if None not in (*first, *digests) and first[0] != digests[0] and first[1] != digests[1]:
+            self._output.object_to(
+                TaskMisuse(
+                    f"an earlier task filled the cache of {function.__name__}, and a global or"
+                    f" a file that it reads has changed since. Call {function.__name__}"
+                    ".cache_clear() after the change, or call it once in the script to keep the"
+                    " old result"
+                ),
+                self._output.site,
+            )
+
+    def _forget(self, cache: str) -> None:
+        self._entries.pop(cache, None)

@@ -1,0 +1,84 @@
+"""The script's side: all that listens to what tasks do to their processes."""
+
+import atexit
+import functools
+import traceback
+from typing import Any
+
+from tessel.ambient.generators import GENERATORS, untouched
+from tessel.script.ambient.figures import Figures
+from tessel.script.ambient.fills import Fills
+from tessel.script.ambient.foresight import foresee, is_any_setter_in
+from tessel.script.ambient.homebound import Homebound
+from tessel.script.ambient.leftovers import Leftovers
+from tessel.script.ambient.uses import Uses
+from tessel.script.modes import Mode, Shape
+from tessel.script.printing.logs import Logs
+from tessel.script.printing.output import Output
+from tessel.script.sites import Site, Sites
+from tessel.values import codec
+
+
+class Follower:
+    def __init__(self, output: Output, sites: Sites) -> None:
+        self._output, self._sites = output, sites
+        for listener in Figures, Fills, Logs:
+            listener(output)
+        self._leftovers = Leftovers(output)
+        self._exit_handlers: list[bytes] = []
+        output.notices["at exit"] = self._exit_handlers.append
+        uses = Uses(output)
+        self._draw = functools.cache(lambda place: functools.partial(uses.saw, place, ""))
+
+    def meet(self, site: Site, function: Any, shape: Shape) -> Homebound:
+        """Prepare for a site's calls of a function. Return what to ask before each."""
+        sight = foresee(function, site.file, site.line)
+        if sight.changes or is_any_setter_in(site.file):
+            self._leftovers.expect(site, sight.changes)
+        if sight.changes:
+            site.after_call = functools.partial(self._leftovers.after_call, site, function)
+            site.may_wait = True
+        if sight.seeds:
+            self._output.watch_prints()
+        if sight.exits:  # Ahead of the handlers that the script has registered so far.
+            atexit.register(self._exit_in_turn)
+        paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))
+        return Homebound(site, sight, has_writes=bool(shape.objects or list(paths)))
+
+    def run_exit_handlers(self) -> None:
+        """Do as Python would at the script's end, with those that tasks have registered."""
+        while self._exit_handlers:
+            function, args, kwargs = codec.decode(self._exit_handlers.pop())[0]
+            try:
+                function(*args, **kwargs)
+            except Exception:
+                traceback.print_exc()
+
+    def _exit_in_turn(self) -> None:
+        self._output.drain()
+        self.run_exit_handlers()
+
+    def look(self) -> None:
+        """Tell what the script has done to the global generators since the last look."""
+        for generator in GENERATORS:
+            if generator.drew_first or (generator.moved() and not generator.reseeded):
+                self._output.again_in_turn(self._draw(generator.place))
+            if generator.reseeded:
+                self._output.tell("set", generator.place, "")
+            generator.mark()
+
+    def before_print(self) -> None:
+        """Put the script's draws before what it prints of them."""
+        if not untouched():
+            self._output.before_call()
+            self.look()
+
+    def check(self) -> None:
+        """Raise if the script and its tasks have parted ways."""
+        if self._output.objection is not None:
+            with self._output.lock:  # A task's later events may withdraw an objection.
+                objection = self._output.objection
+            if objection is not None:
+                error, site = objection[0], self._sites.by_number[objection[1]]
+                error.__notes__ = [f"The task {site.name} was called here:\n{site}"]
+                raise error

@@ -1,0 +1,229 @@
+"""What a call may do to state that no argument carries, told from the user's text.
+
+This only decides which calls wait, or run in the script. What a task did change is observed.
+"""
+
+import ast
+import builtins
+import functools
+import inspect
+import re
+import sys
+from typing import Any, NamedTuple
+
+from tessel.ambient import data, guest, libraries
+from tessel.script.ambient.names import SPAWNS, Text, last, parameters, text_with
+from tessel.script.gating import sources, syntax
+
+#: These change the tables that are known by name.
+_KNOWN = re.compile(
+    r"\.(set_(printoptions|options?|theme|style|context|palette|cmap)|reset_option|rc|rcdefaults"
+    r"|set(context|bufsize|rlimit|recursionlimit)|umask|style\.use|rcParams\.update)$"
+    r"|^seaborn\.set$"
+)
+_OWNERS = re.compile(r"(rcParams|options\.display|options\.mode|getcontext\(\))$")
+#: Short of these words, they only decide what goes to standard error.
+_IF_FATAL = {
+    "numpy.seterr": "'raise'",
+    **dict.fromkeys(("warnings.simplefilter", "warnings.filterwarnings"), "'error'"),
+}
+_SETS_VARIABLE = re.compile(r"os\.(environ\.(update|setdefault|pop)|putenv|unsetenv)")
+_PER_PROCESS = re.compile(r"_NUM_THREADS|_VISIBLE_DEVICES")
+#: More that only change the process, and what else a task that only does so may call.
+_SETS_UP = re.compile(
+    r".*\.(\w+Config|setLevel|addHandler|setFormatter)|warnings\.\w*filter\w*|os\.(chdir|nice)"
+    r"|(numpy\.)?random\.seed|signal\.signal|sys\.path\.\w+"
+)
+_LIGHT = re.compile(r"(logging|os\.path|tessel)\..*|os\.(getcwd|getenv|environ\.get)|pathlib\.Path")
+_LIGHT_BUILTINS = {f".{name}" for name in vars(builtins)} - {".open", ".exec", ".eval"}
+_TELLING = {ast.Name, ast.Attribute, ast.Constant, ast.Call, ast.Expr, ast.Assign, ast.Delete}
+VARIABLES = "=variables"
+
+
+class Change(NamedTuple):
+    watch: str  #: What workers must look at to see it.
+    varies: bool  #: Whether it may set another value each time.
+    is_sure: bool = True  #: False if the function may well have another purpose.
+
+
+class Sight(NamedTuple):
+    changes: list[Change]
+    words: set[str]  #: Names that may be those of compiled functions, and strings.
+    bare: set[str]  #: Those of them that it calls, and only without arguments.
+    gives_nothing: bool  #: Whether it writes no argument, and returns only those or constants.
+    only_sets_up: bool  #: Whether it also calls little but setters.
+    exits: bool  #: Whether it may register an exit handler.
+    seeds: bool  #: Whether it may seed a global generator.
+
+
+def foresee(function: Any, file: str, line: int) -> Sight:
+    """Look at a task's function, and at the values that a line hands to it."""
+    code = getattr(inspect.unwrap(function), "__code__", None)
+    with sources.without_collections():
+        text = text_with(code.co_filename if code else file, file)
+        loaded = tuple(name.partition(".")[0] in sys.modules for name in text.imports.values())
+        return _foresee(text, code, _handed(text, file, line), loaded)
+
+
+def is_any_setter_in(file: str) -> bool:
+    """Say whether any of the user's functions changes a setting, whoever may call it."""
+    return _is_any_setter_in(text_with(file))
+
+
+def words_in(file: str) -> list[set[str]]:
+    """Return the words of all the user's code, and then those of each task."""
+    return _words_in(text_with(file))
+
+
+@functools.lru_cache(maxsize=256)
+def _handed(text: Text, file: str, line: int) -> tuple[ast.AST, ...]:
+    """Leave out names that lead nowhere, so that most lines of one task share a sight."""
+    handed = {node for node in text.passed if node.lineno == line}
+    return tuple(
+        node
+        for node in syntax.walk(sources.tree_of(file))
+        if node in handed
+        if type(node) is not ast.Name or not text.leads_nowhere(node)
+    )
+
+
+@functools.lru_cache(maxsize=256)
+def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object) -> Sight:
+    """`loaded` says which libraries are, since their functions are looked at."""
+    own, roots = sources.definition_of(code) if code else None, list(handed)
+    walked = [
+        pair for pair in text.walk([own, *roots] if own else roots) if type(pair[0]) in _TELLING
+    ]
+    nodes = [node for node, _ in walked]
+    calls = [node for node in nodes if isinstance(node, ast.Call)]
+    gives_nothing = own is not None and _gives_nothing(own)
+    changes = _changes(text, walked, gives_nothing)
+    names = set(map(text.called, calls))
+    setters = set(filter(_is_setter, names))
+    others = names - setters - _LIGHT_BUILTINS - {f".{name}" for name in text.functions}
+    sets = gives_nothing and bool(changes or setters or any(_sets_variable(text, n) for n in nodes))
+    given = text.words([call.func for call in calls if call.args or call.keywords])
+    return Sight(
+        changes,
+        text.words(nodes),
+        text.words([call.func for call in calls]) - given,
+        gives_nothing,
+        sets and all(map(_LIGHT.fullmatch, others)),
+        "atexit.register" in names,
+        any(name.endswith("random.seed") for name in names),
+    )
+
+
+def _changes(text: Text, walked: list[tuple[ast.AST, bool]], gives_nothing: bool) -> list[Change]:
+    own = {node for node, _ in walked}
+    called = {node.func for node in own if isinstance(node, ast.Call)}
+    changes: list[Change] = []
+    is_known = functools.cache(lambda name: text.is_librarys(name) and _KNOWN.search(name))
+    for node in (n for n, is_scoped in walked if not is_scoped and type(n) is not ast.Constant):
+        if type(node) is ast.Name or type(node) is ast.Attribute:
+            if node not in called and is_known(text.name(node)):
+                changes.append(Change(guest.SETTINGS, True))
+        elif watch := _watch_for(text, node, gives_nothing):
+            package = watch.partition(" ")[2].partition(".")[0]
+            others = (each for each in text.nodes if type(each) is ast.Name and each not in own)
+            packages = (text.name(each).partition(".")[0] for each in others)
+            # If no other code names the library, each call has set it for itself.
+            if not package or package in packages:
+                is_sure = gives_nothing or not watch.startswith(guest.SETTER)
+                changes.append(Change(watch, _varies(text, node), is_sure))
+        elif text.spawns and _sets_variable(text, node):
+            changes.append(Change(VARIABLES, _varies(text, node)))
+        elif text.spawns and SPAWNS.fullmatch(text.called(node)):
+            # The variables so far were for this program.
+            changes = [change for change in changes if change.watch != VARIABLES]
+    return changes
+
+
+def _watch_for(text: Text, node: ast.AST, gives_nothing: bool) -> str | None:
+    """Return what workers must watch, if this may change a setting."""
+    match node:
+        case ast.Call() if word := _IF_FATAL.get(text.called(node)):
+            return guest.SETTINGS if word in ast.unparse(node) else None
+        case ast.Call() if _KNOWN.search(text.called(node)):
+            return guest.SETTINGS
+        case ast.Expr(ast.Call(function)) | ast.Assign(_, ast.Call(function)) if text.is_librarys(
+            name := text.name(function)
+        ) and _may_set(name, gives_nothing):
+            return guest.SETTER + name
+        case ast.Assign([ast.Attribute(owner) | ast.Subscript(owner) as target, *_]):
+            if _OWNERS.search(ast.unparse(owner)):
+                return guest.SETTINGS
+            name = text.name(target if isinstance(target, ast.Attribute) else owner)
+            file = getattr(sys.modules.get(name.partition(".")[0]), "__file__", None) or ""
+            if text.is_librarys(name) and not (data.OWN.match(name) or file.endswith(".so")):
+                return guest.PLACE + name
+    return None
+
+
+def _may_set(name: str, gives_nothing: bool) -> bool:
+    is_named = bool(data.SETTER.fullmatch(last(name)))
+    if (
+        data.OWN.match(name)
+        or _KNOWN.search(name)
+        or name in _IF_FATAL
+        or not (is_named or gives_nothing)
+    ):
+        return False
+    if (function := data.find(name)[1]) is None:  # The task imports it.
+        return is_named
+    words = getattr(getattr(function, "__code__", None), "co_names", ())
+    return data.notice(function) or any(w == "rcParams" or _KNOWN.search(f".{w}") for w in words)
+
+
+def _is_setter(name: str) -> bool:
+    is_named = data.SETTER.fullmatch(last(name)) or last(name) in libraries.SETTERS
+    patterns = _KNOWN.search, _SETS_UP.fullmatch, _SETS_VARIABLE.fullmatch
+    return bool(is_named and name[0] != "." and name != "atexit.register") or any(
+        match(name) for match in patterns
+    )
+
+
+def _sets_variable(text: Text, node: ast.AST) -> bool:
+    match node:
+        case ast.Assign([ast.Subscript(owner), *_]) | ast.Delete([ast.Subscript(owner)]):
+            is_set = text.name(owner) == "os.environ"
+        case _:
+            is_set = bool(_SETS_VARIABLE.fullmatch(text.called(node)))
+    return is_set and not _PER_PROCESS.search(ast.unparse(node))
+
+
+def _varies(text: Text, change: Any) -> bool:
+    given: list[ast.AST] = [getattr(change, "value", change)]
+    is_store = isinstance(change, ast.Assign) and not isinstance(change.targets[0], ast.Name)
+    if isinstance(call := given[0], ast.Call) and not is_store:
+        given = [*call.args, *call.keywords]
+    names = {node.id for part in given for node in ast.walk(part) if isinstance(node, ast.Name)}
+    return not all(name.isupper() for name in names - text.imports.keys())
+
+
+def _gives_nothing(function: ast.FunctionDef) -> bool:
+    results = (node.value for node in ast.walk(function) if isinstance(node, ast.Return))
+    given = parameters(function)
+    return not re.search("Write|Accumulate", ast.unparse(function.args)) and all(
+        result is None or isinstance(result, ast.Constant) or getattr(result, "id", "") in given
+        for result in results
+    )
+
+
+@functools.lru_cache(maxsize=1)
+def _is_any_setter_in(text: Text) -> bool:
+    if not any(map(_KNOWN.search, text.callees)):
+        return False
+    nodes = text.walk([each for named in text.functions.values() for each in named])
+    return any(not is_scoped and _KNOWN.search(text.called(node)) for node, is_scoped in nodes)
+
+
+@functools.lru_cache(maxsize=1)
+def _words_in(text: Text) -> list[set[str]]:
+    tasks = [
+        [node for node, _ in text.walk([function])]
+        for function in text.nodes
+        if isinstance(function, ast.FunctionDef)
+        if any("tessel.task" in (text.name(d), text.called(d)) for d in function.decorator_list)
+    ]
+    return list(map(text.words, [text.nodes, *tasks]))

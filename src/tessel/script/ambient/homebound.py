@@ -1,0 +1,98 @@
+"""Calls that run in the script, where they find and leave any state as they do line by line.
+
+One kind is a task that does nothing but change settings, which takes no time.
+
+The other may depend on state inside a compiled library. That cannot travel, and nothing shows
+whether a task reads it. So once the script has changed it, calls that name one of the library's
+functions stay at home, which is right in either case. So does a task that seems to set a library up
+for other code, or to have no input but its state.
+"""
+
+import functools
+import os
+import re
+from pathlib import Path
+from types import FrameType
+from typing import Any
+
+from tessel.ambient import compiled, elf
+from tessel.script.ambient.foresight import Sight, words_in
+from tessel.script.engine import Engine
+from tessel.script.sites import Site
+from tessel.script.start.options import RunOptions
+from tessel.script.tasks import Task
+
+_NO_LIBRARY = "none"
+_SETS_UP = re.compile(r"(.*_)?(init|set|seed|srand|config|load)", re.IGNORECASE)
+
+
+class Homebound:
+    """One site's calls of one task."""
+
+    def __init__(self, site: Site, sight: Sight, has_writes: bool) -> None:
+        self._site, self._words, self._has_writes = site, sight.words, has_writes
+        self._sight = sight
+        self._count = 0
+        self._used: list[compiled.Library] = []
+        # The task may load a library that the script has not.
+        files = [word for word in sight.words if word.endswith(".so") and os.path.isfile(word)]
+        self.always = next((f for f in files if self._sets_up(elf.read(f).exports)), None)
+        if sight.only_sets_up and not has_writes:
+            self.always = _NO_LIBRARY
+
+    def reason(self) -> str | None:
+        """Return the name of a library that keeps this call in the script."""
+        first = None
+        while self._count < len(compiled.LIBRARIES):
+            library = compiled.LIBRARIES[self._count]
+            self._count += 1
+            if library.functions & self._words:
+                self._used.append(library)
+                if self._sets_up(library.functions):
+                    self.always = library.name
+                elif has_no_input(self._sight, library.functions, self._has_writes):
+                    first = library.name  # If it changes nothing, later calls need not stay.
+        changed = (library.name for library in self._used if library.is_changed())
+        return self.always or first or next(changed, None)
+
+    def run(self, task: Task, args: Any, kwargs: Any, caller: FrameType, library: str) -> Any:
+        if library is not _NO_LIBRARY:
+            self._site.advise_if_repeated(
+                f"calls of {task.name} run in the script, one at a time, since they may depend on"
+                f" state inside {library}. To run them in parallel, call it only in tasks, and"
+                " have each task set it up or seed it."
+            )
+        return _engine().call(task, args, kwargs, caller)
+
+    def _sets_up(self, functions: set[str]) -> bool:
+        return sets_up(self._sight, self._site.file, functions, self._has_writes)
+
+
+def sets_up(sight: Sight, file: str, functions: set[str], has_writes: bool) -> bool:
+    """Say whether a task seems to set up the library that has these functions, for other code."""
+    named = functions & sight.words
+    anywhere, *tasks = (functions & words for words in words_in(file))
+    setters = _setters(named)
+    if setters and any(other & named and not _setters(other) for other in tasks):
+        return True  # Another task runs the model too, but without setting it up.
+    only_sets = not has_writes and (sight.gives_nothing or named == setters)
+    return bool(named and anywhere - named and only_sets)
+
+
+def has_no_input(sight: Sight, functions: set[str], has_writes: bool) -> bool:
+    """Say whether a task seems to give a library nothing, so that it has only its state."""
+    named = functions & sight.words
+    bare = sight.bare - {"random"}  # Every generator in Python has that method.
+    return bool(named) and named <= bare and not (has_writes or _setters(named))
+
+
+@functools.cache
+def _engine() -> Engine:
+    # Importing threadpoolctl sets a variable, which would be in the fingerprint of every call.
+    from tessel.script.checking.sequential import Sequential
+
+    return Sequential(RunOptions(Path(), []))
+
+
+def _setters(names: set[str]) -> set[str]:
+    return set(filter(_SETS_UP.match, names))

@@ -1,0 +1,10 @@
+"""What must be watched from the script's first line. It leaves NumPy for the script to import."""
+
+from tessel.ambient import compiled, generators, limits, media, variables  # noqa: F401  (They watch.)
+from tessel.script.ambient import recordings
+from tessel.script.printing.output import Output
+
+
+def watch(output: Output) -> None:
+    compiled.watch()
+    recordings.watch(output)

@@ -1,0 +1,48 @@
+"""Refuses a use of something that, line by line, another process would have changed first.
+
+Every process tells when it *sets* a place and what it *sees* there. A place is an environment
+variable, the working directory or a global random generator. Going through those events in program
+order gives the value that each reader should have seen.
+"""
+
+from tessel.ambient import generators, workdir
+from tessel.script.printing.output import Output
+from tessel.values.errors import TaskMisuse
+
+
+class Uses:
+    def __init__(self, output: Output) -> None:
+        self._output = output
+        self._latest: dict[str, tuple[str, int]] = {}  # With the site of the task that set each.
+        self._missed: tuple[str, str] | None = None  # What the last read should have seen.
+        output.notices |= {"set": self.set, "saw": self.saw}
+
+    def set(self, place: str, value: str) -> None:
+        if self._missed == (place, value):  # It only looked to see if it must set a default.
+            self._output.objection = None
+        self._latest[place], self._missed = (value, self._output.site), None
+
+    def saw(self, place: str, value: str) -> None:
+        expected, site = self._latest.get(place, (value, 0))
+        self._missed = None
+        if value != expected and self._output.objection is None:
+            self._missed = None if place.startswith(generators.PLACE) else (place, expected)
+            self._output.object_to(TaskMisuse(_problem(place)), site)
+
+
+def _problem(place: str) -> str:
+    if place == workdir.NAME:
+        return (
+            "a task leaves the working directory changed, and the script or a later task depends on"
+            " it. Use `with contextlib.chdir(...)` in the task, or change it in the script"
+        )
+    if place.startswith(generators.PLACE):
+        return (
+            f"a task seeds the global generator of {place.removeprefix(generators.PLACE)}, and the"
+            " script or a later task then draws from it. Give each its own generator, such as"
+            " np.random.default_rng(seed), or seed it again before drawing"
+        )
+    return (
+        f"a task leaves the environment variable {place} changed, and the script or a later task"
+        " reads it. Set it in the script, or pass its value as an argument"
+    )

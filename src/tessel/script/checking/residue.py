@@ -1,0 +1,131 @@
+"""What tasks leave in the process: variables, the directory, and state in compiled libraries.
+
+Line by line a later task finds it, and on a worker it does not. Nothing shows whether compiled code
+or a program depends on it, so a line's first such calls are tried both with and without it.
+"""
+
+import contextlib
+import ctypes
+import gc
+import os
+import sys
+from collections import Counter
+from collections.abc import Callable, Iterator
+from types import FrameType
+from typing import Any
+
+from tessel.ambient import compiled, variables
+from tessel.ambient.state import EVERYTHING, differences
+from tessel.script.ambient import foresight
+from tessel.script.ambient.homebound import has_no_input, sets_up
+from tessel.script.checking import trials
+from tessel.script.checking.findings import Findings
+from tessel.script.files import hooks
+from tessel.script.tasks import Task
+from tessel.values import caches
+from tessel.values.modules import is_user_file
+
+_TRIALS_A_LINE = 2
+_DIRECTORY = "=directory"  # No variable can have this name.
+_ELSEWHERE = ("warnings", "data", "variables")  # Tables that other rules cover.
+
+
+def _read() -> dict[str, str]:
+    return variables.read() | {_DIRECTORY: os.getcwd()}
+
+
+class Residue:
+    def __init__(self, findings: Findings) -> None:
+        self._findings = findings
+        self._left: dict[str, tuple[str | None, str | None]] = {}  # The script's, and a task's.
+        self._libraries: dict[compiled.Library, int] = {}  # With a checksum of what tasks left.
+        self._scripts: set[compiled.Library] = set()  # Calls that use these run in the script.
+        self._trials: Counter[tuple[str, int]] = Counter()
+        compiled.watch()
+        hooks.listen(dict.fromkeys(("subprocess.Popen", "os.system"), self._on_program))
+
+    def try_call(
+        self, task: Task, caller: FrameType, call: Callable[[], object], paths: list[str]
+    ) -> None:
+        """Come before each call, and outside `watching`."""
+        self._drop_overridden()
+        line = caller.f_code.co_filename, caller.f_lineno
+        if not (self._left or self._libraries) or self._trials[line] >= _TRIALS_A_LINE:
+            return
+        self._trials[line] += 1
+        if not trials.is_possible(task):
+            self._findings.note(f"not checked: whether {task.name} needs {self._describe()}")
+        elif changed := trials.differences(call, paths, lambda: None, [self._undo]):
+            self._findings.fault(
+                f"{task.name} gives another {' and '.join(changed[:3])} without {self._describe()},"
+                " which an earlier task left and a worker would not have. Have each task set up"
+                " all that it needs, or do that in the script"
+            )
+
+    @contextlib.contextmanager
+    def watching(self, task: Task, caller: FrameType, has_writes: bool) -> Iterator[None]:
+        file = caller.f_code.co_filename
+        sight = foresight.foresee(task.function, file, caller.f_lineno)
+        before, settings, modules = _read(), EVERYTHING.capture(), len(sys.modules)
+        yield
+        for library in compiled.LIBRARIES:
+            functions, state = library.functions, library.checksum()
+            is_at_home = state and has_no_input(sight, functions, has_writes)
+            if is_at_home or sets_up(sight, file, functions, has_writes):
+                self._scripts.add(library)
+            elif state and library not in self._scripts:
+                self._libraries[library] = state
+        if sight.changes or sight.only_sets_up:
+            return  # On a cluster too, the script gets what it leaves.
+        for name, value in differences(before, _read()).items():
+            self._left[name] = self._left.get(name, (before.get(name),))[0], value
+        # What a library does as it is imported, it does in each worker too.
+        left = EVERYTHING.diff(settings) if len(sys.modules) == modules else []
+        if changed := [f"{key} ({table})" for table, key, _ in left if table not in _ELSEWHERE]:
+            self._findings.fault(
+                f"{task.name}: it leaves {', '.join(changed)} changed, which the script and other"
+                " tasks would never see. Undo the change in the task, or make it in the script"
+            )
+
+    def _drop_overridden(self) -> None:
+        now = _read()
+        self._left = {
+            name: (old, new)
+            for name, (old, new) in self._left.items()
+            if now.get(name) == new != old
+        }
+        for library in compiled.LIBRARIES:
+            if library in self._scripts or library.checksum() != self._libraries.get(library, 0):
+                self._scripts.add(library)
+                self._libraries.pop(library, None)
+
+    def _describe(self) -> str:
+        names = ["the directory" if name == _DIRECTORY else f"${name}" for name in self._left]
+        return " or ".join(names + [f"the state in {each.name}" for each in self._libraries])
+
+    def _undo(self) -> None:
+        for name, (old, _) in self._left.items():
+            if name == _DIRECTORY and old:
+                os.chdir(old)
+            else:
+                EVERYTHING.apply([("variables", name, old)])
+        for library in self._libraries:
+            for address, old_bytes, now in list(library.changes()):
+                ctypes.memmove(address, old_bytes, len(now))
+            for part in library.changed_parts():
+                part.reset()
+        for item in gc.get_objects() if self._libraries else ():  # One may have set a library up.
+            code = (
+                getattr(item.__wrapped__, "__code__", None) if type(item) is caches.Cache else None
+            )
+            if code and is_user_file(code.co_filename):
+                item.cache_clear()
+
+    def _on_program(self, _: tuple[Any, ...]) -> None:
+        if self._findings.caller is None:
+            self._drop_overridden()
+            if names := [f"${name}" for name in self._left if name != _DIRECTORY]:
+                self._findings.note(
+                    f"in a normal run, this program does not get the {' or '.join(names)} that a"
+                    " task left"
+                )

@@ -1,0 +1,67 @@
+"""How far the output is known not to depend on anything that will be refused.
+
+Most faults are known once the tasks before them have reported, and output waits for that anyway. It
+must wait longer for a call that is still being logged, and for updates that are yet to be replayed.
+"""
+
+import math
+import threading
+from typing import Any
+
+from tessel.script.ambient.follower import Follower
+from tessel.script.failures import Failures
+from tessel.script.link import Link
+from tessel.script.replays import Batch, Replays
+from tessel.script.sharing.aliases import Aliases
+
+
+class Doubts:
+    def __init__(
+        self,
+        link: Link,
+        aliases: Aliases,
+        ambient: Follower,
+        replays: Replays,
+        failures: Failures,
+        lock: threading.RLock,
+    ) -> None:
+        self._link, self._aliases, self._ambient = link, aliases, ambient
+        self._replays, self._failures = replays, failures
+        self._lock: Any = lock
+        self._batches: list[Batch] = []  # Whose first call has settled, and whose replay has not.
+        self._sure_until, self._end = 0, math.inf
+
+    def judge(self, settled: int) -> tuple[float, float]:
+        """Return the times from which output may be wrong, and from which it is. Any thread may."""
+        # A quick task can settle before the thread that called it has logged the call.
+        is_logged = settled < self._link.next_ticket or not self._is_calling()
+        doubt: float = math.inf if is_logged else self._sure_until
+        self._sure_until = settled if is_logged else self._sure_until
+        end, begun = self._aliases.sound_until(settled), self._replays.begun
+        while begun and begun[0].first_call < settled:
+            self._batches.append(begun.popleft())
+        unfinished = []
+        for batch in self._batches:
+            if batch.replay < settled:
+                if self._failures.is_misuse(int(batch.replay)):
+                    self._end = min(self._end, batch.first_call)
+                continue
+            unfinished.append(batch)
+            if batch.may_run_users_code or self._aliases.has_copies(batch.version):
+                doubt = min(doubt, batch.first_call)
+        self._batches = unfinished
+        return doubt, min(end, self._end)
+
+    def before_print(self) -> None:
+        """Raise if the script has done, since its last call or sync, what the next would refuse."""
+        if not self._lock._is_owned() and self._lock.acquire(blocking=False):
+            try:
+                self._ambient.before_print()
+                self._aliases.before_print()
+            finally:
+                self._lock.release()
+
+    def _is_calling(self) -> bool:
+        if is_free := self._lock.acquire(blocking=False):
+            self._lock.release()
+        return not is_free

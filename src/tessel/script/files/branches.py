@@ -1,0 +1,209 @@
+"""Which lines of the script may be skipped, depending on what another line found on disk.
+
+The answer comes from the script's text. What a line found flows through the names that it binds,
+and each branch or loop that tests such a name has a *reach*: the lines that it can skip.
+"""
+
+import ast
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+#: How far a finding is followed: through values, then exceptions, then what its branches set.
+#: A handle is followed through values, and to the callers of functions that use it.
+_VALUES, _EXCEPTIONS, _EFFECTS, _CALLERS = range(4)
+_FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
+_LOOPS = ast.For, ast.While
+_TESTS = ast.Compare, ast.IfExp, ast.Sub
+_CAUGHT = {"FileExistsError", "OSError", "IOError", "Exception", "BaseException"}
+_EXITS = {"exit", "quit", "_exit", "error"}
+
+_Name = tuple[ast.AST, str]  # With the function or module that binds it.
+
+
+class Reach(NamedTuple):
+    lines: frozenset[int]
+    is_test: bool  #: The finding is tested or counted, and not only looped over.
+    users: frozenset[int]  #: The lines that it flows to.
+
+
+class Branches:
+    def __init__(self, source: bytes) -> None:
+        self._module = ast.Module([], [])
+        with suppress(SyntaxError, ValueError):
+            self._module = ast.parse(source)
+        nodes = list(ast.walk(self._module))
+        self._parents = {child: node for node in nodes for child in ast.iter_child_nodes(node)}
+        self._functions = {node.name: node for node in nodes if isinstance(node, _FUNCTIONS)}
+        self._heads = {node: list(_head(node)) for node in nodes if isinstance(node, ast.stmt)}
+        self._catching: dict[int, bool] = {}
+        self._locals = {
+            (self._scope(node), node.arg if isinstance(node, ast.arg) else node.id)
+            for node in nodes
+            if isinstance(node, ast.arg)
+            or (isinstance(node, ast.Name) and isinstance(node.ctx, ast.Store))
+        }
+        for node in nodes:
+            if isinstance(node, ast.Global):
+                self._locals -= {(self._scope(node), name) for name in node.names}
+
+    def reach(self, look: Sequence[Collection[int]], write: Collection[int], missed: bool) -> Reach:
+        """Return the least reach of a look that explains a write of the same path.
+
+        `look` has the lines of each frame, innermost first. `missed` says that it may have raised.
+        """
+        for depth in (_VALUES, _EXCEPTIONS, _EFFECTS):
+            found = self._follow(look, depth, raises=missed and depth != _VALUES)
+            if not found.lines.isdisjoint(write):
+                break
+        return found
+
+    def users(self, opening: Sequence[Collection[int]]) -> frozenset[int]:
+        """Return the lines that may use a handle which these frames open."""
+        return self._follow(opening, _CALLERS, raises=False).users.difference(*opening)
+
+    def catches(self, line: int) -> bool:
+        """Whether the function that has this line deals with a FileExistsError from it."""
+        if line not in self._catching:
+            self._catching[line] = self._catches(line)
+        return self._catching[line]
+
+    def _catches(self, line: int) -> bool:
+        for node in (node for each in self._at([line]) for node in self._outwards(each)):
+            if isinstance(node, ast.With) and _CAUGHT & _words(self._heads[node]):
+                return True
+            if isinstance(node, ast.Try) and line < node.body[-1].lineno + _height(node.body[-1]):
+                for handler in node.handlers:
+                    is_match = not handler.type or _CAUGHT & _words(ast.walk(handler.type))
+                    if is_match and not isinstance(handler.body[-1], ast.Raise):
+                        return True
+        return False
+
+    def _follow(self, look: Sequence[Collection[int]], depth: int, *, raises: bool) -> Reach:
+        frames = [self._at(lines) for lines in look]
+        stack = {statement for frame in frames for statement in frame}
+        # What these return goes only to the caller that the look had.
+        active = {(self._module, getattr(self._scope(each), "name", "")) for each in stack}
+        lines: set[int] = set()
+        names: set[_Name] = set()
+        tries = self._nearest_tries(frames) if raises else []
+        for node in tries:
+            lines.update(self._skipped_by(node))
+        followed: set[ast.stmt] = set()
+        due, is_test = set(frames[0] if frames else ()), bool(tries)
+        while due:
+            followed |= due
+            for statement in due:
+                head = self._heads[statement]
+                is_test |= isinstance(statement, ast.If | ast.While | ast.Assert)
+                is_test |= any(isinstance(n, _TESTS) or getattr(n, "ifs", ()) for n in head)
+                is_test |= "len" in _words(head)
+                if isinstance(statement, (ast.If, ast.Assert, ast.Match, *_LOOPS)):
+                    lines.update(self._skipped_by(statement))
+                elif any(isinstance(node, ast.IfExp | ast.BoolOp) for node in head):
+                    lines.update(range(statement.lineno, statement.lineno + _height(statement)))
+                names.update(self._bound_by(statement))
+                if depth == _CALLERS and statement not in stack:
+                    names.add((self._module, getattr(self._scope(statement), "name", "")))
+            for statement in self._heads if depth == _EFFECTS else ():
+                if statement.lineno in lines:
+                    names.update(self._bound_by(statement, with_arguments=False))
+            due = {
+                statement
+                for statement, head in self._heads.items()
+                if statement not in followed
+                and not (names if statement in stack else names - active).isdisjoint(
+                    self._names(head, ast.Load)
+                )
+            }
+        return Reach(frozenset(lines), is_test, frozenset(each.lineno for each in followed))
+
+    def _at(self, lines: Collection[int]) -> list[ast.stmt]:
+        """Return the statements that have these lines outside their bodies."""
+        return [
+            statement
+            for statement, head in self._heads.items()
+            if any(getattr(node, "lineno", 0) in lines for node in head)
+        ]
+
+    def _nearest_tries(self, frames: list[list[ast.stmt]]) -> list[ast.Try]:
+        for statement in (each for frame in frames for each in frame):
+            for node in self._outwards(statement):
+                if isinstance(node, ast.Try) and node.handlers:
+                    return [node]
+        return []
+
+    def _skipped_by(self, branch: ast.stmt) -> range:
+        """Return its own lines, and those that a jump out of it passes over."""
+        end, above = branch.lineno + _height(branch), list(self._outwards(branch))
+        for node in ast.walk(branch):
+            target: ast.AST | None = None
+            if isinstance(node, ast.Continue | ast.Break):
+                target = next(each for each in self._outwards(node) if isinstance(each, _LOOPS))
+            elif isinstance(node, ast.Return):
+                target = self._scope(node)
+            elif isinstance(branch, ast.If | ast.Assert) and _is_exit(node):
+                target = self._scope(branch)
+            if target is self._module:
+                target = self._module.body[-1]
+            elif target not in above:
+                continue
+            assert isinstance(target, ast.stmt)
+            end = max(end, target.lineno + _height(target))
+        return range(branch.lineno, end)
+
+    def _bound_by(self, statement: ast.stmt, *, with_arguments: bool = True) -> Iterator[_Name]:
+        head = self._heads[statement]
+        yield from self._names(head, ast.Store)
+        if any(isinstance(node, ast.Return | ast.Yield) for node in (statement, *head)):
+            yield self._module, getattr(self._scope(statement), "name", "")
+        for node in head:
+            if isinstance(node, ast.Subscript | ast.Attribute) and isinstance(node.ctx, ast.Store):
+                yield from self._names(ast.walk(node.value), ast.Load)
+            if not isinstance(node, ast.Call):
+                continue
+            if getattr(node.func, "attr", "") in ("add", "append", "extend", "update", "remove"):
+                yield from self._names([getattr(node.func, "value", node)], ast.Load)
+            function = self._functions.get(getattr(node.func, "id", ""))
+            if function and with_arguments and not function.decorator_list:
+                arguments = (n for n in ast.walk(function.args) if isinstance(n, ast.arg))
+                yield from ((function, each.arg) for each in arguments)
+
+    def _names(self, nodes: Iterator[ast.AST] | list[ast.AST], use: type) -> Iterator[_Name]:
+        for node in nodes:
+            if isinstance(node, ast.Name) and isinstance(node.ctx, use):
+                scope = self._scope(node)
+                while scope is not self._module and (scope, node.id) not in self._locals:
+                    scope = self._scope(scope)
+                yield scope, node.id
+
+    def _scope(self, node: ast.AST) -> ast.AST:
+        return next((n for n in self._outwards(node) if isinstance(n, _FUNCTIONS)), self._module)
+
+    def _outwards(self, node: ast.AST) -> Iterator[ast.AST]:
+        """Yield what holds a node, as far as its function."""
+        while node in self._parents:
+            yield (node := self._parents[node])
+            if isinstance(node, _FUNCTIONS):
+                return
+
+
+def _head(node: ast.AST) -> Iterator[ast.AST]:
+    """Yield the parts of a statement, without the statements in it."""
+    for child in ast.iter_child_nodes(node):
+        if not isinstance(child, ast.stmt):
+            yield child
+            yield from _head(child)
+
+
+def _height(statement: ast.stmt) -> int:
+    return (statement.end_lineno or statement.lineno) - statement.lineno + 1
+
+
+def _words(nodes: Iterator[ast.AST] | list[ast.AST]) -> set[str]:
+    return {getattr(node, "id", "") or getattr(node, "attr", "") for node in nodes}
+
+
+def _is_exit(node: ast.AST) -> bool:
+    is_call = isinstance(node, ast.Call) and bool(_EXITS & _words([node.func]))
+    return is_call or isinstance(node, ast.Raise | ast.Assert)

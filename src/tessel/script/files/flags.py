@@ -1,0 +1,140 @@
+"""A job's *flag*, which tells a run with none of its records that it has updated files here.
+
+Journals are in one TESSEL_HOME, and ledgers on one cluster. So the flag lies with the files: it is
+an extended attribute of the working directory, which no listing shows. A file system that refuses
+those gets a hidden file instead, as far above as a stash would be.
+"""
+
+import os
+import time
+from contextlib import suppress
+from functools import partial
+from os import access, lstat  # By name, because the ones in `os` get wrapped.
+from pathlib import Path
+
+import msgspec
+import xxhash
+
+from tessel.script.files import uses
+from tessel.script.files.homes import at_last
+from tessel.script.files.names import parents
+from tessel.script.files.stashes import folders_above
+from tessel.script.files.uses import Use
+from tessel.script.link import JobStopped, Link
+from tessel.store.parts import checksum_all
+from tessel.values import clocks, tree
+from tessel.wire.durable import sync_path, write_durably
+from tessel.wire.job_names import title_of
+
+_WITNESSES = 4  # All of a folder's attributes may have to fit into 4 kB.
+_READS = uses.READ, uses.PASS, uses.TASK_READ, uses.UPDATE
+
+
+class _Notice(msgspec.Struct, array_like=True):
+    job: str
+    directory: bytes  #: A copy of the folder may have the attribute too.
+    home: bytes
+    #: Some of the paths that the job overwrites, each with the checksum of its original.
+    witnesses: list[tuple[bytes, int]]
+
+
+class Flag:
+    """That of one command in one folder."""
+
+    def __init__(self, directory: str, name: str) -> None:
+        self._directory = directory
+        self._key = f"tessel-{xxhash.xxh3_64_hexdigest(os.fsencode(title_of(name)))}"
+        self._attribute = f"user.{self._key}"
+        self._own: _Notice | None = None
+
+    def read(self) -> _Notice | None:
+        for fetch in partial(os.getxattr, self._directory, self._attribute), self._read_file:
+            with suppress(OSError, msgspec.DecodeError):
+                notice = msgspec.msgpack.decode(fetch(), type=_Notice)
+                return notice if notice.directory == os.fsencode(self._directory) else None
+        return None
+
+    def raise_for(self, job: str, home: str, originals: dict[str, str]) -> None:
+        """The job is about to overwrite these paths. Their values say where the originals are."""
+        own = self._own or _Notice(job, os.fsencode(self._directory), os.fsencode(home), [])
+        inputs = [path for path, item in originals.items() if item]
+        if not (new := inputs[: _WITNESSES - len(own.witnesses)]):
+            return
+        for path in new:
+            name = os.fsencode(path.removeprefix(self._directory))
+            own.witnesses.append((name, checksum_all(tree.Packed(originals[path]))))
+        self._own, data = own, msgspec.msgpack.encode(own)
+        try:
+            os.setxattr(self._directory, self._attribute, data)
+            sync_path(self._directory)
+        except OSError:
+            with suppress(OSError):
+                write_durably(self._file(), data)
+
+    def lower(self, job: str = "", *, at_exit: bool = False) -> None:
+        """Remove it, if it is that job's."""
+        if not (notice := self.read()) or job not in ("", notice.job):
+            return
+        if at_exit:
+            at_last("removexattr", os.fsencode(self._directory), self._attribute.encode())
+            with suppress(OSError):
+                at_last("unlink", bytes(self._file()))
+            return
+        with suppress(OSError):
+            os.removexattr(self._directory, self._attribute)
+        with suppress(OSError):
+            self._file().unlink()
+
+    def _read_file(self) -> bytes:
+        return self._file().read_bytes()
+
+    def _file(self) -> Path:
+        status = lstat(self._directory)
+        place = xxhash.xxh3_64_hexdigest(os.fsencode(self._directory))
+        for folder in folders_above(self._directory.rstrip("/")):
+            if lstat(folder).st_dev == status.st_dev and access(folder, os.W_OK):
+                return Path(folder, f".{self._key}-{place}")
+        raise PermissionError
+
+
+class LostJob:
+    """Another job of this command has updated files here, and this run cannot undo that.
+
+    It may read them, or make them anew. It stops if it overwrites one that it has read.
+    """
+
+    def __init__(self, home: bytes) -> None:
+        self._home, self._started_ns = os.fsdecode(home), time.time_ns()
+        self._read: set[str] = set()  # Paths that held something from before this run.
+
+    @classmethod
+    def find(cls, flag: Flag, link: Link, home: str) -> "LostJob | None":
+        """Call it before the journals in `home` are used."""
+        if not (notice := flag.read()):
+            return None
+        if notice.job == link.ready().job_id or any(Path(home).glob(f"{notice.job}.*.log")):
+            return None
+        paths = {os.path.join(notice.directory, name): was for name, was in notice.witnesses}
+        if all(checksum_all(tree.Packed(os.fsdecode(path))) == paths[path] for path in paths):
+            flag.lower()  # The user has put the originals back.
+            return None
+        return cls(notice.home)
+
+    def before_use(self, use: Use) -> None:
+        if use.kind in _READS and use.path not in self._read:
+            times = [item[4] for item in tree.signature(use.path) if item[4]]
+            if times and min(times) < self._started_ns + clocks.lead(os.path.dirname(use.path)):
+                self._read.update((use.path, *(folder + "/" for folder in parents(use.path))))
+        if use.kind == uses.UPDATE:
+            self.before_overwriting([use.path])
+
+    def before_overwriting(self, paths: list[str]) -> None:
+        for path in paths:
+            if not self._read.isdisjoint((path, path + "/", *parents(path))):
+                raise JobStopped(
+                    f"this run may update {path} twice: an earlier run of this command has updated"
+                    " files here, and was not seen to end. Its job is not on this cluster, and its"
+                    f" originals went to {self._home}. If it did not finish, resume it with that"
+                    " TESSEL_HOME and its cluster. To go on from the files as they are now, add"
+                    " --fresh"
+                )

@@ -1,0 +1,39 @@
+"""What is on disk only because files were shown early, by this run or an earlier one.
+
+A call must be described as if none of it were there, or a resumed run's calls would look new.
+"""
+
+import os
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.hooks import unwatched
+from tessel.script.files.merge import is_folder
+from tessel.script.files.stashes import exists
+from tessel.script.files.table import Table
+
+
+class Hidden:
+    """A container of pending paths, Tessel's own names, and folders that hold nothing else."""
+
+    def __init__(self, table: Table, disk: Disk) -> None:
+        self._table, self._disk = table, disk
+
+    def __contains__(self, path: object) -> bool:
+        assert isinstance(path, str)
+        is_own = path.startswith(".tessel-", path.rfind("/") + 1)
+        return is_own or path in self._table.entries or self._is_only_implied(path)
+
+    def exists(self, path: str) -> bool:
+        """Whether a path that is not pending would be there if nothing had been shown."""
+        return exists(path) and not self._is_only_implied(path)
+
+    def has_others(self, folder: str) -> bool:
+        with unwatched:
+            return any(f"{folder}/{name}" not in self for name in os.listdir(folder))
+
+    def _is_only_implied(self, folder: str) -> bool:
+        disk = self._disk
+        is_made = folder in self._table.below and (
+            folder in disk.made_ahead or folder in disk.made_earlier
+        )
+        return is_made and is_folder(folder) and not self.has_others(folder)

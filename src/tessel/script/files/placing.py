@@ -1,0 +1,104 @@
+"""Putting a version's files on the disk, and making them durable."""
+
+import os
+from contextlib import suppress
+from os import access, lstat  # By name, because the ones in `os` get wrapped.
+from stat import S_IMODE, S_ISREG
+from typing import NamedTuple
+
+from tessel.script.files.dates import set_times, times_in
+from tessel.script.files.merge import changed_meanwhile, merge, open_paths, outside_changes
+from tessel.script.files.stashes import MAX_SEPARATE_SYNCS, exists, sync_file_system
+from tessel.values import tree
+from tessel.wire.durable import sync_path
+
+
+class Layer(NamedTuple):
+    place: str  #: Under the path.
+    content: tree.Tree
+    span: range | None = None  #: The times for its files.
+    ticket: int = 0  #: Of the task that wrote it.
+    spare: str = ""  #: A finished file with all of the content, that may be given the path's name.
+
+
+class Unsynced:
+    """What has been published, and may not survive a loss of power yet."""
+
+    def __init__(self) -> None:
+        self._paths: set[str] = set()
+        self._devices: dict[int, str] = {}
+        self._last = ""
+
+    def add(self, path: str, layers: list[Layer]) -> None:
+        folder = os.path.dirname(path) or "/"
+        if folder != self._last:
+            self._devices[lstat(folder).st_dev] = self._last = folder
+        if len(self._paths) <= MAX_SEPARATE_SYNCS:
+            self._paths.add(folder)
+            for place, layer, *_ in layers:
+                self._paths.update(path + place + name for name, _, _ in layer.items)
+
+    def flush(self) -> None:
+        if len(self._paths) > MAX_SEPARATE_SYNCS:
+            for folder in self._devices.values():
+                sync_file_system(folder)
+            return
+        for path in self._paths:
+            if exists(path) and not os.path.islink(path) and access(path, os.R_OK):
+                sync_path(path)
+
+
+def merge_in(path: str, staged: str, layers: list[Layer], before: tree.Signature | None) -> None:
+    """Update a path that was never set aside, and was like `before` when it became pending."""
+    spared = outside_changes(staged, path, before) if before else set()
+    stamps = {path + name: stamp for name, stamp in layers[0].content.stamps.items()}
+    stamps = stamps if len(layers) == 1 else {}
+    # A file that no task wrote may be another name of one that they did.
+    for file, stamp in stamps.items():
+        if not stamp.rank and exists(file) and lstat(file).st_nlink > 1:
+            os.chmod(file, S_IMODE(lstat(staged + file[len(path) :]).st_mode))
+            spared.add(file)
+    times = {name: s.st_mtime_ns for name, s in tree.walk(staged) if S_ISREG(s.st_mode)}
+    replaced = {file for file, stamp in stamps.items() if stamp.is_replaced}
+    merge(staged, path, spared, open_paths(), replaced)
+    for name, first in layers[0].content.twins.items() if len(layers) == 1 else ():
+        if not os.path.samefile(path + first, path + name):
+            os.unlink(path + name)
+            os.link(path + first, path + name)
+    for name, when in times.items():
+        with suppress(PermissionError):  # Only a file's owner can set its time.
+            if path + name not in spared and lstat(path + name).st_mtime_ns != when:
+                set_times(path, {name: when})
+
+
+def build(path: str, layers: list[Layer], old: str) -> None:
+    for place, layer, span, *_ in layers:
+        if place:
+            tree.remove(path + place)
+            if layer.items:
+                os.makedirs(os.path.dirname(path + place), exist_ok=True)
+        layer.extract(path + place, time_ns=span[-1] if span else None)
+        if span and layer.stamps:
+            set_times(path + place, times_in(layer, span, path + place, old + place))
+
+
+def adopt(layer: Layer, path: str) -> bool:
+    """Put a layer's spare file where nothing is. Return False if it is not that simple."""
+    try:
+        if layer.span:
+            set_times(layer.spare, {"": layer.span[-1]})
+        os.link(layer.spare, path)
+    except OSError:
+        return False
+    os.unlink(layer.spare)
+    return True
+
+
+def create(staged: str, path: str) -> None:
+    """Put something where nothing is. A later run that can reach no lease may have come first."""
+    try:
+        os.link(staged, path, follow_symlinks=False)
+    except FileExistsError:
+        raise changed_meanwhile(path) from None
+    except OSError:  # It is a folder, or the file system has no links.
+        os.rename(staged, path)

@@ -1,0 +1,156 @@
+"""The script's own changes to files, as the journal has them, so that a resumed run undoes them.
+
+An *update* of a file, which reads it and writes it anew or changes it in place, has an original, as
+if a task had made it. Of a path that the script *creates*, the journal only says that the job began
+without it. `tessel.script.files.guards` decides which changes are to stand instead.
+"""
+
+import os
+import shutil
+import time
+from contextlib import suppress
+from os import lstat  # By name, because the one in `os` gets wrapped.
+from stat import S_ISREG
+
+from tessel.script.files import databases, uses
+from tessel.script.files.originals import Originals
+from tessel.script.files.replay import twice
+from tessel.script.files.stashes import exists, state_of
+from tessel.script.files.tails import Appenders
+from tessel.script.link import JobStopped
+from tessel.store.parts import checksum_all
+from tessel.values import clocks, tree
+
+_FREELY_COPIED_BYTES = 2**28  # The script may only look things up in a larger database.
+_WRITES_SQL = rb"(?i)insert\s+(into|or)|update\s+\S+\s+set|delete\s+from|to_sql|commit\("
+_SHARE_OF_ROOM = 4  # An original may take a quarter of what its disk has free.
+_SYNCED_SINGLY, _SYNCED_TOGETHER = 16, 256  # Folders. A line that is lost costs no wrong answer.
+
+
+class Rewrites:
+    def __init__(self, originals: Originals) -> None:
+        self._originals, self._uses = originals, originals.uses
+        self._started_ns = time.time_ns()
+        self.kept: set[str] = set()  #: Updated in this run, and going back.
+        self.unmade: set[str] = set()  #: Looked for, and missing until the script made them.
+        self.databases: set[str] = set()
+        self.stood: set[str] = set()  #: Their present content is the job's own, and is to stay.
+        self._repeated: dict[str, tuple[int, str]] = {}  # Checksums before a line ran again.
+        earlier = originals.journal.applied if originals.has_journal else {}
+        self._applied = {path: set(lines) for path, lines in earlier.items()}
+        self._folders = 0
+
+    def create(self, paths: list[str], *, is_marker: bool) -> None:
+        journal = self._originals.journal
+        with self._originals.lock:
+            for path in paths:
+                if not self._originals.is_kept(path):
+                    journal.record("created", path)
+                    self._originals.explain(path)
+                    self._folders += not is_marker
+            if is_marker or self._folders <= _SYNCED_SINGLY or not self._folders % _SYNCED_TOGETHER:
+                journal.sync()
+
+    def is_first(self, path: str) -> bool:
+        """Whether a file holds what a resumed run would find there, and not make again."""
+        if (
+            path in self.kept
+            or path in self.unmade
+            or path in self.stood
+            or self._has_earlier(path)
+        ):
+            return True
+        with suppress(OSError):
+            status = lstat(path)
+            started = self._started_ns + clocks.lead(os.path.dirname(path))
+            return S_ISREG(status.st_mode) and status.st_ctime_ns < started
+        return path in self.databases
+
+    def update(self, path: str, *, leaving: bool = False) -> None:
+        """Keep the original of a file that is about to change, or to be removed."""
+        originals, journal = self._originals, self._originals.journal
+        self.check_repeats()
+        here = self._uses.exactly(self._uses.numbers())
+        applied = self._applied.get(path, set())
+        if here in applied:
+            if self._can_keep(path):
+                self._repeated[path] = checksum_all(tree.Packed(path)), self._uses.place()
+            elif state_of(path) not in applied:
+                raise twice(self._uses.place(), path, "")
+        if path in self.kept:
+            return
+        with originals.changing():
+            if path in journal.created:  # From now on, a user's edit of it is respected.
+                originals.keep([path], missing=[path])
+            elif originals.is_kept(path) and not self._has_earlier(path):
+                for folder in originals.created_around(path):
+                    journal.add_uses(folder, self._uses.of(path))
+                return
+            elif not originals.is_kept(path):
+                is_new = path in self.unmade and path not in self.stood
+                if not (leaving or is_new or self._can_keep(path)):
+                    # The state shows a later run whether this line changed anything.
+                    first = () if path in journal.applied else (state_of(path),)
+                    self.forbid_repeat(path, {here, *first})
+                    return
+                originals.keep([path], leaving=leaving, missing=[path] * is_new)
+            if path in self.databases:
+                journal.record("database", path)
+                Appenders(path, journal.file).join()
+            journal.expect_change([path])  # The script may be cut off at any point of its writing.
+            journal.sync()
+        self.kept.add(path)
+
+    def let_stand(self, path: str) -> None:
+        """No resumed run is to undo what has been done to a path so far."""
+        originals = self._originals
+        self.kept.discard(path)
+        self.stood.add(path)
+        originals.firsts.start_anew(path)
+        journal = originals.journal if originals.has_journal else None
+        if journal and (path in journal.originals or path in journal.created):
+            originals.release(path, is_outdated=False)
+
+    def keep_appends(self) -> None:
+        """A resumed run may skip lines that appended. See `tessel.script.files.appends`."""
+        if not (journal := self._originals.journal).has_own_progress:
+            journal.record("own-progress")
+            journal.sync()
+
+    def forbid_repeat(self, path: str, lines: set[str]) -> None:
+        """These lines' updates of a path stand, though a resumed run will not skip them."""
+        journal = self._originals.journal
+        for by in lines - journal.applied.get(path, set()):
+            journal.record("applied", path, by)
+        journal.sync()
+
+    def check_repeats(self) -> None:
+        """A line may run again if that leaves its file the same, as setting a key does."""
+        while self._repeated:
+            path, (before, place) = self._repeated.popitem()
+            if checksum_all(tree.Packed(path)) != before:
+                if item := self._originals.journal.originals.get(path):
+                    shutil.copy2(item, path)
+                    self.let_stand(path)
+                raise JobStopped(
+                    f"{place} would update {path} twice: an earlier run of this job did that"
+                    " already, and it cannot be undone, since the file also records work that the"
+                    " script now skips. Have the script skip this line too"
+                )
+
+    def _can_keep(self, path: str) -> bool:
+        if not exists(path):
+            return True
+        size = lstat(path).st_size
+        if path in self.databases:
+            is_cheap = size <= _FREELY_COPIED_BYTES or self._uses.mentions(_WRITES_SQL)
+            if not (is_cheap and databases.settle(path)):
+                return False
+        return size * _SHARE_OF_ROOM < shutil.disk_usage(path).free
+
+    def _has_earlier(self, path: str) -> bool:
+        """Whether this run began by putting the path's original back."""
+        if not self._originals.replay or path not in self._originals.journal.originals:
+            return False
+        earlier = self._originals.journal.uses.get(path, ())
+        return not any(use.kind in (uses.TASK_READ, uses.UPDATE) for use in earlier)

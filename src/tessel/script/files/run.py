@@ -1,0 +1,136 @@
+"""The two ends of a run: undoing what earlier runs did, and leaving the files as they stay."""
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.homes import EndMark, locked, remove_if_unused
+from tessel.script.files.merge import (
+    open_paths,
+)
+from tessel.script.files.originals import Originals
+from tessel.script.files.placing import Layer
+from tessel.script.files.recovery import Recovery, stop_earlier_runs
+from tessel.script.files.replay import Replay
+from tessel.script.files.sealing import seal
+from tessel.script.files.stashes import (
+    exists,
+    sync_trees,
+)
+from tessel.script.files.tails import Appenders
+from tessel.script.link import JobStopped, Link
+from tessel.values.finalizers import flush_open_files
+
+
+class Run:
+    def __init__(
+        self, link: Link, name: str, cluster: str, *, may_resume: bool, is_fresh: bool
+    ) -> None:
+        """Undo what earlier runs did. That waits for the master, unless there can be none."""
+        self._link = link
+        self._originals = originals = Originals(link, name, cluster, is_fresh=is_fresh)
+        self.disk = Disk(originals)
+        self._end = EndMark(originals.home)
+        try:
+            self._refuse_finished(is_fresh)
+            if may_resume or exists(originals.home):
+                self._recover(is_fresh)
+        except RuntimeError as error:
+            self.close(finished=False)
+            raise JobStopped(str(error)) from None
+        originals.is_recovering = False
+
+    def prepare_to_finish(self) -> None:
+        """Leave the files as they are to stay, before the job is finished."""
+        originals = self._originals
+        if not originals.has_journal:
+            return
+        if originals.journal.leftovers:
+            with originals.changing():
+                for path in reversed(list(originals.journal.aside)):
+                    originals.journal.put_back(path)
+                originals.journal.give_back(originals.journal.leftovers)
+        if originals.journal.tails or originals.journal.uncut:
+            flush_open_files()
+            with originals.changing():
+                originals.journal.give_tails_back(originals.journal.tails, last=True)
+                originals.journal.drop_repeats(originals.journal.uncut)
+                originals.journal.uncut.clear()
+        if originals.journal.ends:  # These will be the only copies of the results in them.
+            if not open_paths(to_write=True).isdisjoint(originals.journal.ends):
+                flush_open_files()
+            sync_trees(list(filter(exists, originals.journal.ends)))
+        if originals.journal.originals or originals.journal.ends:
+            self._end.set(self._lap())
+
+    def close(self, finished: bool) -> None:
+        originals = self._originals
+        if not originals.has_journal:
+            return
+        journal = originals.journal
+        journal.on_sync = lambda lines: None  # The master may have gone.
+        if not finished and not open_paths(to_write=True).isdisjoint(journal.ends):
+            flush_open_files()
+        with originals.lock, locked(originals.home):
+            seal(journal, finished=finished)
+            for path in journal.shared() if finished else ():
+                Appenders(path, journal.file).leave()
+            journal.close(delete=finished or not journal.needed())
+            remove_if_unused(originals.home)
+        if finished:
+            self._end.clear_at_exit()
+            if not originals.lost or journal.originals:
+                originals.flag.lower(at_exit=True)
+
+    def _lap(self) -> str:
+        """A kept job finishes many times, and each time is like another job's."""
+        ready = self._link.ready()
+        return ready.job_id if ready.since == 1 else f"{ready.job_id}.{ready.since}"
+
+    def _refuse_finished(self, is_fresh: bool) -> None:
+        if (job := self._end.job()) and not is_fresh and job != self._lap():
+            raise RuntimeError(
+                "the last run was stopped as it ended. Its job has finished and its files are"
+                " complete, so this run would update them twice. To do that, use `tessel run"
+                " --fresh`"
+            )
+        if job:
+            self._end.clear()
+
+    def _recover(self, is_fresh: bool) -> None:
+        """This comes before the script's next line, since compiled code may read files unseen."""
+        originals = self._originals
+        job, runs = self._link.ready().job_id, originals.trail.earlier()
+        if not (runs or originals.receipts.exist() or exists(originals.home)):
+            return
+        stop_earlier_runs(runs)
+        journal, recovery = (
+            originals.journal,
+            Recovery(originals.journal, originals.trail, originals.receipts),
+        )
+        with originals.changing():
+            recovery.from_home(job, is_fresh=is_fresh)
+            with recovery.from_elsewhere(originals.receipts.directory):
+                found = originals.receipts.overwritten(recovery.settled, recovery.ours)
+                for path, (original, is_ours) in found.items():
+                    recovery.displace(path, is_doubtful=not is_ours)
+                    self.disk.publish(path, [Layer("", original)], guarded=False)
+                self.disk.flush()
+                originals.receipts.clear()
+                # A leftover may go back at any time, also with no master to tell.
+                originals.keep(
+                    [path for path in journal.leftovers if path not in journal.originals]
+                )
+                for path, leftover in journal.leftovers.items():
+                    journal.note_state(path, leftover.item)
+                    journal.note_state(path)
+                for path in recovery.created:
+                    journal.record("created", path)
+                journal.sync()
+        self.disk.made_earlier, self.disk.parents_made_earlier = (
+            recovery.made,
+            recovery.parents_made,
+        )
+        self.disk.awaited = dict(journal.awaited)
+        if journal.leftovers or journal.applied:
+            originals.replay = Replay(
+                journal, originals.uses, originals.changing, originals.release
+            )
+        self.disk.usage.resume()

@@ -1,0 +1,14 @@
+"""Files that tasks use without declaring them, handled like a processor's loads and stores.
+
+A task's reads are noted and its writes are private. Tasks then *retire* in program order: what one
+read is compared with what a sequential run would have had there, and its writes go to the disk.
+
+retirer     the queue of settled tasks, and the thread that retires them
+past        what a path held when a task was called
+checks      whether a task found that
+gifts       what a task that did not is given, when it runs again
+writes      from retired tasks to the disk
+looks       the script's own uses of files, which may have come too early
+open_files  those that the script holds open
+hints       which of those are worth waiting for
+"""

@@ -1,0 +1,234 @@
+"""Whether a task found at its undeclared paths what it would have line by line.
+
+Values are compared, so a verdict is the same on a resume, and needs no shared file system. But a
+worker takes its sight of a path when the task ends, and the task may have seen something else. So a
+read is also stale if the path may have changed while the task ran, which tickets tell, not clocks.
+"""
+
+from collections import OrderedDict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import Enum, auto
+from itertools import takewhile
+from os import stat_result
+from typing import NamedTuple
+
+from tessel.ambient import variables
+from tessel.script.files.names import parents
+from tessel.script.files.undeclared.past import Held, Past
+from tessel.values import sights
+from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
+from tessel.values.tree import Tree
+from tessel.values.uses import Deed, Read, Uses, Write
+from tessel.values.wildcards import matching
+from tessel.wire.script import Report
+
+_MAX_REMEMBERED = 200_000
+
+
+@dataclass
+class Settled:
+    """A task that waits to retire."""
+
+    report: Report
+    uses: Uses | None = None  #: Once they have been loaded.
+
+
+class Cause(Enum):
+    TASK = auto()  #: An earlier task's write had not arrived.
+    SCRIPT = auto()  #: The script has changed the path since the call.
+    RESUME = auto()  #: The path has changed since an earlier run.
+    NODE = auto()  #: None of those, so the node may not have the script's files.
+
+
+class Stale(NamedTuple):
+    path: str
+    is_listed: bool
+    cause: Cause
+    writers: list[int]  #: The tickets of unretired tasks whose writes it needs.
+    patterns: Sequence[str] = ()
+
+
+def restamps(write: Write, content: Tree, status: stat_result | None) -> bool:
+    """Whether a write gives a file other permissions or sets its time, which no sight shows."""
+    if write.deed is not Deed.PUT or write.sight.shape is not Shape.FILE:
+        return False
+    if status is None or status.st_size != write.sight.size:
+        return False
+    return content.items[0][1] != status.st_mode or write.mtime_ns not in (None, status.st_mtime_ns)
+
+
+def touches(write: Write) -> bool:
+    """Whether a write matters even if it changes no byte, since the user's code asks for times."""
+    is_file = write.deed is Deed.PUT and write.sight.shape is Shape.FILE
+    return is_file and variables.is_watched(variables.TIMES)
+
+
+class Written:
+    """When retired tasks last changed paths, and the names in folders. Only the latest are kept."""
+
+    def __init__(self) -> None:
+        self._paths: OrderedDict[str, int] = OrderedDict()
+        self._names: dict[str, dict[str, int]] = {}  # By folder, oldest first.
+        self.restamped: set[str] = set()  #: See `restamps`.
+        self.large_reads: dict[str, int] = {}  #: When they last read some large files.
+
+    def add(self, path: str, ticket: int, *, is_new_or_gone: bool) -> None:
+        self._paths[path] = ticket
+        self._paths.move_to_end(path)
+        if is_new_or_gone:
+            folder, _, name = path.rpartition("/")
+            self._names.setdefault(folder, {}).pop(name, None)
+            self._names[folder][name] = ticket
+        if len(self._paths) > _MAX_REMEMBERED:
+            self.restamped.discard(oldest := self._paths.popitem(last=False)[0])
+            folder, _, name = oldest.rpartition("/")
+            if self._names.get(folder, {}).pop(name, None) and not self._names[folder]:
+                del self._names[folder]
+
+    def ticket_of(self, path: str) -> int:
+        return self._paths.get(path, -1)
+
+    def names_since(self, folder: str, ticket: int) -> set[str]:
+        newest_first = reversed(self._names.get(folder, {}).items())
+        return {name for name, _ in takewhile(lambda item: item[1] >= ticket, newest_first)}
+
+
+class Checker:
+    """Checks a run of tasks in program order, with the writes of each laid over the `Past`."""
+
+    def __init__(self, past: Past, written: Written) -> None:
+        self._past, self._written = past, written
+        self._ahead: dict[str, tuple[int, Deed, Sight]] = {}
+        self._ahead_in: dict[str, set[str]] = {}
+        self._removed: dict[str, int] = {}
+        self._restamped: set[str] = set()
+        self._on_disk: dict[str, Held] = {}
+
+    def add_writes(self, task: Settled) -> None:
+        if (uses := task.uses) is None:
+            return
+        for index, write in enumerate(uses.writes):
+            path, ticket = write.path, task.report.ticket
+            if (status := sights.status_of(path)) and restamps(write, uses.content(index), status):
+                self._restamped.add(path)
+            elif status and status.st_size == write.sight.size and touches(write):
+                old = self._past.viewer.sight(path, status, whole=True)
+                self._restamped.update([path] if old.digest == write.sight.digest else ())
+            self._ahead[path] = ticket, write.deed, write.sight
+            self._ahead_in.setdefault(path.rpartition("/")[0], set()).add(path)
+            if write.deed is Deed.REMOVE:
+                self._removed[path] = ticket
+
+    @property
+    def has_writes(self) -> bool:
+        return bool(self._ahead)
+
+    def is_written(self, path: str) -> bool:
+        """Whether what is at a path comes from a task of this run of them."""
+        return path in self._ahead or bool(self._last_removal(path))
+
+    def can_tell(self, task: Settled) -> bool:
+        """What earlier appends leave is not known until they are on disk."""
+        reads = task.uses.reads if task.uses and self._ahead else ()
+        paths = (read.path for read in reads if read.sight.shape is not Shape.ANYTHING)
+        return not any(self._ahead.get(path, (0, None))[1] is Deed.APPEND for path in paths)
+
+    def stale_reads(self, task: Settled) -> list[Stale]:
+        reads = task.uses.reads if task.uses else ()
+        return [stale for read in reads if (stale := self._check(read, task.report))]
+
+    def _check(self, read: Read, report: Report) -> Stale | None:
+        path, ticket = read.path, report.ticket
+        writer, held = self._at(path, ticket)
+        if read.sight.size > SMALL_FILE_BYTES and len(self._written.large_reads) < _MAX_REMEMBERED:
+            self._written.large_reads[path] = ticket
+        if read.is_listing:
+            return self._check_listing(read, report, writer, held)
+        was_written = report.floor >= 0 and self._written.ticket_of(path) >= report.floor
+        is_restamped = path in self._restamped or (was_written and path in self._written.restamped)
+        if is_restamped and report.floor >= 0 and read.sight.shape is Shape.FILE:
+            return Stale(path, False, Cause.TASK, [writer] if writer else [])
+        changes = self._past.later(path, ticket)
+        if read.sight == MISSING and report.failed and report.floor >= 0:
+            # It may have failed for want of the folder, which had come by the time that it ended.
+            folder = path.rpartition("/")[0]
+            if self._written.ticket_of(folder) >= report.floor:
+                return Stale(folder, False, Cause.TASK, [])
+        if self._is_same(read.sight, held) or (read.or_folder and held.sight == FOLDER):
+            # What is missing, a folder or was given cannot have been mistaken.
+            if read.was_given or read.sight.shape in (Shape.MISSING, Shape.FOLDER, Shape.ANYTHING):
+                return None
+            since = [each.old.sight for each in changes[1:]]
+            since += [self._past.now(path).sight] if changes else []
+            if not was_written and (report.floor < 0 or held.sight not in since):
+                return None
+        if writer or was_written or held.is_declared:
+            return Stale(path, False, Cause.TASK, [writer] if writer else [])
+        return Stale(path, False, _other_cause(report, held.place != path), [])
+
+    def _check_listing(self, read: Read, report: Report, writer: int, held: Held) -> Stale | None:
+        folder, ticket = read.path, report.ticket
+        is_on_disk = held.sight == FOLDER and not self._last_removal(folder)
+        names = self._past.names_in(folder, held) if is_on_disk else set()
+        writers, by_script, by_task = {writer} - {0}, False, held.is_declared
+        has_returned = read.has_moved and report.floor < 0
+        for path in {*self._past.unsettled(folder), *self._ahead_in.get(folder, ())}:
+            if (name := path[len(folder) + 1 :]) in read.declared_names or not matching(
+                [name], read.patterns
+            ):
+                continue
+            its_writer, its = self._at(path, ticket)
+            was_there, is_there = its.sight != MISSING, name in names
+            (names.add if was_there else names.discard)(name)
+            writers.update([its_writer] if its_writer else ())
+            by_task |= its.is_declared
+            by_script |= bool(changes := self._past.later(path, ticket))
+            if was_there == is_there and name not in read.given_names and report.floor >= 0:
+                has_returned |= any((each.old.sight != MISSING) != was_there for each in changes)
+        arrived = self._written.names_since(folder, report.floor) if report.floor >= 0 else set()
+        arrived = matching(arrived.difference(read.given_names, read.declared_names), read.patterns)
+        names = matching(names.difference(read.declared_names), read.patterns)
+        is_same = read.sight == sights.listing(names)
+        if is_same and (held.sight == FOLDER or read.or_folder) and not (arrived or has_returned):
+            return None
+        is_tasks = writers or arrived or by_task
+        cause = Cause.TASK if is_tasks else _other_cause(report, by_script)
+        return Stale(folder, True, cause, sorted(writers), read.patterns)
+
+    def _at(self, path: str, ticket: int) -> tuple[int, Held]:
+        """Return the ticket of the unretired task that left what is at a path, or 0; and that."""
+        removal = self._last_removal(path)
+        writer, deed, sight = self._ahead.get(path, (0, Deed.PUT, MISSING))
+        if removal > writer:
+            return removal, Held(MISSING)
+        if writer and (deed is not Deed.MAKE_FOLDER or removal):
+            return writer, Held(sight)
+        if path in self._on_disk:
+            held = self._on_disk[path]
+        elif (held := self._past.at(path, ticket)).place == path and self._past.is_settled(path):
+            self._on_disk[path] = held
+        return (writer, Held(FOLDER)) if writer and held.sight != FOLDER else (0, held)
+
+    def _last_removal(self, path: str) -> int:
+        removed = self._removed
+        return max(removed.get(step, 0) for step in (path, *parents(path))) if removed else 0
+
+    def _is_same(self, seen: Sight, held: Held) -> bool:
+        sight = held.sight
+        if seen.shape is Shape.ANYTHING:
+            return sight not in (MISSING, UNSTEADY)
+        if seen.shape is not sight.shape or seen.size != sight.size or seen == UNSTEADY:
+            return False
+        if seen.digest and sight.digest:
+            return seen.digest == sight.digest
+        if seen.mtime_ns == sight.mtime_ns and (seen.mtime_ns or not seen.size):
+            return True
+        if not seen.digest or held.place is None:
+            return False
+        whole = self._past.viewer.sight(held.place, sights.status_of(held.place), whole=True)
+        return whole.digest == seen.digest
+
+
+def _other_cause(report: Report, by_script: bool) -> Cause:
+    return Cause.SCRIPT if by_script else Cause.RESUME if report.floor < 0 else Cause.NODE

@@ -1,0 +1,206 @@
+"""What becomes of a task whose read was stale: it runs again, and is given what it should find.
+
+The tasks behind it are looked at too, so that a mistake that all of them made is mended at once. A
+task that misses the same write twice needs a task that itself has to run again. Its line is then
+one whose calls depend on each other, and from then on they run in order.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from tessel.script.files.names import shown
+from tessel.script.files.undeclared.checks import Cause, Checker, Settled, Stale
+from tessel.script.files.undeclared.past import Held, Past
+from tessel.script.link import JobStopped, Link
+from tessel.script.sites import Sites
+from tessel.values import sights
+from tessel.values.sights import FOLDER, MISSING, Shape, Sight
+from tessel.values.tree import Buffer, Packed
+from tessel.values.uses import Deed, Uses, packed_folder
+from tessel.values.wildcards import matching
+from tessel.wire.script import Redo, Report
+
+_MAX_GIVEN_BYTES = 2**30  # To one task.
+_MAX_LACKING, _MAX_STANDING, _MAX_STANDING_BYTES = 4096, 64, 256 * 2**20  # For one function.
+_MAX_TRIES = 4  # With one path stale, once a task is the oldest.
+_FIX = "Give the task a ReadFile or ReadDir parameter for it"
+_REASONS = {
+    Cause.TASK: "which an earlier task writes. To avoid that, declare it in both tasks",
+    Cause.SCRIPT: "which the script changed after the call. To avoid that, make it a ReadFile",
+    Cause.RESUME: "which has changed since",
+    Cause.NODE: "which was not the same on its node. To avoid that, make it a ReadFile",
+}
+
+
+@dataclass
+class _Needs:
+    """Of one task, over all its attempts."""
+
+    stale: dict[tuple[str, bool], Stale] = field(default_factory=dict)
+    misses: Counter[str] = field(default_factory=Counter)  # Of earlier tasks' writes.
+    tries: Counter[str] = field(default_factory=Counter)
+    writers: set[int] = field(default_factory=set)
+    #: What it was given when it was the oldest task. That stands, whatever has changed since.
+    certain: dict[str, Sight] = field(default_factory=dict)
+
+
+class _CannotGive(Exception):
+    """Its arguments are a path, and why."""
+
+
+class Gifts:
+    def __init__(self, link: Link, past: Past, sites: Sites) -> None:
+        self._link, self._past, self._sites = link, past, sites
+        self._needs: dict[int, _Needs] = {}
+        self._blobs: dict[tuple[str, Sight, bool], int] = {}  # Of one `plan`.
+        self._told: set[tuple[int, Cause | None]] = set()
+        self._redo = Redo(0, {}, {}, [], [])
+        # By kind, the paths that its nodes lack: each with the first task to find that, or 0 once
+        # a second has, for then every task will.
+        self._lacking: defaultdict[int, dict[str, int]] = defaultdict(dict)
+
+    def standing(self, task: Settled, stale: list[Stale]) -> list[Stale]:
+        """Return the stale reads of the oldest task that it does have to run again for."""
+        if (needs := self._needs.get(task.report.ticket)) is None or task.uses is None:
+            return stale
+        seen = {read.path: read.sight for read in task.uses.reads if read.was_given}
+        return [each for each in stale if seen.get(each.path, ()) != needs.certain.get(each.path)]
+
+    def forget_before(self, ticket: int) -> None:
+        self._needs = {each: needs for each, needs in self._needs.items() if each >= ticket}
+
+    def plan(
+        self, first: Settled, stale: list[Stale], rest: list[Settled], checker: Checker
+    ) -> None:
+        """Decide what runs again, and with what. All before `first` must have retired."""
+        self._note_oldest(first.report, stale)
+        try:
+            self._give(first.report, stale, is_oldest=True)
+        except _CannotGive as error:
+            raise self._refusal(first.report, *error.args) from None
+        checker.add_writes(first)
+        for task in rest:
+            if checker.can_tell(task) and (stale := checker.stale_reads(task)):
+                try:
+                    self._give(task.report, stale, is_oldest=False)
+                except _CannotGive:
+                    break  # That may change by the time that it is the oldest.
+            checker.add_writes(task)
+        self._give_to_all(first.report)
+
+    def send(self) -> None:
+        redo, blobs, self._redo, self._blobs = self._redo, self._blobs, Redo(0, {}, {}, [], []), {}
+        redo.missing_kinds = sorted(set(redo.missing_kinds))
+        self._link.redo(redo)
+        for blob in blobs.values():
+            self._link.drop(blob)
+
+    def _note_oldest(self, report: Report, stale: list[Stale]) -> None:
+        needs = self._needs.setdefault(report.ticket, _Needs())
+        for each in stale:
+            needs.tries[each.path] += 1
+            if needs.tries[each.path] > _MAX_TRIES:
+                raise self._refusal(report, each.path, "it keeps changing")
+            if each.cause is Cause.TASK and needs.misses[each.path] and report.floor >= 0:
+                self._redo.ordered_sites.append(report.site)
+                self._tell(report, None, f"now runs in order, since it uses {shown(each.path)}")
+        cause, path = stale[0].cause, shown(stale[0].path)
+        self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
+
+    def _give(self, report: Report, stale: list[Stale], *, is_oldest: bool) -> None:
+        needs = self._needs.setdefault(report.ticket, _Needs())
+        lacking = self._lacking[report.kind]
+        for each in stale:
+            earlier = needs.stale.get(key := (each.path, each.is_listed))
+            if each.cause is Cause.NODE and len(lacking) < _MAX_LACKING:
+                lacking.setdefault(each.path, report.ticket)
+            if lacking.get(each.path, report.ticket) != report.ticket:
+                lacking[each.path] = 0
+            is_elsewhere = each.path in lacking or needs.tries[each.path] > 1
+            is_elsewhere |= bool(earlier and earlier.cause is Cause.NODE)
+            needs.stale[key] = each._replace(cause=Cause.NODE) if is_elsewhere else each
+            needs.writers.update(each.writers)
+            if each.cause is Cause.TASK and report.floor >= 0:
+                needs.misses[each.path] += 1
+                self._redo.missing_kinds.append(report.kind)
+        wanted: dict[str, tuple[Held, bool]] = {}
+        for each in needs.stale.values():
+            for path, held in self._wanted(each, report.ticket):
+                hides = (
+                    path == each.path
+                    and each.is_listed
+                    and not each.patterns
+                    and each.cause is Cause.NODE
+                )
+                wanted[path] = held, hides or wanted.get(path, (held, False))[1]
+        if sum(held.sight.size for held, _ in wanted.values()) > _MAX_GIVEN_BYTES:
+            raise _CannotGive(stale[0].path, "it is out of date there, and too large to send")
+        blobs = [self._blob(path, *wanted[path]) for path in sorted(wanted)]
+        self._redo.given[report.ticket] = [*blobs, *(() if is_oldest else sorted(needs.writers))]
+        if is_oldest:
+            needs.certain = {path: held.sight for path, (held, _) in wanted.items()}
+
+    def _give_to_all(self, report: Report) -> None:
+        """Spare the function's later calls a first attempt that finds its program missing, say."""
+        blobs, room = list[int](), _MAX_STANDING_BYTES
+        for path in sorted(path for path, first in self._lacking[report.kind].items() if not first):
+            held = self._past.at(path, report.ticket)
+            is_plain = held.sight.shape in (Shape.FOLDER, Shape.FILE, Shape.LINK)
+            is_lasting = held.place == path and self._past.is_settled(path)
+            if is_plain and is_lasting and held.sight.size <= room and len(blobs) < _MAX_STANDING:
+                blobs.append(self._blob(path, held, False))
+                room -= held.sight.size
+        self._redo.standing[report.kind] = blobs
+
+    def _wanted(self, stale: Stale, ticket: int) -> Iterable[tuple[str, Held]]:
+        """Yield what the task would not find on its node's disk."""
+        folder, is_elsewhere = stale.path, stale.cause is Cause.NODE
+        held, paths = self._past.at(folder, ticket), {folder}
+        if stale.is_listed:
+            paths |= self._past.unsettled(folder)
+            if is_elsewhere or held.place != folder:
+                paths.update(f"{folder}/{name}" for name in self._past.names_in(folder, held))
+        names = matching((path[len(folder) + 1 :] for path in paths - {folder}), stale.patterns)
+        for path in folder, *(f"{folder}/{name}" for name in names):
+            held = self._past.at(path, ticket)
+            if is_elsewhere or held.place != path:
+                yield path, held
+
+    def _blob(self, path: str, held: Held, hides_disk: bool) -> int:
+        if (key := (path, held.sight, hides_disk)) not in self._blobs:
+            gift = Uses()
+            if hides_disk or held.sight == MISSING:
+                gift.add(path, Deed.REMOVE, MISSING, Packed(""))
+            if held.sight == FOLDER:
+                gift.add(path, Deed.MAKE_FOLDER, FOLDER, packed_folder("/"))
+            elif held.sight != MISSING:
+                write = gift.add(path, Deed.PUT, *self._content(path, held))
+                status = sights.status_of(held.place) if held.place else None
+                write.mtime_ns = status.st_mtime_ns if status else held.mtime_ns
+            self._blobs[key] = self._link.put(gift.dump())
+        return self._blobs[key]
+
+    def _content(self, path: str, held: Held) -> tuple[Sight, Buffer | Packed]:
+        if held.content is not None:
+            return held.sight, held.content.alone(held.part)
+        if held.place is None or held.sight.shape not in (Shape.FILE, Shape.LINK):
+            changes = self._past.later(path, self._link.settled)
+            line = next((f" at {change.line}" for change in changes if change.line), "")
+            raise _CannotGive(path, f"it was changed{line} before the task had run")
+        status = sights.status_of(held.place)
+        return self._past.viewer.sight(held.place, status, whole=True), Packed(held.place)
+
+    def _tell(self, report: Report, cause: Cause | None, text: str) -> None:
+        if (report.site, cause) not in self._told:
+            self._told.add((report.site, cause))
+            site = self._sites.by_number[report.site]
+            self._link.on_notice(f"{site.name} ({site.file}:{site.line}) {text}")
+
+    def _refusal(self, report: Report, path: str, why: str) -> JobStopped:
+        site = self._sites.by_number[report.site]
+        return JobStopped(
+            f"the task {site.name}, called at {site.file}:{site.line}, reads {shown(path)} without"
+            f" declaring it, and {why}. {_FIX}, or pass it through tessel.untracked if any content"
+            " will do"
+        )

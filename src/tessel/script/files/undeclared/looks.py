@@ -1,0 +1,309 @@
+"""The script's own uses of files, while earlier tasks may yet turn out to write them.
+
+A use either waits for those tasks, or is noted, and is an error if one of them does change what it
+saw. Waiting is always right, but may make a loop serial. So a line waits once if that seems wise,
+and again only if it was of use.
+"""
+
+import os
+import sys
+import time
+from dataclasses import dataclass
+from enum import Enum, auto
+from stat import S_ISDIR, S_ISREG
+from types import CodeType, FrameType
+
+from tessel.ambient import variables
+from tessel.script.files.disk import Disk
+from tessel.script.files.names import parents
+from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.undeclared.checks import Written
+from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.undeclared.open_files import OpenFiles
+from tessel.script.files.undeclared.past import Past
+from tessel.script.gating import sources
+from tessel.script.link import Link
+from tessel.values import origin, sights, tree
+from tessel.values.sights import SMALL_FILE_BYTES
+from tessel.values.untracked import is_untracked
+from tessel.values.wildcards import matching, pattern_at
+
+_FIRST_SWEEP, _MAX_LOOKS = 4096, 400_000
+#: Functions of the standard library that look at a path, and go the same way whatever they find.
+_INDIFFERENT = {"realpath", "resolve", "makedirs", "mkdir", "islink", "is_symlink", "getcwd"}
+_TESTING = {"exists", "lexists", "isfile", "isdir", "is_file", "is_dir", "access"}
+#: These open files on threads of their own, unseen. Any text that a library gets may then be read.
+_THREADED = {"polars", "duckdb", "tensorstore", "pyarrow._dataset"}
+_TOOLING = (
+    *("importlib", "_frozen_importlib", "linecache", "tessel.values", "tessel.launch"),
+    "IPython.core.history",  # While its thread waits, no cell can start.
+)
+_passed_over: set[str] = set()  # Tessel's own files, whose frames are in every stack.
+
+
+class How(Enum):
+    TEST = auto()  #: Whether anything is there.
+    ASK = auto()
+    READ = auto()
+    LIST = auto()
+    DECLARE = auto()  #: As a call's input, with all that is in it.
+    PASS = auto()  #: To a library, which may do anything with it.
+    AWAIT = auto()  #: The folder of a call's output, which the task may also make itself.
+    WRITE = auto()
+    REMOVE = auto()
+    CHMOD = auto()
+    UTIME = auto()
+
+
+_CHANGING = How.WRITE, How.REMOVE, How.PASS
+
+
+class _Line(Enum):
+    EARLY = auto()  # It first ran with no task unsettled, so it is part of a loop of calls.
+    LENIENT = auto()  # And its path was missing then, so it does not mind that.
+    WAITS = auto()
+    GOES_ON = auto()
+
+
+@dataclass(slots=True)
+class Look:
+    ticket: int  #: The next one, at the latest such look.
+    code: CodeType | None
+    number: int
+    patterns: set[str] | None = None  #: Of a listing that wants only the names that match one.
+
+    @property
+    def line(self) -> str:
+        return f"{self.code.co_filename}:{self.number}" if self.code else "a later line"
+
+
+class Looks:
+    def __init__(
+        self,
+        link: Link,
+        disk: Disk,
+        snapshots: Snapshots,
+        past: Past,
+        written: Written,
+        hints: Hints,
+    ) -> None:
+        self._link, self._disk, self._snapshots, self._past = link, disk, snapshots, past
+        self._written, self._hints = written, hints
+        self.open_files = OpenFiles(link, disk, past)
+        self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
+        self._lines: dict[tuple[object, ...], _Line] = {}
+        self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
+        self._owing: dict[tuple[object, ...], str] = {}  # By line, its last path with a wait owed.
+        self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
+
+    def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
+        """The script is about to use a path on disk. Return whether the line will wait again."""
+        if how in (How.CHMOD, How.UTIME):
+            how = How.WRITE if _is_worth_keeping(how, path) else How.READ
+        if (caller := _find_caller(how)) is None or is_untracked(path):
+            return False
+        how, look = caller
+        if how is How.WRITE:
+            self.open_files.saw_open(path, look.line)
+        link, line = self._link, (how, look.code, look.number)
+        is_repeated, self._last[line] = self._last.get(line) == path, path
+        if link.settled >= link.next_ticket:
+            if line not in self._lines:
+                self._lines[line] = _Line.EARLY if sights.status_of(path) else _Line.LENIENT
+            return self._lines[line] is _Line.WAITS
+        if line not in self._lines and self._hints.is_in_loop(look.code, look.number):
+            self._lines[line] = _Line.EARLY
+        is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
+        is_owed = may_wait and link.owed >= link.settled and self._is_owed(how, path, line)
+        if (is_wise or is_owed) and _may_wait():
+            since = link.settled
+            link.wait(None if is_wise else link.owed)
+            self._lines[line] = _Line.WAITS if self._came(how, path, look, since) else _Line.GOES_ON
+        look.ticket = link.next_ticket
+        if link.settled < look.ticket and how is not How.AWAIT:
+            self._note(how, path, look)
+            folder = os.path.dirname(path)
+            if how is How.WRITE and may_wait and sights.status_of(folder) is None:
+                self._note(How.TEST, folder, look)  # It will fail for want of that.
+        return self._lines.get(line) is _Line.WAITS
+
+    def before_move(self, source: str, target: str) -> None:
+        """The script is about to rename a folder, whose own paths have been told of."""
+        if self._link.settled < self._link.next_ticket:
+            for name, _ in tree.walk(source)[1:]:
+                self.before(How.REMOVE, source + name, may_wait=False)
+                self.before(How.WRITE, target + name, may_wait=False)
+
+    def before_program(self) -> None:
+        """Another program may use any file."""
+        if self._link.settled < self._link.next_ticket and _find_caller(How.PASS) and _may_wait():
+            self._link.wait()
+
+    def before_sync(self, path: str) -> None:
+        """The script wants a path, and no call has declared that it writes it."""
+        if self._hints.has_writers or self._hints.name(path):
+            self._link.wait()
+
+    def too_early(self, path: str, ticket: int, *, is_new_or_gone: bool) -> Look | None:
+        """Return a look that should have seen a task's change to a path, and came before it."""
+        looks, (folder, _, name) = self._looks, path.rpartition("/")
+        found = [looks[how].get(path) for how in (How.READ, How.ASK, How.PASS)]
+        found += [looks[How.DECLARE].get(step) for step in (path, *parents(path))]
+        if snapshot := self._snapshots.known.get(path):
+            found.append(Look(snapshot.reused_at, None, 0))
+        if is_new_or_gone:
+            listing = looks[How.LIST].get(folder)
+            found += [looks[How.TEST].get(path), looks[How.LIST].get(path)]
+            found.append(listing if listing and _wants(listing, name) else None)
+        return next((look for look in found if look and look.ticket > ticket), None)
+
+    def asked_after(self, path: str, ticket: int) -> Look | None:
+        """The same for a change to nothing but its time."""
+        look = self._looks[How.ASK].get(path)
+        return look if look and look.ticket > ticket else None
+
+    def _should_wait(self, how: How, path: str, line: _Line | None, is_repeated: bool) -> bool:
+        if line in (_Line.WAITS, _Line.GOES_ON):
+            return line is _Line.WAITS
+        hints, status, is_new = self._hints, sights.status_of(path), line is None
+        # A loop that prepares each member's folder uses the same names as its tasks do.
+        is_own = status is None or status.st_mtime_ns >= self._started_ns
+        is_named = hints.name(path) and (is_new or hints.spell(path) or (is_repeated and is_own))
+        if status is None:
+            is_wanted = hints.has_writers and line is not _Line.LENIENT
+            return is_named or (is_wanted and self._may_come(how, path, is_new))
+        if how is How.LIST:
+            return hints.has_writers and (is_new or is_named or path == os.getcwd())
+        if S_ISDIR(status.st_mode) and how not in (How.REMOVE, How.DECLARE):
+            return False
+        if path in self._snapshots.known:
+            return False  # Calls declare it.
+        if is_named or self._would_be_lost(how, path, status):
+            return True
+        if not is_new or self._written.ticket_of(path) > 0:
+            return False
+        return hints.start(path) or (hints.has_writers and is_own)
+
+    def _is_owed(self, how: How, path: str, line: tuple[object, ...]) -> bool:
+        """`print(run())` may be all that stands between a task and a use of its file."""
+        last, self._owing[line] = self._owing.get(line), path
+        status, has_writers = sights.status_of(path), self._hints.has_writers
+        if how in (How.WRITE, How.REMOVE) and status:
+            if path in self._snapshots.known and not self._hints.mention(path):
+                return False  # Calls declare it.
+            if status.st_size > SMALL_FILE_BYTES:
+                return True
+        if how is How.PASS or (how is How.DECLARE and status and not has_writers):
+            return False
+        minds = self._lines.get(line) is not _Line.LENIENT
+        if status is None and minds and how in (How.READ, How.LIST, How.REMOVE, How.DECLARE):
+            return "/." not in path[len(origin.directory) :]
+        if last is None:
+            return has_writers or (line not in self._lines and how is not How.WRITE)
+        is_changing = how is How.LIST or status is None or self._written.ticket_of(path) > 0
+        return has_writers and path == last and (is_changing or self._hints.name(path))
+
+    def _may_come(self, how: How, path: str, is_new: bool) -> bool:
+        """Whether the script seems to want a missing path that a task is making."""
+        if how is How.WRITE:
+            return sights.status_of(os.path.dirname(path)) is None
+        if how in (How.ASK, How.PASS):
+            return is_new and self._hints.start(path)
+        # Libraries look for their settings in many places.
+        is_near = path.startswith(origin.directory) and "/." not in path[len(origin.directory) :]
+        is_likely = is_near or self._hints.suffix(path) or how is How.DECLARE
+        return is_likely and (is_new or how is not How.TEST)
+
+    def _would_be_lost(self, how: How, path: str, status: os.stat_result) -> bool:
+        """Whether a task may have yet to read a file that is too large to keep for it."""
+        if how not in _CHANGING or status.st_size <= SMALL_FILE_BYTES:
+            return False
+        was_read = path in self._written.large_reads or self._hints.mention(path)
+        return was_read and (how is not How.PASS or status.st_mtime_ns >= self._started_ns)
+
+    def _came(self, how: How, path: str, look: Look, since: int) -> bool:
+        with self._disk.lock:
+            names = self._written.names_since(path, since)
+            has_entries = how in (How.LIST, How.DECLARE, How.REMOVE)
+            is_wanted = has_entries and any(_wants(look, name) for name in names)
+            is_wanted |= (
+                how in (How.WRITE, How.REMOVE) and self._written.large_reads.get(path, 0) >= since
+            )
+            is_wanted |= (
+                how is How.WRITE and self._written.ticket_of(os.path.dirname(path)) >= since
+            )
+            return is_wanted or self._written.ticket_of(path) >= since
+
+    def _note(self, how: How, path: str, look: Look) -> None:
+        if how in _CHANGING:
+            if crowding := self._past.crowding:
+                self._link.wait(crowding)
+            status = sights.status_of(path)
+            if how is not How.PASS or not (status and S_ISDIR(status.st_mode)):
+                with self._disk.lock:
+                    self._past.before_change(path, look.line, is_sure=how is not How.PASS)
+            # Of a missing file, a library that wanted to read it would raise.
+            if how is not How.PASS or status is None or sys.modules.keys().isdisjoint(_THREADED):
+                return
+        looks = self._looks[how]
+        if look.patterns and (earlier := looks.get(path)) and earlier.ticket > self._link.settled:
+            look.patterns = earlier.patterns and look.patterns | earlier.patterns
+        looks[path] = look
+        if len(looks) > self._sweep_at:
+            self._sweep(looks)
+
+    def _sweep(self, looks: dict[str, Look]) -> None:
+        if len(looks) > _MAX_LOOKS:
+            self._link.wait(sorted(look.ticket for look in looks.values())[len(looks) // 4] - 1)
+        settled = self._link.settled
+        for path in [path for path, look in looks.copy().items() if look.ticket <= settled]:
+            looks.pop(path, None)
+        self._sweep_at = _FIRST_SWEEP + 3 * max(map(len, self._looks.values())) // 2
+
+
+def _is_worth_keeping(how: How, path: str) -> bool:
+    """Whether to keep a file's old permissions and time, for tasks that have yet to look."""
+    status = sights.status_of(path)
+    is_small = status is not None and S_ISREG(status.st_mode) and status.st_size <= SMALL_FILE_BYTES
+    return is_small and (how is How.CHMOD or variables.is_watched(variables.TIMES))
+
+
+def _wants(listing: Look, name: str) -> bool:
+    return bool(matching([name], listing.patterns or ()))
+
+
+def _find_caller(how: How) -> tuple[How, Look] | None:
+    """Return what the script is really doing, and where. None if its result cannot matter."""
+    frame: FrameType | None = sys._getframe(2)
+    look = Look(0, None, 0)
+    while frame:
+        if (code := frame.f_code).co_filename in _passed_over:
+            frame = frame.f_back
+            continue
+        if sources.is_users(code.co_filename):
+            break
+        module = frame.f_globals.get("__name__") or ""
+        if module.startswith(_TOOLING):
+            return None
+        if module.partition(".")[0] in sys.stdlib_module_names:
+            if how in (How.ASK, How.TEST) and code.co_name in _INDIFFERENT:
+                return None
+            if how is How.READ and code.co_name == "touch":
+                return None
+            how = How.TEST if how is How.ASK and code.co_name in _TESTING else how
+        elif module.startswith("tessel."):
+            _passed_over.add(code.co_filename)
+        frame = frame.f_back
+    if how is How.LIST and (pattern := pattern_at(sys._getframe(2))):
+        look.patterns = {pattern}
+    if frame:
+        look.code, look.number = code, frame.f_lineno
+    return how, look
+
+
+def _may_wait() -> bool:
+    """A thread that is showing tasks' output, by writing to a log, say, holds up their settling."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__name__") != "tessel.script.printing.output":
+        frame = frame.f_back
+    return frame is None

@@ -1,0 +1,61 @@
+"""Files that the script holds open for writing while it calls tasks.
+
+Its writes to those raise no event. So their changes are looked for at calls, and what a task called
+before a change should have found is no longer known. A call of a task that names such a file waits.
+"""
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.hooks import unwatched
+from tessel.script.files.merge import open_paths
+from tessel.script.files.undeclared.hints import mentions
+from tessel.script.files.undeclared.past import Past
+from tessel.script.link import Link
+from tessel.script.sites import Site
+
+_CALLS_A_LOOK = 64  # From one line.
+
+
+class OpenFiles:
+    def __init__(self, link: Link, disk: Disk, past: Past) -> None:
+        self._link, self._disk, self._past = link, disk, past
+        #: Those that may be open, with the line that opened each. If any, call `after_call`.
+        self.paths: dict[str, str] = {}
+        self._site: Site | None = None
+        self._calls_left = self._looks = 0
+        self._names: dict[tuple[Site, str], bool] = {}  # Whether its calls wait for that file.
+
+    def saw_open(self, path: str, line: str) -> None:
+        if len(self.paths) >= _CALLS_A_LOOK * 64:
+            self._forget_closed(self._link.next_ticket)
+        self.paths[path], self._site, self._looks = line, None, 0
+
+    def after_call(self, site: Site, ticket: int) -> None:
+        if site is self._site and self._calls_left:
+            self._calls_left -= 1
+            return
+        self._site, self._calls_left = site, _CALLS_A_LOOK
+        with unwatched:
+            if not self._looks % _CALLS_A_LOOK:
+                self._forget_closed(ticket)
+            self._looks += 1
+            for path, line in self.paths.copy().items():
+                self._past.watch(path, ticket, line)
+                if (site, path) not in self._names:
+                    self._names[site, path] = mentions(site.function, path)
+                if self._names[site, path]:
+                    self._await(site, path)
+
+    def _await(self, site: Site, path: str) -> None:
+        if path in open_paths(to_write=True):
+            self._past.asked_for.discard(path)
+            self._link.wait()
+            self._names[site, path], self._site = path in self._past.asked_for, None
+        else:
+            self._looks, self._site = 0, None
+
+    def _forget_closed(self, ticket: int) -> None:
+        with self._disk.lock:
+            for path in self.paths.keys() - open_paths(to_write=True):
+                self._past.stop_watching(path, ticket)
+                del self.paths[path]
+            self._names = {key: waits for key, waits in self._names.items() if key[1] in self.paths}

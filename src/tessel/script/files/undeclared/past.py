@@ -1,0 +1,248 @@
+"""What a path held when a task was called, once all earlier tasks have retired.
+
+That is what the disk has, but for two things. Declared writes may be pending. And the script has
+run ahead, so whatever it is about to change while tasks are unsettled is noted first.
+"""
+
+from collections import deque
+from stat import S_ISDIR
+from typing import NamedTuple
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.history import History
+from tessel.script.files.merge import is_folder
+from tessel.script.files.names import parents
+from tessel.script.files.table import Entry, Table
+from tessel.script.files.uses import task_name
+from tessel.script.link import Link
+from tessel.script.sites import Sites
+from tessel.values import sights, tree
+from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
+from tessel.values.tree import Tree
+
+_MAX_CHANGES, _MAX_KEPT_BYTES = 200_000, 64 * 2**20
+
+
+class Held(NamedTuple):
+    """What is or was at a path. UNSTEADY if that is not known."""
+
+    sight: Sight
+    place: str | None = None  #: Where the disk has it,
+    content: Tree | None = None  #: or else, if it has been kept, a tree that does,
+    part: str = ""  #: and where.
+    is_declared: bool = False  #: Whether it is an earlier task's declared output.
+    mtime_ns: int | None = None  #: Of content that has been kept.
+
+
+class Change(NamedTuple):
+    ticket: int  #: The next one, when it was made.
+    old: Held
+    line: str  #: The script's. Empty if it is a declared write that reached the disk.
+    #: If there may have been no change after all: the file as it was.
+    unless: sights.Identity | None = None
+    is_sure: bool = True
+
+
+class Past:
+    """Its users hold the disk's lock."""
+
+    def __init__(
+        self, link: Link, table: Table, disk: Disk, history: History, sites: Sites
+    ) -> None:
+        self._link, self._table, self._disk, self._history = link, table, disk, history
+        self.viewer, self._sites = sights.Viewer(), sites
+        self._left_in: dict[str, list[str]] = {}  # What earlier runs made, by folder.
+        for path in disk.made_earlier | disk.parents_made_earlier:
+            self._left_in.setdefault(path.rpartition("/")[0], []).append(path)
+        self._changes: dict[str, deque[Change]] = {}
+        self._changed_in: dict[str, set[str]] = {}  # Paths, by folder.
+        self._order: deque[tuple[int, str, int]] = deque()  # Each change's ticket, path and bytes.
+        self._kept_bytes = 0
+        # Files that may change unannounced: as they last were, and the line that opened them.
+        self._watched: dict[str, tuple[sights.Identity | None, str]] = {}
+        self.asked_for: set[str] = set()  #: Those of them that a task has used.
+        self.fetches = 0  #: Of declared versions.
+
+    @property
+    def crowding(self) -> int:
+        """A ticket to wait for before more is noted, or 0."""
+        return self._order[_MAX_CHANGES // 2][0] - 1 if len(self._order) > _MAX_CHANGES else 0
+
+    def before_change(self, path: str, line: str, *, is_sure: bool = True) -> None:
+        """The script is about to change a path."""
+        self.stop_watching(path, ticket := self._link.next_ticket)
+        last, unless = (self._changes.get(path) or [None])[-1], _identity(path)
+        if last and not last.is_sure and last.unless == unless:
+            self._changes[path].pop()  # Nothing came of it.
+            self._add(path, last._replace(ticket=ticket, line=line, is_sure=is_sure))
+        elif not last or last.ticket < ticket:
+            self._add(path, Change(ticket, self._keep(path), line, unless, is_sure))
+
+    def watch(self, path: str, ticket: int, line: str) -> None:
+        """If an open file has changed since last time, earlier calls should have seen another."""
+        if self._watched.get(path) != (_identity(path), line):
+            with self._disk.lock:
+                self.stop_watching(path, ticket)
+                self._watched[path] = _identity(path), line
+
+    def stop_watching(self, path: str, ticket: int) -> None:
+        if change := self._unannounced(path, ticket):
+            changes = self._changes.get(path)
+            if changes and changes[-1]._replace(ticket=ticket) == change:
+                changes[-1] = change
+            elif self._link.settled < ticket:
+                self._add(path, change)
+        self._watched.pop(path, None)
+
+    def saw_task_write(self, path: str) -> None:
+        """The change must not be taken for one that the script may have made."""
+        if (changes := self._changes.get(path)) and not changes[-1].is_sure:
+            changes.pop()
+        if path in self._watched:
+            self._watched[path] = _identity(path), self._watched[path][1]
+
+    def before_publishing(self, path: str, entry: Entry) -> None:
+        """A pending path is about to reach the disk."""
+        if self._link.settled < entry.first:
+            old = self._keep(self._disk.old_content(path))
+            self._add(path, Change(entry.first, Held(UNSTEADY) if old.sight == FOLDER else old, ""))
+        if self._link.settled < entry.ticket != entry.first:
+            self._add(path, Change(entry.ticket, Held(UNSTEADY, is_declared=True), ""))
+
+    def saw_folder_made(self, path: str) -> None:
+        """A retiring task has made a folder, so it was there when the script came to make it."""
+        if changes := self._changes.get(path):
+            sure = (each for each in changes if each.is_sure)
+            self._changes[path] = deque(each._replace(old=Held(FOLDER)) for each in sure)
+
+    def later(self, path: str, ticket: int) -> list[Change]:
+        """Return the changes to a path since a task was called."""
+        changes = [change for change in self._changes.get(path, ()) if change.ticket > ticket]
+        if changes and not changes[-1].is_sure and changes[-1].unless == _identity(path):
+            changes.pop()
+        if path in self._watched:
+            self.asked_for.add(path)
+            changes += filter(None, [self._unannounced(path, self._link.next_ticket)])
+        return changes
+
+    def at(self, path: str, ticket: int) -> Held:
+        held = self._at(path, ticket)
+        return Held(MISSING) if held.sight == FOLDER and self._is_left_over(path) else held
+
+    def _at(self, path: str, ticket: int) -> Held:
+        if not (self._changes or self._watched or self._table.entries):
+            return self.now(path)
+        steps = path, *parents(path)
+        for step in steps:
+            old = changes[0].old if (changes := self.later(step, ticket)) else None
+            if old and old.is_declared:
+                return self._declared(steps, ticket) or old
+            if old and (step == path or old.sight in (MISSING, UNSTEADY)):
+                return old
+        if pending := self._table.above(path):
+            place = self._disk.old_content(pending[-1]) + path[len(pending[-1]) :]
+            return self._declared(steps, ticket) or self.now(place)
+        held = self.now(path)
+        if held.sight == MISSING and path in self._table.below:
+            entries = [e for name, e in self._table.entries.copy().items() if path in parents(name)]
+            if any(entry.first < ticket for entry in entries):
+                return Held(FOLDER, is_declared=True)
+        return held
+
+    def is_settled(self, path: str) -> bool:
+        """Whether `at` gives the same for every task."""
+        steps = path, *parents(path)
+        is_pending = path in self._table.below or self._table.covers(path)
+        return not (is_pending or path in self._watched) and self._changes.keys().isdisjoint(steps)
+
+    def now(self, place: str) -> Held:
+        return Held(self.viewer.sight(place, sights.status_of(place)), place)
+
+    def names_in(self, folder: str, held: Held) -> set[str]:
+        """Return the names in a folder, of which only the `unsettled` may have been otherwise."""
+        if held.content is not None:
+            return held.content.names_in(held.part)
+        return sights.names_in(held.place or folder)
+
+    def changed_inside(self, folder: str) -> list[str]:
+        if not is_folder(folder):
+            return []
+        return [path for path in self._changes if path.startswith(folder + "/")]
+
+    def unsettled(self, folder: str) -> set[str]:
+        """Return the paths in a folder for which `at` may not give what the disk has."""
+        pending, left = self._table.below.get(folder, {}).copy(), self._left_in.get(folder, ())
+        return {*self._changed_in.get(folder, ()), *pending, *left}
+
+    def _is_left_over(self, folder: str) -> bool:
+        """Whether an earlier run made a folder after a task had looked, and this one has not yet.
+
+        If no such task is called now, the script has been edited, and may want what is there.
+        """
+        if folder not in self._disk.made_earlier and folder not in self._disk.parents_made_earlier:
+            return False
+        paths = folder, folder.rpartition("/")[0]
+        uses = self._disk.journal.uses.get(folder, ())
+        lookers = {use.by for use in uses if use.path in paths}
+        return any(task_name(site.function) in lookers for site in self._sites.by_number)
+
+    def _unannounced(self, path: str, ticket: int) -> Change | None:
+        if (watched := self._watched.get(path)) and watched[0] != _identity(path):
+            return Change(ticket, Held(UNSTEADY), f"some line after {watched[1]}")
+        return None
+
+    def _declared(self, steps: tuple[str, ...], ticket: int) -> Held | None:
+        """Return a path's part of the newest declared version that is older than a task."""
+        entries = [(self._table.entries.get(step), step) for step in steps]
+        live = [(entry.version, step) for entry, step in entries if entry]
+        live += self._history.replaced_after(ticket, steps)
+        for version, step in sorted((pair for pair in live if pair[0] < ticket), reverse=True):
+            self.fetches += 1
+            (value,) = self._link.fetch([version], partial=True, early=True)
+            if isinstance(value, bytes | memoryview):  # Or else its task failed, and left nothing.
+                content, part = Tree(value), steps[0][len(step) :]
+                return Held(sights.in_tree(content, part), None, content, part, True)
+        return None
+
+    def _keep(self, place: str) -> Held:
+        status = sights.status_of(place)
+        is_small = status and not S_ISDIR(status.st_mode) and status.st_size <= SMALL_FILE_BYTES
+        sight = self.viewer.sight(place, status)
+        has_room = self._kept_bytes < _MAX_KEPT_BYTES
+        if (
+            status
+            and is_small
+            and has_room
+            and sight.digest
+            and sight.shape in (Shape.FILE, Shape.LINK)
+        ):
+            return Held(
+                sight, None, Tree(b"".join(tree.Packed(place))), mtime_ns=status.st_mtime_ns
+            )
+        return Held(sight)
+
+    def _add(self, path: str, change: Change) -> None:
+        self._forget_old()
+        self._changes.setdefault(path, deque()).append(change)
+        self._changed_in.setdefault(path.rpartition("/")[0], set()).add(path)
+        size = change.old.sight.size if change.old.content else 0
+        self._order.append((change.ticket, path, size))
+        self._kept_bytes += size
+
+    def _forget_old(self) -> None:
+        settled = self._link.settled
+        while self._order and self._order[0][0] <= settled:
+            _, path, size = self._order.popleft()
+            self._kept_bytes -= size
+            changes = self._changes.get(path, deque())
+            while changes and changes[0].ticket <= settled:
+                changes.popleft()
+            if not changes and self._changes.pop(path, None) is not None:
+                (siblings := self._changed_in[folder := path.rpartition("/")[0]]).remove(path)
+                if not siblings:
+                    del self._changed_in[folder]
+
+
+def _identity(path: str) -> sights.Identity | None:
+    status = sights.status_of(path)
+    return status and sights.identity(status)

@@ -1,0 +1,225 @@
+"""Retiring tasks in program order.
+
+Tasks that used no undeclared file settle as their reports arrive. One that did, and all behind it,
+wait here for a thread that checks its reads and makes its writes. Only then do they settle, so
+nothing that they printed or raised has been seen, and the master has withheld their results.
+"""
+
+import os
+import threading
+from collections import deque
+from collections.abc import Callable
+from itertools import islice
+
+import msgspec
+
+from tessel.script.files.disk import Disk
+from tessel.script.files.undeclared.checks import Checker, Settled, Stale, Written
+from tessel.script.files.undeclared.gifts import Gifts
+from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.undeclared.past import Past
+from tessel.script.files.undeclared.writes import Writes
+from tessel.script.link import JobStopped, Link
+from tessel.values import untracked
+from tessel.values.uses import Uses
+from tessel.wire.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
+from tessel.wire.tags import WROTE, tag_of
+
+# The script's changes to files wait for a batch. Each large ticket in it holds a descriptor.
+_BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES = 1024, 64, 256 * 2**20
+_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES = 32768, 128, 2**30
+
+
+class Retirer:
+    def __init__(
+        self,
+        link: Link,
+        disk: Disk,
+        past: Past,
+        written: Written,
+        hints: Hints,
+        gifts: Gifts,
+        writes: Writes,
+        settle: Callable[[int, list[Report]], None],
+    ) -> None:
+        """`settle` takes the fields of a `Progress`."""
+        self._link, self._disk, self._past, self._written = link, disk, past, written
+        self._hints, self._gifts, self._writes, self._settle = hints, gifts, writes, settle
+        self._process = os.getpid()
+        self._queue: deque[Settled] = deque()
+        self._reported = 1  # The queue has the reports of all tasks before this ticket.
+        self._is_busy = self._is_closed = False
+        self._changed = threading.Condition()
+        self._thread = threading.Thread(target=self._run, name="tessel-retire", daemon=True)
+        # Failed tasks that the script may not get past. No later task's writes are made meanwhile.
+        self._failures: deque[int] = deque()
+        self._caught: set[int] = set()
+        self._survived: set[int] = set()
+        self._distrusted: set[int] = set()  # Sites.
+        self._waited_past = 0  # A ticket.
+        self.behind = 0  #: The failure that is holding writes back, if any.
+        untracked.listeners.append(self._untrack)
+        for path in untracked.paths:
+            self._untrack(path)
+
+    def defers(self, settled: int, reports: list[Report]) -> bool:
+        """Take a `Progress`, unless it can settle at once."""
+        with self._changed:
+            self._reported = settled
+            if not self._is_busy and not any(report.uses for report in reports):
+                self._failures += (report.ticket for report in reports if report.failed)
+                return False
+            self._queue += map(Settled, reports)
+            self._is_busy = True
+            if self._thread.ident is None:
+                self._thread.start()
+            self._changed.notify()
+            return True
+
+    def caught(self, ticket: int) -> None:
+        """The script has seen a failure, which may yet end it."""
+        self._caught.add(ticket)
+
+    def before_waiting(self, version: int, is_fetch: bool) -> None:
+        """The script has got past the failures that it saw. A fetch can raise any other."""
+        if threading.current_thread().name.startswith("tessel"):
+            return
+        with self._changed:
+            self._waited_past = max(self._waited_past, 0 if is_fetch else version)
+            while self._caught:
+                self._survived.add(self._caught.pop())
+            if self.behind and self._failure() != self.behind:
+                self.behind = 0
+                self._link.tell(Retired(self._link.settled))
+                self._changed.notify()
+
+    def close(self) -> None:
+        with self._changed:
+            self._is_closed = True
+            untracked.listeners.remove(self._untrack)
+            self._changed.notify()
+        if self._thread.ident is not None:
+            with self._disk.lock:  # A batch that is being written ends first.
+                pass
+
+    def _untrack(self, path: str) -> None:
+        if os.getpid() == self._process:
+            self._link.tell(Untrack(os.fsencode(path)))
+
+    def _failure(self) -> int:
+        failures = self._failures
+        while failures and (failures[0] < self._waited_past or failures[0] in self._survived):
+            self._survived.discard(failures.popleft())
+        return failures[0] if failures else 0
+
+    def _run(self) -> None:
+        try:
+            while (batch := self._next_batch()) is not None:
+                self._retire(batch)
+        except (JobStopped, RuntimeError) as error:
+            self._link.stop(str(error))
+        except BaseException as error:
+            self._link.stop(f"a task's undeclared files could not be checked or written: {error!r}")
+            if not isinstance(error, OSError):
+                raise
+
+    def _next_batch(self) -> list[Settled] | None:
+        with self._changed:
+            while not self._is_closed:
+                if self._is_busy and not self.behind:
+                    if (batch := self._before_failure()) or not self._queue:
+                        return batch
+                    self.behind = self._failure()
+                    self._link.tell(Retired(self._link.settled, self.behind))
+                    self._link.settle(self._link.settled)  # Somebody may be waiting for this.
+                self._changed.wait()
+        return None
+
+    def _before_failure(self) -> list[Settled]:
+        batch, has_failed = [], bool(self._failure())
+        for task in self._first(_BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES):
+            if has_failed and tag_of(task.report.uses) & WROTE:
+                break
+            batch.append(task)
+            has_failed |= task.report.failed
+        return batch
+
+    def _first(self, count: int, fetches: int, room: int) -> list[Settled]:
+        tasks = []
+        for task in islice(self._queue, count):
+            tasks.append(task)
+            if task.report.uses > MAX_USES_BYTES:
+                fetches, room = fetches - 1, room - task.report.uses
+                if fetches <= 0 or room <= 0:
+                    break
+        return tasks
+
+    def _retire(self, batch: list[Settled]) -> None:
+        self._load(batch)
+        with self._disk.lock:
+            if self._is_closed:
+                return
+            count, stale = self._check(batch)
+            self._writes.make(batch[:count])
+        reports = [task.report for task in batch[:count]]
+        with self._changed:
+            for _ in reports:
+                self._queue.popleft()
+            self._failures += (report.ticket for report in reports if report.failed)
+            settled = self._queue[0].report.ticket if self._queue else self._reported
+        self._gifts.forget_before(settled)
+        self._settle(settled, reports)
+        with self._changed:
+            self._link.settle(settled)
+            self._link.tell(Retired(settled))
+            self._is_busy = bool(self._queue) or self._reported > settled
+        if stale:
+            self._redo(stale)
+
+    def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
+        """Return how many tasks can retire together, and what the next one read that is stale."""
+        checker = Checker(self._past, self._written)
+        for count, task in enumerate(batch):
+            if task.uses is None:
+                continue
+            # To the journal, a listing must come after the writes that it follows.
+            lists = self._disk.has_leftovers and any(read.is_listing for read in task.uses.reads)
+            if not checker.can_tell(task) or (lists and checker.has_writes):
+                return count, []
+            self._writes.note_reads(task, checker)
+            fetches, stale = self._past.fetches, checker.stale_reads(task)
+            if self._past.fetches > fetches and task.report.site not in self._distrusted:
+                self._distrusted.add(task.report.site)
+                self._link.tell(Distrust(task.report.site))
+            if stale:
+                if count:  # What it is given, or let off, depends on all before it being on disk.
+                    return count, []
+                if stale := self._gifts.standing(task, stale):
+                    return 0, stale
+            if task.uses.writes:
+                self._hints.saw_writer()
+                checker.add_writes(task)
+        return len(batch), []
+
+    def _redo(self, stale: list[Stale]) -> None:
+        with self._changed:
+            first, *rest = self._first(_AHEAD_TASKS, _AHEAD_FETCHES, _AHEAD_BYTES)
+        self._load(rest)
+        with self._disk.lock:
+            self._gifts.plan(first, stale, rest, Checker(self._past, self._written))
+        self._gifts.send()
+        with self._changed:
+            self._queue.clear()
+            self._reported, self._is_busy = first.report.ticket, False
+            self._link.tell(Retired(first.report.ticket))
+
+    def _load(self, tasks: list[Settled]) -> None:
+        tasks = [task for task in tasks if task.report.uses and task.uses is None]
+        large = [task.report.ticket for task in tasks if not task.report.data]
+        fetched = iter(self._link.fetch(large, partial=True, early=True) if large else ())
+        for task in tasks:
+            data = task.report.data or next(fetched)
+            task.uses, report = Uses.load(b"" if isinstance(data, Report) else data)
+            task.report = msgspec.structs.replace(task.report, data=report)
+            if untracked.paths:
+                task.uses.reads = [r for r in task.uses.reads if not untracked.is_untracked(r.path)]

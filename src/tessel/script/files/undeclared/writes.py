@@ -1,0 +1,225 @@
+"""Making the undeclared writes of retiring tasks."""
+
+import os
+import shutil
+import tempfile
+from contextlib import ExitStack
+from typing import NamedTuple
+
+from tessel.script.files.dates import Dates
+from tessel.script.files.disk import Disk
+from tessel.script.files.merge import is_folder
+from tessel.script.files.names import Names, shown
+from tessel.script.files.placing import Layer
+from tessel.script.files.stashes import exists
+from tessel.script.files.table import Table
+from tessel.script.files.undeclared.checks import Checker, Settled, Written, restamps, touches
+from tessel.script.files.undeclared.looks import Looks
+from tessel.script.files.undeclared.past import Past
+from tessel.script.files.uses import TASK_READ, task_name
+from tessel.script.link import JobStopped
+from tessel.script.sites import Sites
+from tessel.values import sights, tree
+from tessel.values.sights import FOLDER, MISSING
+from tessel.values.tree import Packed, Tree
+from tessel.values.uses import Deed, Write, path_of
+from tessel.wire.script import Report
+
+_MAX_NOTED_READS = 200_000
+_LARGEST_DATED_BYTES = 64 * 2**20
+
+
+class _Step(NamedTuple):
+    report: Report
+    write: Write
+    contents: list[Tree]  #: Several appends to one file are made together.
+    later: int  #: How many more writes its task has.
+
+
+class Writes:
+    """Its users hold the disk's lock."""
+
+    def __init__(
+        self,
+        disk: Disk,
+        table: Table,
+        names: Names,
+        dates: Dates,
+        past: Past,
+        looks: Looks,
+        written: Written,
+        sites: Sites,
+    ) -> None:
+        self._disk, self._table, self._names, self._dates = disk, table, names, dates
+        self._past, self._looks, self._written, self._sites = past, looks, written, sites
+        self._ranks = 1  # The most writes that a task of this batch has.
+        self._overwritten: set[str] = set()  # Files that were there before any task's write.
+        self._noted: set[tuple[int, bytes, bool]] = set()
+
+    def note_reads(self, task: Settled, checker: Checker) -> None:
+        """A resumed run must find what a task read, even if the job goes on to overwrite it."""
+        uses, site = task.uses, task.report.site
+        assert uses is not None
+        written = {write.name for write in uses.writes}
+        reads = [
+            (read.name, read.is_listing)
+            for read in uses.reads
+            if read.sight != FOLDER and not (read.or_folder and read.sight == MISSING)
+        ]
+        reads += [(w.name, False) for w in uses.writes if w.deed in (Deed.APPEND, Deed.REMOVE)]
+        for name, is_listed in reads:
+            if (key := (site, name, is_listed)) in self._noted:
+                continue
+            if len(self._noted) < _MAX_NOTED_READS:
+                self._noted.add(key)
+            elif name not in written:
+                continue
+            if not checker.is_written(path := path_of(name)) or is_listed:
+                self._note_read(task.report, path, is_listed)
+
+    def make(self, tasks: list[Settled]) -> None:
+        steps = self._steps(tasks)
+        if not steps:
+            return
+        for step in steps:
+            self._refuse_if_overtaken(step)
+            path, deed = step.write.path, step.write.deed
+            if deed is Deed.REMOVE and path in self._overwritten:
+                self._disk.usage.firsts.note_unlisting(path)
+            is_first = deed is Deed.PUT and self._written.ticket_of(path) < 0
+            if is_first and len(self._overwritten) < _MAX_NOTED_READS and exists(path):
+                self._overwritten.add(path)
+        tickets = {step.write.path: step.report.ticket for step in steps}
+        self._ranks = 1 + max(step.later for step in steps)
+        self._dates.reach(tickets, [step.report.ticket for step in steps], self._ranks)
+        # A folder that is only made, or is there already, has no content that could be lost.
+        paths = {
+            step.write.path: None
+            for step in steps
+            if step.write.deed is not Deed.MAKE_FOLDER or self._disk.is_kept(step.write.path)
+        }
+        with self._disk.publishing(list(paths)):
+            folders = (step.write.path for step in steps if step.write.deed is Deed.MAKE_FOLDER)
+            self._disk.expect_folders(
+                [path for path in folders if not is_folder(path) or path in paths]
+            )
+            for step in steps:
+                self._make(step)
+        if any(step.write.sight.shape is sights.Shape.LINK for step in steps):
+            self._names.forget()
+
+    def _note_read(self, report: Report, path: str, is_listed: bool) -> None:
+        task = task_name(self._sites.by_number[report.site].function)
+        if is_listed:
+            self._disk.usage.saw_look(path + "/", task)
+        else:
+            self._disk.usage.saw_use(TASK_READ, path, task)
+            self._disk.usage.saw_read(path, by_task=True)
+
+    def _steps(self, tasks: list[Settled]) -> list[_Step]:
+        steps, appending = [], dict[bytes, _Step]()
+        for task in tasks:
+            for index, write in enumerate(task.uses.writes) if task.uses else ():
+                assert task.uses is not None
+                content = task.uses.content(index)
+                if write.deed is Deed.APPEND and write.name in appending:
+                    appending[write.name].contents.append(content)
+                    continue
+                steps.append(
+                    _Step(task.report, write, [content], len(task.uses.writes) - index - 1)
+                )
+                if write.deed is Deed.APPEND:
+                    appending[write.name] = steps[-1]
+                elif write.deed is Deed.REMOVE:
+                    appending.clear()
+                else:
+                    appending.pop(write.name, None)
+        return steps
+
+    def _refuse_if_overtaken(self, step: _Step) -> None:
+        """The script, or a declared write, must not have got to the path first."""
+        path, ticket = step.write.path, step.report.ticket
+        if step.write.deed is Deed.MAKE_FOLDER:
+            return
+        is_below = step.write.deed is Deed.REMOVE and path in self._table.below
+        inside = self._past.changed_inside(path) if step.write.deed is Deed.REMOVE else ()
+        changes = [change for each in (path, *inside) for change in self._past.later(each, ticket)]
+        if is_below or self._table.covers(path) or any(not change.line for change in changes):
+            raise self._refusal(step, path, "Another call declares it, so declare it here too")
+        if changes:
+            raise self._too_early(step, path, f"changed it at {changes[0].line}")
+
+    def _make(self, step: _Step) -> None:
+        path, deed, sight = step.write.path, step.write.deed, step.write.sight
+        ticket, status = step.report.ticket, sights.status_of(path)
+        if deed is Deed.MAKE_FOLDER:
+            is_made_since = bool(self._past.later(path, ticket))
+            self._past.saw_folder_made(path)
+            self._disk.saw_folder_made(path)
+            if not is_folder(path) and not self._table.covers(path):
+                self._disk.make_folder(path, step.contents[0].items[0][1])
+                self._record(step, [] if is_made_since else [path], is_new_or_gone=True)
+            return
+        is_alike = deed is Deed.PUT and status is not None and status.st_size == sight.size
+        if restamps(step.write, step.contents[0], status):
+            self._written.restamped.add(path)
+            is_alike = False
+        is_same = (
+            is_alike and self._past.viewer.sight(path, status, whole=True).digest == sight.digest
+        )
+        if is_same and touches(step.write):
+            self._written.restamped.add(path)
+            self._written.add(path, ticket, is_new_or_gone=False)
+        elif is_same and sight.size > _LARGEST_DATED_BYTES:
+            return  # Its readers know it by its time, which a resumed run must not change.
+        gone = [path + name for name, _ in tree.walk(path)] if deed is Deed.REMOVE else [path]
+        with ExitStack() as cleanup:
+            content = step.contents[0]
+            if deed is Deed.APPEND:
+                folder = cleanup.enter_context(tempfile.TemporaryDirectory(prefix="tessel-"))
+                content = _joined(path, step.contents, f"{folder}/file")
+            span, when = self._dates.of(path, ticket), step.write.mtime_ns
+            when = span[-1] - len(span) * step.later // self._ranks if when is None else when
+            span = range(when, when + 1)
+            self._disk.publish(path, [Layer("", content, span)], guarded=status is None)
+        self._past.saw_task_write(path)
+        if is_same and touches(step.write) and (look := self._looks.asked_after(path, ticket)):
+            raise self._too_early(step, path, f"used it at {look.line}")
+        self._record(
+            step, [] if is_same else gone, is_new_or_gone=status is None or sight == MISSING
+        )
+
+    def _record(self, step: _Step, paths: list[str], *, is_new_or_gone: bool) -> None:
+        """This comes after the change, so that it misses no look that came before."""
+        for path in paths:
+            self._written.add(path, step.report.ticket, is_new_or_gone=is_new_or_gone)
+            look = self._looks.too_early(path, step.report.ticket, is_new_or_gone=is_new_or_gone)
+            if look:
+                raise self._too_early(step, path, f"used it at {look.line}")
+
+    def _too_early(self, step: _Step, path: str, deed: str) -> JobStopped:
+        return self._refusal(
+            step,
+            path,
+            f"The script {deed}, before the task had run. Give the task a WriteFile parameter for"
+            " it, or call tessel.barrier() before that line",
+        )
+
+    def _refusal(self, step: _Step, path: str, why: str) -> JobStopped:
+        site = self._sites.by_number[step.report.site]
+        verb = "removes" if step.write.deed is Deed.REMOVE else "writes"
+        return JobStopped(
+            f"the task {site.name}, called at {site.file}:{site.line}, {verb} {shown(path)} without"
+            f" declaring it. {why}"
+        )
+
+
+def _joined(path: str, additions: list[Tree], place: str) -> Tree:
+    if os.path.exists(path):
+        shutil.copy(path, place)
+    else:
+        additions[0].extract(place)
+        additions = additions[1:]
+    with open(place, "ab") as file:
+        file.writelines(item[1] for each in additions if (item := each.item("")))
+    return Tree(Packed(place))

@@ -1,0 +1,229 @@
+"""How a run uses the files on disk, in terms that a later run can compare with its own.
+
+A use is by a task, which is known by its name, or by the script, and then known by the text of the
+script's lines on the stack. Both survive edits elsewhere in the script.
+"""
+
+import re
+import sys
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
+from enum import Enum, auto
+from functools import cached_property
+from traceback import walk_stack
+from types import FrameType
+from typing import NamedTuple
+
+import xxhash
+
+from tessel.script.files.branches import Branches
+from tessel.values import origin
+
+#: The script asks about a path, lists it, reads it, or passes it to compiled code.
+ASK, LIST, READ, PASS = "ask", "list", "read", "pass"
+APPEND = "append"  #: The script opens a file to add to it.
+MOVE = "move"  #: The script renames a path.
+RUN = "run"  #: The script starts a program, which may read any path.
+#: A task reads a path or updates it, as it is on disk; or updates what the run has written there.
+TASK_READ, UPDATE, UPDATE_AGAIN = "task-read", "update", "update-again"
+_BY_SCRIPT = ASK, LIST, READ, PASS
+_MAKERS = "os", "pathlib", "shutil"  # These modules make folders for their callers.
+_LIBRARIES = {"tessel", *sys.stdlib_module_names}
+
+
+class Found(Enum):
+    """What a script does if a folder that it makes is there already."""
+
+    GO_ON = auto()
+    BRANCH = auto()
+    FAIL = auto()
+
+
+class Use(NamedTuple):
+    kind: str
+    path: str
+    by: str
+
+
+def is_within(path: str, folder: str) -> bool:
+    return path == folder or path.startswith(folder + "/")
+
+
+def task_name(function: object) -> str:
+    return f"{getattr(function, '__module__', '')}:{getattr(function, '__qualname__', '')}"
+
+
+class Uses:
+    """This run's uses. Any thread may add to them."""
+
+    def __init__(self) -> None:
+        self._file = getattr(sys.modules.get("__main__"), "__file__", "")
+        self._source = b""
+        with suppress(OSError), open(self._file, "rb") as file:  # Now, before it is edited.
+            self._source = file.read()
+        # By folder, then by kind and user: the names in it.
+        self._names: dict[str, defaultdict[tuple[str, str], set[str]]] = {}
+        self._subfolders: defaultdict[str, set[str]] = defaultdict(set)
+
+    def add(self, use: Use) -> None:
+        folder, _, name = use.path.rpartition("/")
+        if folder not in self._names:
+            self._names.setdefault(child := folder, defaultdict(set))
+            while child and child not in self._subfolders[parent := child.rpartition("/")[0]]:
+                self._subfolders[parent].add(child)
+                child = parent
+        self._names[folder][use.kind, use.by].add(name)
+
+    def of(self, path: str) -> list[Use]:
+        """Return the uses of this very path."""
+        folder, _, name = path.rpartition("/")
+        groups = list(self._names.get(folder, {}).items())
+        return [Use(kind, path, by) for (kind, by), names in groups if name in names]
+
+    def around(self, path: str) -> list[Use]:
+        """Return the uses that may have depended on what is at or under `path`."""
+        found, folders = self.of(path), [path]
+        for folder in folders:  # The list grows as it is read.
+            folders += self._subfolders.get(folder, ())
+            for (kind, by), names in list(self._names.get(folder, {}).items()):
+                found += [Use(kind, f"{folder}/{name}", by) for name in list(names)]
+        while path:
+            path = path.rpartition("/")[0]
+            found += [use for use in self.of(path) if use.kind != ASK]
+        return found
+
+    def looks_at(self, path: str) -> list[Use]:
+        """Return the script's looks at a path, but not a library's as it writes that path."""
+        looks = [use for use in self.of(path) if use.kind in (ASK, LIST, READ) and _has_lines(use)]
+        here = self.lines() if looks and not self.is_in_own_module() else None
+        return [use for use in looks if use.by != here]
+
+    def listings_above(self, path: str) -> list[Use]:
+        found = self.of(path.rpartition("/")[0])
+        return [use for use in found if use.kind == LIST and _has_lines(use)]
+
+    def is_in_own_module(self) -> bool:
+        """Whether the script's present line has called another file of the user's."""
+        frame: FrameType | None = sys._getframe()
+        while frame and frame.f_globals.get("__file__") != self._file:
+            if self._is_users(frame):
+                return True
+            frame = frame.f_back
+        return False
+
+    def is_called_by(self, module: str) -> bool:
+        return any(frame.f_globals.get("__name__") == module for frame, _ in walk_stack(None))
+
+    def on_finding_folder(self) -> Found:
+        """Say what the script would do if the `os.mkdir` that is being reported failed."""
+        frame: FrameType | None = sys._getframe()
+        while frame and frame.f_globals.get("__name__", "").startswith("tessel."):
+            frame = frame.f_back
+        callers = []
+        while frame and frame.f_globals.get("__name__", "").partition(".")[0] in _MAKERS:
+            if frame.f_code.co_name in ("mkdir", "makedirs"):
+                callers.append(frame.f_locals.get("exist_ok"))
+            frame = frame.f_back
+        # With two callers, it is a parent, or the second try of what has been reported.
+        if not frame or any(callers) or len(callers) > 1:
+            return Found.GO_ON
+        names = frame.f_code.co_names
+        if not callers and "mkdir" not in names:  # It is compiled code's.
+            return Found.GO_ON
+        if frame.f_globals.get("__file__") == self._file:
+            return Found.BRANCH if self.branches.catches(frame.f_lineno) else Found.FAIL
+        is_uncaught = self._is_users(frame) and {"FileExistsError", "OSError"}.isdisjoint(names)
+        return Found.FAIL if is_uncaught else Found.GO_ON
+
+    def mentions(self, pattern: bytes, lines: Collection[int] | None = None) -> bool:
+        """Whether these lines of the script, or any, match."""
+        numbered = enumerate(self._source.splitlines(), 1)
+        text = b"\n".join(line for number, line in numbered if lines is None or number in lines)
+        return bool(re.search(pattern, text))
+
+    def numbers(self) -> list[int]:
+        """Return the script's lines on the stack, innermost first."""
+        return [frame.f_lineno or 0 for frame in self._frames()]
+
+    def exactly(self, numbers: Iterable[int]) -> str:
+        """Name a stack as `lines` does, but tell lines of the same text apart."""
+        digests = [(n, self._digests[n - 1]) for n in numbers if 0 < n <= len(self._digests)]
+        return " ".join(f"{digest}.{self._numbers[digest].index(n)}" for n, digest in digests)
+
+    def numbers_of(self, by: str) -> list[list[int]]:
+        """Return the same for a use: for each frame, the lines that have its text."""
+        return [self._numbers.get(digest, []) for digest in by.split()]
+
+    def lines(self) -> str:
+        """Return the `by` of what the script is doing."""
+        digests = self._digests
+        numbers = [frame.f_lineno or 0 for frame in self._frames()]
+        return " ".join([digests[n - 1] for n in numbers if 0 < n <= len(digests)])
+
+    def place(self) -> str:
+        """Name the script's current line, for an error."""
+        return next((f"{self._file}:{frame.f_lineno}" for frame in self._frames()), self._file)
+
+    def is_among(self, use: Use, earlier: Collection[Use]) -> bool:
+        """Whether an earlier run made this use, or one that has since been edited into it."""
+        kinds = _BY_SCRIPT if use.kind in _BY_SCRIPT else (use.kind,)
+        # A word is taken for a path only once that exists, so it may be new on an old line.
+        same = use.by if use.kind == PASS else None
+        return use in earlier or any(
+            other.path == use.path
+            and other.kind in kinds
+            and (other.by == same or self.is_gone(other))
+            for other in earlier
+        )
+
+    def is_gone(self, use: Use) -> bool:
+        """Whether its task or line is no longer there. A line made into a comment still is."""
+        module, is_task, name = use.by.partition(":")
+        if is_task:
+            return not hasattr(sys.modules.get(module), name.partition(".")[0])
+        return not all(self.numbers_of(use.by))
+
+    def _frames(self) -> Iterator[FrameType]:
+        frame: FrameType | None = sys._getframe(2)
+        while frame:
+            if frame.f_globals.get("__file__") == self._file:
+                yield frame
+            frame = frame.f_back
+
+    @cached_property
+    def _digests(self) -> list[str]:
+        return [xxhash.xxh32_hexdigest(line.strip(b"# \t")) for line in self._source.splitlines()]
+
+    @cached_property
+    def branches(self) -> Branches:
+        return Branches(self._source)
+
+    @cached_property
+    def _numbers(self) -> dict[str, list[int]]:
+        numbers: dict[str, list[int]] = {}
+        for number, digest in enumerate(self._digests, 1):
+            numbers.setdefault(digest, []).append(number)
+        return numbers
+
+    def _is_users(self, frame: FrameType) -> bool:
+        file, name = frame.f_code.co_filename, frame.f_globals.get("__name__", "")
+        is_library = "-packages/" in file or name.partition(".")[0] in _LIBRARIES
+        return not is_library and file.startswith("/")
+
+
+def _has_lines(use: Use) -> bool:
+    return bool(use.by) and ":" not in use.by
+
+
+def is_scripts(path: str) -> bool:
+    """Whether a path that is being changed is no library's settings or cache."""
+    is_hidden = "/." in path.rpartition("/")[0].removeprefix(origin.directory)
+    return not (is_hidden or is_importing())
+
+
+def is_importing() -> bool:
+    frame: FrameType | None = sys._getframe()
+    while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
+        frame = frame.f_back
+    return frame is not None

@@ -1,0 +1,30 @@
+from typing import Any
+
+class Hook:
+    def __getitem__(self, item: Any, /) -> Any: ...
+
+callee: Hook
+tokens: dict[str, tuple[Any, str, str]]
+
+FUTURE: int
+TRAP: int
+TEXT: int
+CONTAINER: int
+OBJECT: int
+ITERATOR: int
+DEFINITION: int
+OTHER: int
+KEEPS_FUTURES: int
+SEQUENCE: int
+JOINS: int
+ALWAYS: int
+EXHAUSTS: int
+
+def forget(_: object, /) -> None:
+    """Forget all facts, since an address that one was kept by may be used again."""
+
+def holds_stand_ins(item: object, /) -> bool:
+    """Return False only if there is surely no future or trapped object in it."""
+
+def begin() -> None:
+    """From now on stand-ins and pending paths may exist."""

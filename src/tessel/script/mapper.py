@@ -1,0 +1,74 @@
+"""Many calls that stand for one expression: all are submitted before the first is awaited."""
+
+import contextlib
+from collections.abc import Iterator
+from types import FrameType
+from typing import TYPE_CHECKING, Any
+
+from tessel.script.failures import Failures
+from tessel.script.gating import loader, sources
+from tessel.script.link import Link
+from tessel.script.mapping import Callee
+from tessel.script.printing.output import Output
+from tessel.script.sites import Sites
+
+if TYPE_CHECKING:
+    from tessel.script.waits import Waiter
+
+__tessel__ = None  # What the user's generators yield to this module need not be synced.
+
+
+class Mapper:
+    def __init__(
+        self, link: Link, waiter: "Waiter", sites: Sites, failures: Failures, output: Output
+    ) -> None:
+        self._link, self._waiter, self._sites = link, waiter, sites
+        self._failures, self._output = failures, output
+
+    def map(self, callee: Callee, calls: Iterator[tuple[Any, ...]], caller: FrameType) -> list[Any]:
+        """Only a task's calls, where the script could have made them itself, give futures."""
+        is_plain = callee.is_marked and not loader.is_ungated(caller)
+        is_plain = is_plain and self._waiter.lifter.places.is_clear(caller)
+        line, tickets, results = _users_frame(caller), list[int](), list[Any]()
+        try:
+            for args in calls:
+                with self.noting(tickets, line):
+                    results.append(self.call(callee, args, line))
+        except Exception:  # Line by line, an earlier call's exception would have come first.
+            self.wait(results, tickets)
+            raise
+        return results if is_plain else self.wait(results, tickets)
+
+    def call(self, callee: Callee, args: tuple[Any, ...], line: FrameType) -> Any:
+        task, first, kwargs, _ = callee
+        return self._waiter.caller.call(task, first + args, dict(kwargs), line)
+
+    @contextlib.contextmanager
+    def noting(self, tickets: list[int], line: FrameType) -> Iterator[None]:
+        """Add the tickets of the calls made meanwhile. Those made for `line` do not wait."""
+        before = self._link.next_ticket
+        self._sites.mapping.append(line)
+        try:
+            yield
+        finally:
+            self._sites.mapping.remove(line)
+            tickets += range(before, self._link.next_ticket)
+
+    def wait(self, results: list[Any], tickets: list[int]) -> list[Any]:
+        """Return the values, or raise as if the calls had stopped at the first that fails."""
+        try:
+            values: list[Any] = self._waiter.sync(results, paths=False, explicit=True)
+        except BaseException as error:
+            if (failed := self._failures.ticket_of(error)) is not None:
+                later = [ticket for ticket in tickets if ticket > failed]
+                self._output.void(later)
+                self._failures.dismiss(later)
+            raise
+        return values
+
+
+def _users_frame(caller: FrameType) -> FrameType:
+    frame: FrameType | None = caller
+    while frame is not None and not sources.is_users(frame.f_code.co_filename):
+        frame = frame.f_back
+    return frame or caller

@@ -1,0 +1,56 @@
+"""Strings that a task took from its code, for scripts that pickle results.
+
+Line by line, every call returns the very same string, and a pickle stores it once. A decoded result
+has its own copy, which would change the pickle's bytes. So each copy is swapped for one original.
+"""
+
+import ast
+import sys
+from collections.abc import Iterator
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+_known: dict[str, str] = {}
+
+
+def note(tree: ast.Module) -> None:
+    """Take the strings that a module puts into values, and not those that it only looks up."""
+    _known.update((text, sys.intern(text)) for node in ast.walk(tree) for text in _stored(node))
+
+
+def _stored(node: ast.AST) -> Iterator[str]:
+    parts: list[Any] = []
+    match node:
+        case ast.Dict(keys, values):
+            parts = [*keys, *values]
+        case ast.List(items) | ast.Tuple(items):
+            parts = [*items]
+        case ast.IfExp(_, first, second):
+            parts = [first, second]
+        case ast.Return(value) | ast.Assign(_, value) | ast.AnnAssign(value=value):
+            parts = [value]
+        case ast.Subscript(_, key, ast.Store()):
+            parts = [key]
+        case ast.Call(function, args, keywords):
+            name = getattr(function, "id", "")
+            yield from (each.arg for each in keywords if each.arg and name == "dict")
+            if name == "dict" or name[:1].isupper():
+                parts = [*args, *(each.value for each in keywords)]
+    constants = (part.value for part in parts if isinstance(part, ast.Constant))
+    yield from (each for each in constants if isinstance(each, str))
+
+
+def shared(tree: T) -> T:
+    """Return what marshal has loaded, with the originals in it."""
+    return _shared(tree) if _known else tree
+
+
+def _shared(item: Any) -> Any:
+    cls = type(item)
+    if cls is str:
+        return _known.get(item, item)
+    if cls is list or cls is tuple:
+        return cls(map(_shared, item))
+    if cls is dict:
+        return {_shared(key): _shared(value) for key, value in item.items()}
+    return item

@@ -1,0 +1,150 @@
+"""What a task did to files that it did not declare. It is stored after the task's report.
+
+The bytes are the report, each write's packed tree, an index, a footer, and padding (see
+`tessel.wire.tags`). Paths under the folder in which the script started are relative to it, so that
+the folder may move. Files that the script gives to a task have the same form, with no report.
+"""
+
+import struct
+from bisect import bisect_right
+from collections.abc import Sequence
+from enum import IntEnum
+from itertools import accumulate
+from typing import Any
+
+import msgspec
+
+from tessel.values import origin
+from tessel.values.sights import Shape, Sight
+from tessel.values.tree import Buffer, Packed, Tree
+from tessel.wire import tags
+
+_MAGIC = b"uses.1"
+_FOOTER = struct.Struct(f"<QQ{len(_MAGIC)}s")  # Lengths of the report and of the index.
+_TAIL_BYTES = 64  # The footer and any padding.
+
+
+class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
+    name: bytes
+    sight: Sight  #: With a digest, if it is a folder that the task listed.
+    was_given: bool = False
+    #: The task made a folder here, and would have been as content to find one.
+    or_folder: bool = False
+    has_moved: bool = False  #: A listed folder's time changed between the listing and the sight.
+    patterns: list[str] = []  #: If any, the digest is only of the names that match one.
+    given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
+    declared_names: list[str] = []  #: and those that its digest leaves out.
+
+    @property
+    def is_listing(self) -> bool:
+        return self.sight.shape is Shape.FOLDER and bool(self.sight.digest)
+
+    @property
+    def path(self) -> str:
+        return path_of(self.name)
+
+
+class Deed(IntEnum):
+    PUT = 0  #: A file or a link.
+    MAKE_FOLDER = 1
+    REMOVE = 2
+    APPEND = 3
+
+
+class Write(msgspec.Struct, array_like=True, gc=False):
+    name: bytes
+    deed: Deed
+    sight: Sight  #: Of its content.
+    size: int  #: Of its packed tree.
+    start: int = 0  #: Of an append: the size of the file that the task found.
+    mtime_ns: int | None = None  #: If it is not just the time of the writing.
+
+    @property
+    def path(self) -> str:
+        return path_of(self.name)
+
+
+_decode = msgspec.msgpack.Decoder(tuple[list[Read], list[Write]]).decode
+_encode = msgspec.msgpack.Encoder().encode
+
+
+def name_of(path: str) -> bytes:
+    start = origin.directory.rstrip("/")
+    name = f"{path}/".removeprefix(start + "/")[:-1] if path else "/"
+    return name.encode(errors="surrogateescape")
+
+
+def path_of(name: bytes) -> str:
+    text = name.decode(errors="surrogateescape")
+    return (text if text[:1] == "/" else f"{origin.directory.rstrip('/')}/{text}").rstrip("/")
+
+
+class _Everything:
+    def __contains__(self, path: object) -> bool:
+        return True
+
+
+def packed_folder(place: str) -> Packed:
+    """Return a folder without what is in it."""
+    return Packed(place, _Everything())
+
+
+class Uses:
+    """One task's reads, and its writes in the order in which to make them."""
+
+    def __init__(self) -> None:
+        self.reads: list[Read] = []
+        self.writes: list[Write] = []
+        self._contents: list[Buffer | Packed] = []
+
+    @classmethod
+    def load(cls, data: Buffer) -> tuple["Uses", bytes]:
+        """Return them, and the report that they follow. Contents are not copied."""
+        uses, tail = cls(), bytes(data[-_TAIL_BYTES:])
+        if not (footer := tail.rstrip(b"\0")).endswith(_MAGIC):
+            return uses, bytes(data)
+        report_size, index_size, _ = _FOOTER.unpack(footer[-_FOOTER.size :])
+        view, end = memoryview(data), len(data) - len(tail) + len(footer) - _FOOTER.size
+        uses.reads, uses.writes = _decode(view[end - index_size : end])
+        start = report_size
+        for write in uses.writes:
+            uses._contents.append(view[start : (start := start + write.size)])
+        return uses, bytes(view[:report_size])
+
+    def add(self, path: str, deed: Deed, sight: Sight, content: Buffer | Packed) -> Write:
+        size = sum(map(len, content)) if isinstance(content, Packed) else len(content)
+        self.writes.append(Write(name_of(path), deed, sight, size))
+        self._contents.append(content)
+        return self.writes[-1]
+
+    def content(self, index: int) -> Tree:
+        return Tree(self._contents[index])
+
+    @property
+    def size(self) -> int:
+        return sum(write.size for write in self.writes)
+
+    def dump(self, report: bytes = b"") -> Sequence[Buffer]:
+        index = _encode((self.reads, self.writes))
+        end = index + _FOOTER.pack(len(report), len(index), _MAGIC)
+        took = any(read.was_given or read.given_names for read in self.reads)
+        tag = tags.USED | tags.WROTE * bool(self.writes) | tags.TOOK * took
+        end += tags.padding(len(report) + self.size + len(end), tag)
+        if not self._contents:
+            return [report + end]
+        contents = [each if isinstance(each, Packed) else [each] for each in self._contents]
+        return _Joined([[report], *contents, [end]])
+
+
+class _Joined(Sequence[Buffer]):
+    """Several sequences as one. A large file is mapped only when its turn comes."""
+
+    def __init__(self, parts: list[Sequence[Buffer]]) -> None:
+        self._parts, self._starts = parts, [0, *accumulate(map(len, parts))]
+
+    def __len__(self) -> int:
+        return self._starts[-1]
+
+    def __getitem__(self, position: Any) -> Any:
+        part = bisect_right(self._starts, position) - 1
+        return self._parts[part][position - self._starts[part]]

@@ -1,0 +1,28 @@
+"""Which environment variables a job's workers take from the script, and which from their node."""
+
+import os
+import re
+from collections.abc import Mapping
+
+#: Variables that describe a machine or an allocation, and so stay as the node has them.
+NODES_OWN = re.compile(
+    r"(?!.*(_ARRAY|_JOBINDEX|_SUBMIT_DIR|_O_WORKDIR))"  # These say what the script is to work on.
+    r"((SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
+    r"|PYTHONHOME)"
+)
+#: By these the node's Python finds Tessel. Workers get the script's once they are running.
+_INSTALLATION = re.compile(r"HOME|PYTHON(PATH|USERBASE|NOUSERSITE|PLATLIBDIR)")
+
+
+def at_start(scripts: Mapping[bytes, bytes]) -> dict[bytes, bytes]:
+    """Return the environment in which this node starts Python for a script that has this one.
+
+    The dynamic loader, the C library, Python and NumPy read theirs before any job is known.
+    """
+    own = {name: value for name, value in os.environb.items() if _starts_as_nodes(name)}
+    return own | {name: value for name, value in scripts.items() if not _starts_as_nodes(name)}
+
+
+def _starts_as_nodes(name: bytes) -> bool:
+    text = os.fsdecode(name)
+    return bool(NODES_OWN.fullmatch(text) or _INSTALLATION.fullmatch(text))

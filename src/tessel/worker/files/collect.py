@@ -1,0 +1,241 @@
+"""Checking and storing a call's declared files, and clearing them away."""
+
+import os
+from contextlib import suppress
+from stat import S_ISDIR
+from typing import Any
+
+from tessel.store.parts import checksum, checksum_all
+from tessel.store.recipes import BLOCK_BYTES
+from tessel.values import handles, tree
+from tessel.values.census import Changes
+from tessel.values.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRITE, Packed, Tree
+from tessel.wire.peeks import FOLLOWED
+from tessel.wire.work import LARGE_BYTES, Call
+from tessel.worker.files import linking, mentions, patching
+from tessel.worker.files.catalog import Catalog
+from tessel.worker.files.footprint import is_inside
+from tessel.worker.files.layout import Layout, Use, is_protected
+from tessel.worker.files.shelf import Shelf
+from tessel.worker.storage import Inputs, Outputs
+
+Notes = list[tuple[str, Any]]  #: What the script's file table has to know about a call.
+
+
+class Collector:
+    """Collects the files of one unit's calls."""
+
+    def __init__(
+        self,
+        root: str,
+        shelf: Shelf,
+        unstored: set[int],
+        inputs: Inputs,
+        outputs: Outputs,
+        notes: Notes,
+    ) -> None:
+        self._root, self._shelf, self._notes = root, shelf, notes
+        self._unstored, self._inputs, self._outputs = unstored, inputs, outputs
+
+    def collect(
+        self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
+    ) -> list[str]:
+        """Return what the task did wrong. `is_open` says that an output may yet change."""
+        self._layout, self._appended, self._is_open = layout, appended, is_open
+        written = [use for use in layout.uses if use.mode & WRITE]
+        faults = [self._check(use) for use in layout.uses if use.is_checked]
+        faults += map(self._remove_link, layout.links)
+        self._ticket, first = call.ticket, call.outputs.stop - len(written)
+        # A file that is renamed keeps its blocks.
+        stock = next((use.catalog.stock for use in written if use.catalog.stock), None)
+        for use in written:
+            use.catalog.stock = use.catalog.stock or stock
+        faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
+        handles.shelved.clear()
+        for use in layout.uses:
+            place = None
+            if use.is_held and self._shelf.readers[version := use.sources[0][0]] > 1:
+                tree.move(self._root + use.real, place := self._shelf.hold(version, use.catalog))
+            elif not any(faults):
+                place = self._shelf.put_away(self._root + use.real, use.catalog)
+            else:
+                tree.remove(self._root + use.real)
+            if place:
+                handles.shelved[place] = use.real
+            for version, _, _ in use.sources:
+                self._shelf.finish_reading(version)
+        return [fault for fault in faults if fault]
+
+    def end(self) -> None:
+        """End the unit. What is still held, the calls that did not run would have read."""
+        shelf = self._shelf
+        for version, path in reversed(list(shelf.held.items())):
+            catalog = shelf.catalogs[version]
+            if version in self._unstored:
+                for name in catalog.census.update(path, thoroughly=True):
+                    catalog.checksums.pop(name, None)
+                if not self._patch(version, path, catalog):
+                    self._add_whole(version, shelf.pack(version), catalog)
+            shelf.put_away(shelf.held.pop(version), catalog)
+
+    def _remove_link(self, link: str) -> str | None:
+        """Say what is wrong if the task has changed a link that leads to a declared path."""
+        private, declared = self._root + link, self._layout.declared
+        if link in declared or is_inside(link, declared):
+            return None
+        with suppress(OSError):
+            if os.readlink(private) == self._layout.links[link]:
+                os.unlink(private)
+                return None
+        tree.remove(private)
+        return (
+            f"the task removed or replaced the link {link}; remove it in the script first, or "
+            "pass its folder as a ReadWriteDir"
+        )
+
+    def _check(self, use: Use) -> str | None:
+        """Say what is wrong if the task changed a path that it may only read."""
+        root, written = self._root, self._layout.written
+        path, catalog, items = root + use.real, use.catalog, {}
+        with suppress(ValueError, PermissionError):
+            changes, items = catalog.census.update(path), catalog.census.items
+            if not (changes := {n: old for n, old in changes.items() if old != items.get(n)}):
+                return None
+            if use.is_linked and (old := changes.get("")):
+                if linking.is_untouched(old, items.get("")):
+                    return None
+                if linking.is_same_file(old, items.get("")):
+                    self._inputs.tree(use.sources[0][0])  # This raises if the store is damaged.
+            # Some libraries open files for writing and change nothing, so only the bytes can tell.
+            catalog.key = None
+            catalog.note_young(changes)
+            if use.is_held and catalog.has_same_bytes(path, changes):
+                return None
+            if use.is_linked:
+                identity = self._inputs.identity(use.sources[0][0])
+                if checksum_all(Packed(path)) == identity[1]:
+                    catalog.key = None if catalog.census.linked else (identity, "")
+                    return None
+            elif not use.is_held and os.path.lexists(path):
+                now = checksum_all(Packed(path, written))
+                tree.move(path, aside := next(self._shelf.places))
+                if use.sources:
+                    self._layout.extract(use, path, use.sources)
+                for place in written:
+                    if place.startswith(path + "/"):
+                        os.makedirs(os.path.dirname(place), exist_ok=True)
+                before = checksum_all(Packed(path, written))
+                tree.remove(path)
+                tree.move(aside, path)
+                if now == before:
+                    return None
+        use.is_held = False  # No other call may have it. If need be, it is made again.
+        kind = "Dir" if use.mode & DIRECTORY else "File"
+        return f"the task changed {use.spelling}, a Read{kind}; declare it as ReadWrite{kind}"
+
+    def _store(self, use: Use, version: int, failed: bool) -> str | None:
+        path = self._root + use.real
+        overlaid = use.blank is not None and os.fstat(use.blank).st_nlink > 0
+        if use.blank is not None:
+            os.close(use.blank)
+        if is_protected(use.mode):
+            with suppress(FileNotFoundError):
+                if not (status := os.lstat(path)).st_mtime_ns and not status.st_size:
+                    os.unlink(path)
+        elif (permissions := use.mode >> PERMISSIONS_SHIFT) and not use.mode & READ:
+            with suppress(FileNotFoundError):  # Opening a file for writing keeps its permissions.
+                if os.lstat(path).st_mode == self._layout.usual_mode:
+                    os.chmod(path, permissions)
+        catalog, is_appended, packed = use.catalog, use.real in self._appended, None
+        is_stored = failed or version not in self._unstored
+        try:
+            changes = self._review(use, path, thoroughly=is_stored or self._is_open)
+            fault = None if failed else self._check_whole(use, version, changes, overlaid)
+            is_sound = not (failed or fault or is_appended)
+            if (is_stored or fault) and not (is_sound and self._patch(version, path, catalog)):
+                packed = catalog.pack(path, appended=is_appended)
+        except (ValueError, PermissionError) as error:
+            tree.remove(path)
+            catalog = use.catalog = Catalog(catalog.time_ns)
+            packed, fault = Packed(""), str(error).replace(self._root, "")
+        if failed or fault:
+            self._unstored.discard(version)
+        needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open
+        if packed and not (needed or is_shared) and self._complete_in_place(packed):
+            self._outputs.add_file(version, path)
+        elif packed:
+            self._add_whole(version, packed, catalog)
+        if is_shared or catalog.census.linked or failed or not use.mode & READ:
+            catalog.key = None
+        if needed and (self._layout.is_nested or catalog.census.linked):
+            copy = self._shelf.hold(version, catalog.copy())
+            Tree(packed or Packed(path)).extract(copy)  # As a call on another node finds it.
+        elif needed:
+            place = self._shelf.hold(version, catalog)
+            use.catalog = Catalog(catalog.time_ns)
+            if catalog.census.items:
+                tree.move(path, place)
+        return fault
+
+    def _review(self, use: Use, path: str, *, thoroughly: bool) -> Changes:
+        layout, catalog = self._layout, use.catalog
+        replaced = use.pins.remove() if use.pins else set()
+        changes = catalog.review(path, thoroughly=thoroughly)
+        items = catalog.census.items
+        assert catalog.stamper
+        catalog.stamper.take(items, changes, replaced, layout.began_ns, layout.times)
+        for name in changes.keys() & items.keys() if layout.has_scratch else ():
+            found = mentions.in_file(catalog.content(path, name))
+            self._notes += [("named", number) for number in found]
+        return changes
+
+    def _patch(self, version: int, path: str, catalog: Catalog) -> bool:
+        wanted = self._inputs.expected.get(version)
+        return patching.store(version, path, catalog, self._outputs, wanted)
+
+    def _add_whole(self, version: int, packed: Packed, catalog: Catalog) -> None:
+        self._outputs.add(version, packed)
+        catalog.stock = None
+        if catalog.size >= BLOCK_BYTES and (part := self._outputs.last_part(version)):
+            catalog.whole = part.checksum, part.size
+            catalog.key = None if packed.is_linked else ((version, part.checksum), "")
+
+    def _complete_in_place(self, packed: Packed) -> bool:
+        return not self._is_followed(packed) and packed.complete_in_place()
+
+    def _is_followed(self, packed: Packed) -> bool:
+        is_large = bool(packed.items) and packed.items[0][2] >= LARGE_BYTES
+        return is_large and os.path.exists(f"{self._root}/../{FOLLOWED}")
+
+    def _note_names(self, use: Use, version: int, changes: Changes, overlaid: bool) -> None:
+        """Tell the script what a folder holds, or what it holds besides what it did."""
+        catalog, items = use.catalog, use.catalog.census.items
+        has_grown = catalog.listed == use.real and all(map(items.__contains__, changes))
+        listed = [name for name, old in changes.items() if not old] if has_grown else items
+        names = b"".join(checksum(os.fsencode(name)).to_bytes(8) for name in listed)
+        # A scratch folder may have another number in a later run, so it goes by its output.
+        folder = version - self._ticket if mentions.SCRATCH in use.real else use.real
+        self._notes.append(("listing", (folder, names, overlaid, has_grown)))
+        catalog.listed = use.real
+
+    def _check_whole(self, use: Use, version: int, changes: Changes, overlaid: bool) -> str | None:
+        """See that a Write leaves no gap that, line by line, the old content would fill."""
+        items, is_appended = use.catalog.census.items, use.real in self._appended
+        if items and S_ISDIR(items[""][1]):
+            self._note_names(use, version, changes, overlaid)
+        stamp = use.catalog.stamps.get("", tree.FRESH) if use.twin else tree.FRESH
+        if use.twin and len(items) == 1 and stamp.is_fresh and not stamp.is_replaced:
+            return (
+                f"the task changed {use.spelling}, which an earlier task linked to {use.twin}; "
+                "call tessel.sync on their folder first"
+            )
+        if use.mode & READ or (items and not is_appended):
+            return None
+        deed = "appended to" if is_appended else "did not write"
+        if use.mode & REPLACES:
+            return (
+                f"the task {deed} {use.spelling}, where an earlier task's output may be; for the "
+                "task to find that, declare the parameter as ReadWriteFile or ReadWriteDir"
+            )
+        self._notes.append(("incomplete", (use.real, deed)))
+        return None

@@ -1,0 +1,71 @@
+"""The folders that tasks use in place and unwatched."""
+
+import os
+import site
+import sys
+from functools import lru_cache
+from pathlib import Path
+
+from tessel.values.modules import library_folders
+from tessel.worker.files.table import DIRECT, EXEMPT, FOLDER, TRACKED
+
+_SYSTEM = """/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/include /usr/lib
+    /usr/lib32 /usr/lib64 /usr/libexec /usr/local /usr/sbin /usr/share /var/cache /var/lib
+    /var/run /var/spool""".split()  # noqa: SIM905  (Some sites keep users' data in /usr.)
+_IN_PREFIX = "bin", "conda-meta", "etc", "include", "lib", "lib64", "libexec", "share", "pyvenv.cfg"
+_CACHES = {
+    "TESSEL_HOME": "~/.cache/tessel",
+    "XDG_CACHE_HOME": "~/.cache",
+    "XDG_CONFIG_HOME": "~/.config",
+    "XDG_DATA_HOME": "~/.local/share",
+    "MPLCONFIGDIR": "~/.matplotlib",
+    "NUMBA_CACHE_DIR": "~/.numba",
+    "CUDA_CACHE_PATH": "~/.nv",
+}
+
+
+@lru_cache(maxsize=1024)
+def with_parents(folder: str) -> frozenset[str]:
+    """Return a folder and all above it. The top is ""."""
+    return (with_parents(folder.rpartition("/")[0]) if folder else frozenset()) | {folder}
+
+
+def temporary_folders() -> tuple[str, ...]:
+    named = (os.environ.get(name) for name in ("TMPDIR", "TMP", "TEMP"))
+    usual = "/tmp", "/var/tmp", "/dev/shm"
+    return tuple(sorted({os.path.realpath(folder) for folder in (*named, *usual) if folder})[::-1])
+
+
+@lru_cache(maxsize=1024)
+def project_in(temporary: tuple[str, ...], folder: str) -> str | None:
+    """If a folder of the user's lies in a temporary one, return the part to track there."""
+    for each in temporary:
+        if folder.startswith(each + "/"):
+            return f"{each}/{folder[len(each) + 1 :].partition('/')[0]}"
+    return None
+
+
+@lru_cache(maxsize=1024)
+def _real(folder: str) -> str:
+    """For installed software, which does not move during a job."""
+    return os.path.realpath(folder)
+
+
+def lasting_marks(start: str, chosen: dict[str, int]) -> dict[str, int]:
+    """Return the marks for a script that started in `start`. Those that are `chosen` prevail."""
+    prefixes = {sys.prefix, sys.base_prefix, site.getuserbase()}
+    installed = [f"{prefix}/{name}" for prefix in prefixes for name in _IN_PREFIX]
+    installed += [folder for folder in library_folders() if folder.endswith("-packages")]
+    installed += [str(Path(__file__).parents[2]), *_SYSTEM]
+    caches = [os.environ.get(name) or os.path.expanduser(usual) for name, usual in _CACHES.items()]
+    temporary = temporary_folders()
+    marks = dict.fromkeys([*installed, *map(_real, installed)], DIRECT)
+    marks |= dict.fromkeys([*map(os.path.realpath, caches), *temporary], EXEMPT)
+    marks[start] = marks[project_in(temporary, start) or start] = TRACKED
+    marks |= chosen
+    for path in frozenset().union(*map(with_parents, [start, *marks])):
+        # The library need not look at a folder on the way again. Others may yet be removed.
+        is_on_the_way = path not in marks or path == start or path in temporary
+        if is_on_the_way and os.path.isdir(path) and not os.path.islink(path):
+            marks[path] = marks.get(path, 0) | FOLDER
+    return marks

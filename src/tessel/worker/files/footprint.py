@@ -1,0 +1,121 @@
+"""What a task did to paths that it had not declared, from the view's table and its private tree."""
+
+import enum
+import filecmp
+import os
+from collections.abc import Container, Iterator
+from contextlib import suppress
+from stat import S_ISDIR, S_ISLNK, S_ISREG
+from typing import NamedTuple
+
+from tessel.values import tree
+from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.table import COPIED, DECLARED, REMOVED, WRITTEN, Entry
+from tessel.worker.files.table import Found as Found
+from tessel.worker.files.view import View
+
+_COARSEST_NS = 2 * 10**9  # Of the times that a copy can keep.
+_UNSEEN = Entry(0, None)
+
+
+class How(enum.IntFlag):
+    LOOKED = 1  #: Its status, a link's target, or that nothing is there.
+    READ = 2  #: Also the source of a rename or link, and a file that is changed in place.
+    LISTED = 4
+    EXECUTED = 8
+    LOADED = 16
+    CLAIMED = 32  #: The task wanted the name to be free, or made it and removed it again.
+    APPENDED = 64  #: Opened only to add to it. What the task added starts at the size it found.
+
+
+class Read(NamedTuple):
+    path: str
+    how: How
+    found: Found | None  #: None if nothing was there.
+
+
+class Kind(enum.Enum):
+    FILE = enum.auto()  #: Or a link.
+    FOLDER = enum.auto()  #: Without what is in it.
+    REMOVED = enum.auto()  #: With all that was in it.
+
+
+class Change(NamedTuple):
+    path: str
+    kind: Kind
+    private: str = ""  #: Where it lies until the call ends.
+    #: For a file that an earlier task left open: where this task's addition starts.
+    appended_from: int | None = None
+
+
+class Footprint(NamedTuple):
+    reads: list[Read]
+    changes: list[Change]  #: Removals first, and then parents before children.
+
+
+def is_inside(path: str, folders: Container[str]) -> bool:
+    while path := path.rpartition("/")[0]:
+        if path in folders:
+            return True
+    return False
+
+
+def take(view: View, entries: dict[str, Entry]) -> Footprint:
+    """The call's declared paths must have been cleared away."""
+    has_written = any(entry.flags & WRITTEN for entry in entries.values())
+    found_there = [] if not has_written and view.mirror.is_empty() else tree.walk(view.root)
+    left = {path: status for path, status in found_there if not _is_bytecode(path)}
+    declared = [path for path, entry in entries.items() if entry.flags & DECLARED]
+    above = frozenset().union(*map(with_parents, declared))
+    removed = {path for path, entry in entries.items() if entry.flags & REMOVED}
+    own = {path for path in removed if not entries[path].found and path not in view.mirror.folders}
+    temporary = {path for path in own if entries[path].flags & How.CLAIMED and path not in left}
+    reads = []
+    for path, (flags, found) in entries.items():
+        if flags & DECLARED or not (flags % WRITTEN or path in own) or _is_bytecode(path):
+            continue
+        how = How(flags % WRITTEN) | (How.CLAIMED if path in own and path not in left else 0)
+        how &= How.LISTED if path in above else how
+        if how and not (path in temporary or is_inside(path, temporary)):
+            reads.append(Read(path, how, found))
+    gone = sorted(path for path in removed - own if not is_inside(path, removed))
+    changes = [Change(path, Kind.REMOVED) for path in gone]
+    return Footprint(reads, [*changes, *_made(view, entries, left, above)])
+
+
+def _is_bytecode(path: str) -> bool:
+    return "/__pycache__" in path
+
+
+def _made(
+    view: View, entries: dict[str, Entry], left: dict[str, os.stat_result], above: Container[str]
+) -> Iterator[Change]:
+    new_folders: set[str] = set()
+    for path, status in left.items():
+        entry, private = entries.get(path, _UNSEEN), view.root + path
+        is_moved_in = os.path.dirname(path) in new_folders
+        if S_ISDIR(status.st_mode):
+            is_known = path in view.mirror.folders or os.path.isdir(path)
+            if entry.flags & WRITTEN or is_moved_in or not is_known:
+                new_folders.add(path)
+                if path not in above:
+                    yield Change(path, Kind.FOLDER, private)
+        elif S_ISREG(status.st_mode) or S_ISLNK(status.st_mode):
+            is_as_given = path in view.given and view.given[path] == tree.signature(private)
+            if is_moved_in or not (is_as_given or _is_unchanged_copy(path, private, status, entry)):
+                yield Change(path, Kind.FILE, private)
+
+
+def _is_unchanged_copy(path: str, private: str, status: os.stat_result, entry: Entry) -> bool:
+    found = entry.found
+    if entry.flags & (COPIED | REMOVED) != COPIED or found is None:
+        return False
+    if (found.mode, found.size) != (status.st_mode, status.st_size):
+        return False
+    with suppress(OSError):
+        if S_ISLNK(found.mode):
+            return os.readlink(path) == os.readlink(private)
+        if 0 <= found.mtime_ns - status.st_mtime_ns < _COARSEST_NS:
+            filecmp.clear_cache()
+            return filecmp.cmp(path, private, shallow=False)
+    return False

@@ -1,0 +1,128 @@
+"""The undeclared files that a call finds besides its node's: the script's, and earlier tasks'.
+
+The master names those from other units. Within a unit, they are handed from call to call here.
+"""
+
+import os
+import time
+from stat import S_IFREG
+
+from tessel.values import sights, tree
+from tessel.values.sights import FOLDER, MISSING, Sight
+from tessel.values.tree import Packed, Tree
+from tessel.values.uses import Deed, Uses
+from tessel.wire.tags import to_carry
+from tessel.wire.work import Body, Call
+from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.view import View
+from tessel.worker.storage import Inputs
+
+_MAX_JOINED_BYTES = 64 * 2**20
+_STEP_NS = 1000
+_UNDO = 2**62  # No blob has this number.
+
+
+class Given:
+    """One unit's."""
+
+    def __init__(self, view: View, body: Body, inputs: Inputs) -> None:
+        self._view, self._body, self._inputs = view, body, inputs
+        self._loaded: dict[int, Uses] = {}  # By ticket or blob.
+        self._carried: dict[int, list[int]] = {}  # Tickets, by the version that hands them on.
+        self._tickets: list[int] = []  # Those that the running call was given.
+        self.sights: dict[str, Sight] = {}  #: What the running call was given, by path.
+        self._hidden: set[str] = set()  # Where it does not see the disk.
+
+    @property
+    def has_any(self) -> bool:
+        return bool(self._body.given or self._carried)
+
+    def choose(self, call: Call) -> list[int]:
+        """Return the blobs and tickets that a call is given, oldest first."""
+        named = self._body.given.get(call.ticket, [])
+        tickets = {version for version in named if version > 0}
+        if call.kind not in self._body.refusing:
+            tickets.update(*(self._carried.get(version, ()) for version in call.inputs))
+        if call.ticket in tickets:  # It is done, and runs again. Its writes may be on disk by now.
+            tickets.remove(call.ticket)
+            reads = Uses.load(self._inputs.read(call.ticket))[0].reads
+            self._loaded[-_UNDO] = undo = Uses()
+            for read in reads:
+                if read.sight == MISSING and not read.or_folder:
+                    undo.add(read.path, Deed.REMOVE, MISSING, Packed(""))
+            named = [-_UNDO]
+        self._tickets = sorted(tickets)
+        return [*(version for version in named if version < 0), *self._tickets]
+
+    def lay(self, layers: list[int], declared: set[str]) -> None:
+        above = frozenset().union(*map(with_parents, declared))
+        contents = self._merge([self._load(version) for version in layers])
+        for path in sorted(self._hidden - above):
+            if declared.isdisjoint(with_parents(path)):
+                self._view.lay(path, None)
+        self._hidden -= above
+        now = time.time_ns()
+        for rank, (path, (content, when)) in enumerate(contents.items(), -len(contents)):
+            if not declared.isdisjoint(with_parents(path)):
+                continue
+            if self.sights[path] == FOLDER:
+                self._view.lay_folder(path)
+            else:
+                self._view.lay(path, content, now + rank * _STEP_NS if when is None else when)
+        self._view.return_to_directory()
+
+    def hand_on(self, call: Call, uses: Uses | None) -> None:
+        sizes = {ticket: self._loaded[ticket].size for ticket in self._tickets}
+        carried = to_carry(sizes) if sizes else []
+        if uses and uses.writes:
+            self._loaded[call.ticket] = uses
+            carried.append(call.ticket)
+        if carried:
+            self._carried.update(dict.fromkeys(call.outputs, carried))
+        self._tickets, self.sights, self._hidden = [], {}, set()
+
+    def at(self, path: str) -> Sight | None:
+        """Return what the call was given at a path, if it does not see the disk there."""
+        if (sight := self.sights.get(path)) is None and self._hidden:
+            return None if self._hidden.isdisjoint(with_parents(path)) else MISSING
+        return sight
+
+    def names_in(self, folder: str) -> tuple[set[str], list[str]]:
+        """Return the names that the call found in a folder, and those that are not the disk's."""
+        shows_disk = self._hidden.isdisjoint(with_parents(folder))
+        names = sights.names_in(folder) if shows_disk else set()
+        given = [path for path in {*self.sights, *self._hidden} if os.path.dirname(path) == folder]
+        for path in given:
+            (names.add if path in self.sights else names.discard)(os.path.basename(path))
+        return names, sorted(map(os.path.basename, given))
+
+    def _load(self, version: int) -> Uses:
+        if version not in self._loaded:
+            self._loaded[version] = Uses.load(self._inputs.read(version))[0]
+        return self._loaded[version]
+
+    def _merge(self, layers: list[Uses]) -> dict[str, tuple[Tree, int | None]]:
+        """Return each path's content and any time that it must have, oldest first."""
+        contents: dict[str, tuple[Tree, int | None]] = {}
+        for uses in layers:
+            for index, write in enumerate(uses.writes):
+                path, sight, content = write.path, write.sight, uses.content(index)
+                if write.deed is Deed.APPEND and write.start:
+                    base, known = contents.pop(path, None), self.sights.pop(path, MISSING)
+                    if base is None or not known.size == write.start < _MAX_JOINED_BYTES:
+                        continue
+                    content = _joined(base[0], content)
+                    sight = sights.in_tree(content)
+                if write.deed is Deed.REMOVE:
+                    for each in [each for each in contents if path in with_parents(each)]:
+                        del contents[each], self.sights[each]
+                    self._hidden.add(path)
+                else:
+                    contents.pop(path, None)
+                    contents[path], self.sights[path] = (content, write.mtime_ns), sight
+        return contents
+
+
+def _joined(*files: Tree) -> Tree:
+    items = [file.item("") or (S_IFREG, b"") for file in files]
+    return Tree(tree.pack_one(items[0][0], b"".join(data for _, data in items)))

@@ -1,0 +1,85 @@
+"""Files that a task leaves open, for a later task or the process's exit to finish."""
+
+import gc
+import os
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass
+
+from tessel.values.finalizers import flush_open_files
+from tessel.worker.files.footprint import Change, Kind
+from tessel.worker.files.table import Table
+
+
+@dataclass
+class _Log:
+    """An undeclared file that is still open. Later tasks' writes to it pass no hook."""
+
+    path: str
+    place: str  # A second name for the file.
+    descriptor: int
+    status: os.stat_result
+
+
+class OpenFiles:
+    def __init__(self, table: Table, places: Iterator[str]) -> None:
+        self._table, self._places = table, places
+        self._known = 0
+        #: The descriptor of each output that is still open, and so may change.
+        self.unfinished: dict[str, int] = {}
+        self.logs: list[_Log] = []
+
+    def finish(self, is_output: Callable[[str], bool], *, thoroughly: bool) -> None:
+        """Write out what Python, C and Fortran hold back."""
+        descriptors = os.listdir("/proc/self/fd")
+        may_be_open = thoroughly or len(descriptors) > self._known
+        self.unfinished = _outputs_among(descriptors, is_output) if may_be_open else {}
+        if self.unfinished:
+            gc.collect()
+        if self.unfinished or self.logs:
+            flush_open_files()
+            self._table.flush_streams()
+            descriptors = os.listdir("/proc/self/fd")
+            self.unfinished = _outputs_among(descriptors, is_output)
+        # While one stays open, the next may take its place, as a Fortran unit does.
+        self._known = 0 if self.unfinished else len(descriptors)
+
+    def follow(self, changes: list[Change]) -> list[Change]:
+        """Return what the task did to earlier tasks' open files, and remember its own."""
+        later = [change for log in self.logs if (change := _change_of(log))]
+        for path, _, private, _ in changes:
+            if path in self.unfinished and os.path.isfile(private):
+                os.link(private, place := next(self._places))
+                self.logs.append(_Log(path, place, self.unfinished[path], os.stat(place)))
+        return later
+
+    def forget_closed(self) -> None:
+        for log in [log for log in self.logs if not _is_open(log)]:
+            self.logs.remove(log)
+            os.unlink(log.place)
+
+
+def _outputs_among(descriptors: list[str], is_output: Callable[[str], bool]) -> dict[str, int]:
+    found = {}
+    for descriptor in descriptors:
+        with suppress(OSError):
+            if is_output(path := os.readlink(f"/proc/self/fd/{descriptor}")):
+                found[path] = int(descriptor)
+    return found
+
+
+def _is_open(log: _Log) -> bool:
+    try:
+        return os.path.samestat(os.fstat(log.descriptor), log.status)
+    except OSError:
+        return False
+
+
+def _change_of(log: _Log) -> Change | None:
+    old, new = log.status, os.stat(log.place)
+    log.status = new
+    if (old.st_size, old.st_mtime_ns) == (new.st_size, new.st_mtime_ns):
+        return None
+    is_at_end = not _is_open(log) or os.lseek(log.descriptor, 0, os.SEEK_CUR) == new.st_size
+    start = old.st_size if is_at_end and new.st_size > old.st_size else None
+    return Change(log.path, Kind.FILE, log.place, start)

@@ -1,0 +1,84 @@
+"""Storing a tree as a recipe, if much of it is stored already. See `tessel.store.recipes`."""
+
+from array import array
+from collections import Counter
+from collections.abc import Iterator
+from itertools import chain, groupby
+
+from tessel.store import recipes
+from tessel.store.parts import checksum, checksum_all
+from tessel.store.recipes import BLOCK_BYTES, Block, Recipe
+from tessel.values import tree
+from tessel.values.tree import Buffer
+from tessel.worker.files.catalog import Catalog, Stock, starts
+from tessel.worker.storage import Outputs
+
+_LEAST_SHARE = 0.25  # Of a version. Stored whole, it is cheaper to read.
+_LEAST_USE = 0.5  # Of a base. So what a version keeps alive is at most twice its size.
+_MOST_BASES = 64  # Past this, the smaller half are stored again as one.
+
+_Cut = tuple[str, int, int, int]  # A block's item, start, size and checksum.
+
+
+def store(version: int, path: str, catalog: Catalog, outputs: Outputs, wanted: int | None) -> bool:
+    """Return False if the tree, which has just been walked, should be stored whole instead.
+
+    A folder's recipe has a checksum of its own kind, since nothing reads all of its bytes. So a
+    version that is made again takes whichever form has the checksum that is `wanted`.
+    """
+    items, places = catalog.census.items, catalog.stock.places if catalog.stock else {}
+    if not (outputs.takes_recipes and items and (places or wanted)) or catalog.census.linked:
+        return False
+    catalog.hash_all(path)
+    cuts = [
+        (name, start, min(BLOCK_BYTES, item[2] - start), known)
+        for name, item in items.items()
+        for start, known in zip(starts(item[2]), catalog.checksums[name], strict=True)
+    ]
+    bases = _choose_bases(cuts, places)
+    places = {known: place for known, place in places.items() if place[0] in bases}
+    size = sum(cut[2] for cut in cuts)
+    shared = sum(cut[2] for cut in cuts if cut[3] in places)
+    if not (wanted or shared >= max(BLOCK_BYTES, _LEAST_SHARE * size)):
+        return False
+    end = tree.ending([item[:3] for item in items.values()], stamps=catalog.stamps)
+    if len(items) == 1:
+        identity = checksum_all([catalog.content(path, ""), end])
+    else:
+        identity = checksum(array("Q", [cut[3] for cut in cuts]).tobytes() + end)
+    if not cuts or (wanted and (wanted != identity or (len(items) == 1 and not shared))):
+        return False
+    new = {cut[3]: cut for cut in cuts if cut[3] not in places}
+    if new:
+        part, offset = outputs.add_blocks(version, _read(path, catalog, list(new.values()))), 0
+        bases[base := (part.checksum, part.size)] = len(bases)
+        for _, _, length, known in new.values():
+            places[known], offset = (base, offset), offset + length
+    blocks = [Block(known, n, bases[places[known][0]], places[known][1]) for *_, n, known in cuts]
+    recipe = Recipe(list(bases), blocks, end)
+    outputs.add_recipe(
+        version, recipes.encode(recipe), size + len(end), identity, [base[0] for base in bases]
+    )
+    catalog.stock, catalog.key = Stock(recipe), ((version, identity), "")
+    return True
+
+
+def _choose_bases(
+    cuts: list[_Cut], places: dict[int, tuple[tuple[int, int], int]]
+) -> dict[tuple[int, int], int]:
+    """Return their positions."""
+    used: Counter[tuple[int, int]] = Counter()
+    for known, size in {cut[3]: cut[2] for cut in cuts if cut[3] in places}.items():
+        used[places[known][0]] += size
+    bases = [base for base, size in used.most_common() if size >= _LEAST_USE * base[1]]
+    if len(bases) >= _MOST_BASES:
+        del bases[_MOST_BASES // 2 :]
+    return {base: position for position, base in enumerate(bases)}
+
+
+def _read(path: str, catalog: Catalog, cuts: list[_Cut]) -> Iterator[Buffer]:
+    def of_item(name: str, own: Iterator[_Cut]) -> Iterator[Buffer]:
+        content = catalog.content(path, name)
+        return (content[start : start + size] for _, start, size, _ in own)
+
+    return chain.from_iterable(of_item(*group) for group in groupby(cuts, lambda cut: cut[0]))

@@ -1,0 +1,214 @@
+"""The files of one call at a time: laid out before it, then checked, stored and cleared away."""
+
+import errno
+import marshal
+import os
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+from tessel.values import tree
+from tessel.values.codec import Encoding
+from tessel.wire.work import Call
+from tessel.worker.files import footprint, mentions
+from tessel.worker.files.collect import Collector, Notes
+from tessel.worker.files.footprint import How, Kind
+from tessel.worker.files.layout import FileFault, Layout
+from tessel.worker.files.open_files import OpenFiles
+from tessel.worker.files.shelf import Shelf
+from tessel.worker.files.table import COPIED, FULL, NOTED, WRITTEN, Entry
+from tessel.worker.files.undeclared import Undeclared
+from tessel.worker.files.view import View
+from tessel.worker.storage import Inputs, Outputs
+
+_NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM, errno.ENFILE}
+_FULL_BYTES, _MAX_CAUSES = 64 * 1024, 8
+
+
+class Sandbox:
+    """A worker's files. A call that has none need only `leave` if `view.table.state[0]` is set."""
+
+    def __init__(self, folder: Path) -> None:
+        real = os.path.realpath(folder)
+        self.view, self._shelf = View(real), Shelf(real)
+        self._table = self.view.table
+        tree.worker_folder = scratch = f"{real}/scratch"
+        os.makedirs(scratch, exist_ok=True)
+        self.view.untrack(scratch)
+        self.view.pass_over(str(folder.parent))
+        self._open_files = OpenFiles(self._table, self._shelf.places)
+        self.undeclared = Undeclared(self.view, self._shelf.places)
+        self._notes: Notes = []
+        self._layout: Layout | None = None
+        self._is_tidy = True
+        #: Whether the last call with files may depend on which tasks wrote before which.
+        self.saw_order = False
+        self.has_scratch = False  #: Whether the last call to `enter` had a scratch path.
+
+    def begin(
+        self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
+    ) -> None:
+        """Start a unit."""
+        self._calls, self._inputs, self._counted = calls, inputs, False
+        root, notes = self.view.root, self._notes
+        self._collector = Collector(root, self._shelf, unstored, inputs, outputs, notes)
+        for path, _ in inputs.extents:
+            self.view.pass_over(path.rpartition("/")[0])
+        while self._shelf.held:  # From a unit whose last outputs found no room.
+            tree.remove(self._shelf.held.popitem()[1])
+
+    def end(self) -> None:
+        """End a unit."""
+        self._collector.end()
+        self.undeclared.end()
+
+    def abandon(self) -> None:
+        """End a unit that will run again, and give back its room."""
+        self._notes.clear()
+        self.undeclared.end()
+        for use in self._layout.uses if self._layout else ():
+            if use.pins:
+                use.pins.remove()
+        self._is_tidy = False
+        self.forget()
+
+    def lack_of_room(self, error: BaseException) -> OSError | None:
+        """Return the node's own fault, if its full disk may be why a task raised this."""
+        cause: BaseException | None = error
+        for _ in range(_MAX_CAUSES):
+            is_full = isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT)
+            file = getattr(cause, "filename", None)
+            if is_full and (file is None or self._is_private(str(file))):
+                break
+            cause = None if cause is None else cause.__cause__ or cause.__context__
+        else:  # HDF5 and other programs do not say why they failed.
+            if shutil.disk_usage(self.view.root).free >= _FULL_BYTES:
+                return None
+        return OSError(errno.ENOSPC, f"no room for the files of a task, in {self.view.root}")
+
+    def enter(self, description: bytes, call: Call) -> list[object]:
+        """Put a call's files in place, and return the values of its path parameters."""
+        if not self._counted:
+            self._shelf.count_readers(self._calls)
+            self._counted = True
+        self._is_tidy = False
+        with self._table:
+            layout = Layout(description, call, self.view, self._shelf, self._inputs)
+            try:
+                layout.make()
+            except OSError as error:
+                raise self._blame(error) from None
+        self._layout, self.has_scratch = layout, layout.has_scratch
+        self.saw_order = layout.shows_order
+        return layout.values
+
+    def give(self, call: Call) -> bool:
+        """After `enter`, lay out the undeclared files that a call is given. Return whether any."""
+        if not (layers := self.undeclared.given.choose(call)):
+            return False
+        self._is_tidy = False
+        with self._table:
+            try:
+                self.undeclared.given.lay(layers, self._layout.declared if self._layout else set())
+            except OSError as error:
+                raise self._blame(error) from None
+        return True
+
+    def leave(self, call: Call, failed: bool) -> None:
+        """Store the call's files. Unless it `failed`, raise FileFault if it misused one."""
+        try:
+            with self._table:
+                faults = self._finish(call, failed)
+        except (OSError, FileFault) as error:
+            if not isinstance(blamed := self._blame(error), FileFault):
+                raise
+            faults = [str(blamed)]
+        self.forget()
+        if faults and not failed:
+            raise FileFault(faults[0])
+
+    def forget(self) -> None:
+        """Drop whatever has been done to the view since the last call left."""
+        if not self._is_tidy or self._table.state[0] & NOTED:
+            self._sweep()
+        self._layout, self._is_tidy = None, True
+        self.view.clear()
+        if self._open_files.logs:
+            self._open_files.forget_closed()
+            self._table.state[0] = 1  # So that the next call leaves too.
+
+    def search(self, made: Encoding | bytes) -> None:
+        """Note the scratch paths in something that the script can get hold of."""
+        self._name(mentions.in_bytes(made if isinstance(made, bytes) else made.tree))
+        for _, array in () if isinstance(made, bytes) else made.encoder.arrays:
+            self._name(mentions.in_array(array))
+
+    def note(self) -> bytes:
+        """Return what the script's file table has to know about the call."""
+        if not self._notes:
+            return b""
+        notes = list(dict.fromkeys(self._notes))
+        self.saw_order |= any(kind == "incomplete" for kind, _ in notes)
+        self._notes.clear()
+        return marshal.dumps(notes, 2)
+
+    def _name(self, numbers: Iterable[int]) -> None:
+        self._notes += [("named", number) for number in numbers]
+
+    def _is_private(self, path: str) -> bool:
+        return os.path.isdir(self.view.root + os.path.dirname(os.path.abspath(path)))
+
+    def _blame(self, error: Exception) -> Exception:
+        """A full or broken disk is the node's fault. A name that is too long, say, is not."""
+        if not isinstance(error, OSError) or error.errno in _NODE_ERRORS:
+            return error
+        reason = str(error).replace(self.view.root, "")
+        return FileFault(f"the task's paths cannot be used: {reason}")
+
+    def _sweep(self) -> None:
+        with self._table:
+            if not self.view.mirror.is_empty():
+                self.view.mirror.clear()
+
+    def _finish(self, call: Call, failed: bool) -> list[str]:
+        layout, state, faults = self._layout, self._table.state[0], []
+        entries = dict(self._table.entries()) if state & NOTED else {}
+        if state & FULL:
+            faults.append(
+                "the task used too many undeclared paths to follow; pass their folder through "
+                "tessel.untracked"
+            )
+        self._finish_writing(entries)
+        if layout:
+            appended = {path for path, entry in entries.items() if entry.flags & How.APPENDED}
+            for path in [path for path, entry in entries.items() if entry.flags & COPIED]:
+                layout.distrust(path)
+            is_open = bool(self._open_files.unfinished)
+            faults += self._collector.collect(
+                call, layout, appended, failed=failed, is_open=is_open
+            )
+        self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
+        if entries or not self._is_tidy or self._open_files.logs:
+            self._hand_over(call, entries or dict(self._table.entries()), failed)
+        return faults
+
+    def _finish_writing(self, entries: dict[str, Entry]) -> None:
+        layout, root = self._layout, self.view.root
+        own = {path for path, entry in entries.items() if entry.flags & WRITTEN}
+        own -= layout.declared if layout else set()
+        own.update(self.view.given)
+
+        def is_output(path: str) -> bool:
+            return path in own or (layout is not None and layout.is_output(root + path))
+
+        if own or (layout and layout.written) or self._open_files.logs:
+            self._open_files.finish(is_output, thoroughly=bool(own))
+
+    def _hand_over(self, call: Call, entries: dict[str, Entry], failed: bool) -> None:
+        found = footprint.take(self.view, entries)
+        found.changes.extend(self._open_files.follow(found.changes))
+        for change in found.changes if self._layout and self.has_scratch else ():
+            for content in tree.Packed(change.private) if change.kind is Kind.FILE else ():
+                self._name(mentions.in_file(content))
+        if found.reads or found.changes:
+            self.undeclared.take(call, found, self._layout.declared if self._layout else set())

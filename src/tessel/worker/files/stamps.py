@@ -1,0 +1,83 @@
+"""What a task did to each file of an output, apart from its bytes; see `tree.Stamp`.
+
+A task that runs again must give the same bytes. The order of the files that one task writes depends
+on the ticks of a clock, so it is kept only if the user's code asks for times.
+"""
+
+import os
+import time
+from collections.abc import Iterator
+from stat import S_ISREG
+
+from tessel.ambient import variables
+from tessel.values import tree
+from tessel.values.census import Changes
+from tessel.values.tree import FRESH, Item, Stamp, Stamps
+
+_TICK_NS = 3 * 10**9  # More than the coarsest file system's.
+
+
+class Stamper:
+    """The stamps of a tree's files, through any number of calls."""
+
+    def __init__(self, items: dict[str, Item], given: Stamps, *, is_scripts: bool) -> None:
+        usual = Stamp(0) if is_scripts else FRESH
+        files = (name for name, item in items.items() if S_ISREG(item[1]))
+        self.by_name = {name: given.get(name, usual) for name in files}
+        self._ranks = {name: stamp.rank for name, stamp in self.by_name.items()}
+        self._fresh = list(self.by_name)
+
+    def stamps(self) -> Stamps:
+        return {name: stamp for name, stamp in sorted(self.by_name.items()) if stamp != FRESH}
+
+    def take(
+        self,
+        items: dict[str, Item],
+        changes: Changes,
+        replaced: set[str],
+        began_ns: int,
+        is_real: dict[int, bool],
+    ) -> None:
+        """Enter a call. `is_real` has the times on its inputs, most of which the worker made up."""
+        stamps, written = self.by_name, {}
+        for name in self._fresh:
+            stamps[name] = stamps[name]._replace(is_fresh=False)
+        for name in changes.keys() | replaced:
+            old, new = changes.get(name), items.get(name)
+            if new and S_ISREG(new[1]):
+                if name in stamps and name not in replaced and old and old[3] == new[3]:
+                    continue
+                written[name] = new
+            if stamps.pop(name, None):
+                del self._ranks[name]
+        elapsed = time.time_ns() - began_ns
+        is_ordered = variables.is_watched(variables.TIMES)
+        order = sorted({item[3] for item in written.values()}) if is_ordered else []
+        first = max(self._ranks.values(), default=0) + 1
+        ranks = {when: rank for rank, when in enumerate(order, first)}
+        for name, (_, _, _, when, changed_ns, _) in written.items():
+            # No task can set a change time, so that says what the file system's own clock showed.
+            is_recent = -_TICK_NS < changed_ns - when < elapsed + _TICK_NS
+            given = when if is_real.get(when, not is_recent) else None
+            rank = self._ranks[name] = ranks.get(when, first)
+            stamps[name] = Stamp(rank, given, True, name in replaced)
+        self._fresh = list(written)
+
+
+class Pins:
+    """A second name for each file of a tree, by which to tell later if a task has replaced it."""
+
+    def __init__(self, path: str, names: list[str], places: Iterator[str]) -> None:
+        self._path, self._pins = path, dict(zip(names, places, strict=False))
+        for name, pin in self._pins.items():
+            os.link(path + name, pin)
+
+    def remove(self) -> set[str]:
+        """Return the names that no longer lead to the same files."""
+        now = {name: status.st_ino for name, status in tree.walk(self._path)} if self._pins else {}
+        replaced = {
+            name for name, pin in self._pins.items() if now.get(name) != os.stat(pin).st_ino
+        }
+        while self._pins:
+            os.unlink(self._pins.popitem()[1])
+        return replaced

@@ -1,0 +1,82 @@
+"""The worker's side of `tessel/preload`, the library that shows a task its files.
+
+A task and its children see the node's disk with the worker's `Mirror` laid over it. The library
+looks each path up in a table that is filled here, and notes there what the task did with it.
+"""
+
+import ctypes
+import mmap
+import os
+import struct
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from tessel.launch.preload import LIBRARY
+
+# An entry's flags, as `view.h` explains them. `footprint.How` has the lowest.
+WRITTEN, COPIED, DECLARED, REMOVED, ABSENT = (1 << bit for bit in range(7, 12))
+EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in range(12, 19))
+SHARED = 1 << 19
+#: In the table's state: a task used an undeclared path; it used more than the table holds.
+NOTED, FULL = 2, 4
+
+_STATE, _FIRST, _END = range(3)
+_ENTRY = struct.Struct("4xIIIqqqQ")
+
+
+class Found(NamedTuple):
+    """What was at a path when the task first used it."""
+
+    mode: int
+    size: int
+    mtime_ns: int
+    ctime_ns: int
+    inode: int
+
+
+class Entry(NamedTuple):
+    flags: int
+    found: Found | None
+
+
+class Table:
+    """There is one in a worker. It is also a context in which this thread sees the real disk."""
+
+    def __init__(self, root: str) -> None:
+        library = ctypes.PyDLL(LIBRARY, use_errno=True)
+        name = f"tessel-view-{os.urandom(8).hex()}".encode()
+        if (file := library.tessel_view_create(os.fsencode(root), name)) < 0:
+            raise OSError(ctypes.get_errno(), "the view of files could not be made")
+        self._memory = mmap.mmap(file, 0)
+        #: Its first item is 0 until something is added to the table.
+        self.state = memoryview(self._memory).cast("I")
+        self._library, self._mark = library, library.tessel_view_mark
+        self._pause, self.clear = library.tessel_view_pause, library.tessel_view_clear
+        self.flush_streams = library.tessel_view_flush
+
+    def __enter__(self) -> None:
+        self._pause(1)
+
+    def __exit__(self, *_: object) -> None:
+        self._pause(-1)
+
+    def mark(self, path: str, flags: int) -> None:
+        """Give a path these flags until the next `clear`."""
+        self._mark(os.fsencode(path), flags)
+
+    def keep(self, marks: dict[str, int]) -> None:
+        """Start again, with marks that last."""
+        self._library.tessel_view_clear_all()
+        for path, flags in marks.items():
+            self.mark(path, flags)
+        self._library.tessel_view_keep()
+
+    def entries(self) -> Iterator[tuple[str, Entry]]:
+        """Yield what has been added since the last `clear`."""
+        at, end = self.state[_FIRST], self.state[_END]
+        while at < end:
+            size, flags, *status = _ENTRY.unpack_from(self._memory, at)
+            if flags:  # Of two processes that add a path at once, one leaves a blank.
+                name = self._memory[at + _ENTRY.size : at + size].partition(b"\0")[0]
+                yield os.fsdecode(name), Entry(flags, Found(*status) if status[0] else None)
+            at += size or end

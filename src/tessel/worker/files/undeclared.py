@@ -1,0 +1,217 @@
+"""Turning a task's footprint into its `Uses`, which go to the script with its report."""
+
+import math
+import os
+import re
+import shutil
+import time
+from collections.abc import Iterator
+from stat import S_ISDIR
+from typing import NamedTuple
+
+from tessel.values import sights, tree, untracked
+from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
+from tessel.values.tree import Packed, Tree
+from tessel.values.uses import Deed, Read, Uses, name_of, packed_folder
+from tessel.values.wildcards import matching
+from tessel.wire import work
+from tessel.worker.files import footprint
+from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.footprint import Change, Footprint, How, Kind
+from tessel.worker.files.given import Given
+from tessel.worker.files.listings import Listings
+from tessel.worker.files.view import View
+from tessel.worker.storage import Inputs
+
+# A newish file may be made again, the same, before a resume. So it is worth knowing by content.
+_MAX_HASHED_BYTES, _NEW_SECONDS = 64 * 2**20, 30 * 86_400
+_SLACK_NS = 2 * 10**9  # Between this machine's clock and the times on its own files.
+# In marshalled code, a name follows its length.
+_ASKS_SIZE = re.compile(rb"\x04(\0\0\0)?(tell|seek)|truncate|getsize|st_size|getmtime|st_mtime")
+_GLOBS = re.compile(rb"glob(?!al)|mfdataset")
+
+
+class _Habits(NamedTuple):
+    """What a function's code may do that the view cannot tell from something harmless."""
+
+    asks_size: bool  #: Of a file that it appends to.
+    wants_no_folder: bool  #: Where it makes one.
+
+    @classmethod
+    def of(cls, code: bytes) -> "_Habits":
+        makes_folders = b"mkdir" in code or b"makedirs" in code
+        return cls(
+            bool(_ASKS_SIZE.search(code)),
+            b"FileExistsError" in code or (makes_folders and b"exist_ok" not in code),
+        )
+
+
+class Undeclared:
+    def __init__(self, view: View, places: Iterator[str]) -> None:
+        """`places` gives new names for private files."""
+        self._view, self._places, self._viewer = view, places, sights.Viewer()
+        self._habits: dict[int, _Habits] = {}
+        self._listings = Listings()
+        self._held: list[str] = []
+        self._untracked = 0  # How many of the job's.
+        self._taken: Uses | None = None
+        self.is_busy = False  #: Whether the unit's calls need to be `given` files, and `finish`.
+        untracked.listeners.append(view.untrack)
+
+    def define(self, number: int, kind: work.Kind) -> None:
+        self._habits[number] = _Habits.of(kind.code)
+        if _GLOBS.search(kind.code):
+            self._listings.watch()
+
+    def begin(self, body: work.Body, inputs: Inputs) -> None:
+        self.given, self.is_busy = Given(self._view, body, inputs), bool(body.given)
+        self._taken, self._began_ns = None, time.time_ns()
+        for path in body.untracked[self._untracked :]:
+            if path.startswith(work.WATCHED):
+                self._view.track(os.fsdecode(path.removeprefix(work.WATCHED)))
+            else:
+                untracked.add_real(os.fsdecode(path))
+        self._untracked = max(self._untracked, len(body.untracked))
+
+    def end(self) -> None:
+        self._listings.forget()
+        while self._held:
+            tree.remove(self._held.pop())
+
+    def finish(self, call: work.Call) -> Uses | None:
+        uses, self._taken = self._taken, None
+        self.given.hand_on(call, uses)
+        self.is_busy = self.given.has_any
+        return uses
+
+    def take(self, call: work.Call, found: Footprint, declared: set[str]) -> None:
+        """The view must be paused."""
+        uses, habits = Uses(), self._habits[call.kind]
+        reads = {each.path: each for each in found.reads if not untracked.is_untracked(each.path)}
+        made = {change.path for change in found.changes if change.kind is Kind.FOLDER}
+        appended = set()
+        for change in sorted(found.changes, key=_time_of):
+            if (start := _start_of_addition(change, reads.get(change.path))) is not None:
+                appended.add(change.path)
+            self._add_write(uses, change, start)
+        above = frozenset().union(*map(with_parents, declared))
+        seen: dict[str, Read] = {}
+        patterns = self._listings.take()
+        for path, read in reads.items():
+            if (read.how & How.LISTED and self._sight(read).shape is Shape.FOLDER) or (
+                read.how & How.LISTED and path in made
+            ):
+                seen[path] = self._listing(read, sorted(patterns.get(path, ())), above)
+            elif path not in appended or habits.asks_size or read.how & How.LOOKED:
+                sight = self._sight(read)
+                if path in appended and not habits.asks_size and sight != MISSING:
+                    sight = Sight(Shape.ANYTHING)
+                seen[path] = Read(name_of(path), sight, self.given.at(path) is not None)
+            if path in made and path in seen and read.found is None:
+                is_parent = any(os.path.dirname(each) == path for each in made)
+                is_tested = read.how & How.LOOKED and not is_parent
+                if habits.wants_no_folder or is_tested:
+                    seen[path] = Read(name_of(path), MISSING, self.given.at(path) is not None)
+                else:
+                    seen[path].or_folder = True
+        for path in {
+            each.path for each in found.changes if each.kind is Kind.REMOVED
+        } - seen.keys():
+            # The removal would have failed, had nothing been there.
+            seen[path] = Read(name_of(path), Sight(Shape.ANYTHING), self.given.at(path) is not None)
+        ways = {path for path, read in seen.items() if read.sight == MISSING}
+        ways.update(change.path for change in found.changes)
+        for folder in {os.path.dirname(path) for path in ways}:
+            if way := self._way_to(folder, made | above):
+                seen.setdefault(way.path, way)
+        uses.reads = list(seen.values())
+        if uses.reads or uses.writes:
+            self._taken, self.is_busy = uses, True
+
+    def _sight(self, read: footprint.Read) -> Sight:
+        path, found = read.path, read.found
+        if (given := self.given.at(path)) is not None:
+            return given
+        if found is None:
+            return FOLDER if path in self._view.mirror.folders else MISSING
+        if S_ISDIR(found.mode):
+            return FOLDER
+        is_new = time.time() - found.mtime_ns / 1e9 < _NEW_SECONDS
+        whole = is_new and found.size <= _MAX_HASHED_BYTES and read.how != How.LOOKED
+        sight = self._viewer.sight(path, sights.status_of(path), whole=whole)
+        return sight if _is_as_found(read) else UNSTEADY
+
+    def _listing(self, read: footprint.Read, patterns: list[str], declared: frozenset[str]) -> Read:
+        """`declared` has the call's declared paths, and the folders above them."""
+        names, given = self.given.names_in(read.path)
+        own = sorted(os.path.basename(p) for p in declared if p and os.path.dirname(p) == read.path)
+        return Read(
+            name_of(read.path),
+            sights.listing(matching(names.difference(own), patterns)),
+            or_folder=read.path in declared,
+            has_moved=not _is_as_found(read),
+            patterns=patterns,
+            given_names=sorted(matching(given, patterns)),
+            declared_names=own,
+        )
+
+    def _way_to(self, folder: str, own: set[str]) -> Read | None:
+        """What a task finds in a folder, or can put there, depends on whether that is there."""
+        if folder in own or folder == "/":
+            return None
+        given = self.given.at(folder)
+        is_there = os.path.lexists(folder) or folder in self._view.mirror.folders
+        if given is None and is_there and not os.path.isdir(folder) and os.path.lexists(folder):
+            return None
+        if given == FOLDER or (given is None and is_there):
+            return Read(name_of(folder), FOLDER, was_given=not os.path.lexists(folder))
+        above = self._way_to(os.path.dirname(folder), own)
+        return (
+            above if above and above.sight == MISSING else Read(name_of(folder), given or MISSING)
+        )
+
+    def _add_write(self, uses: Uses, change: Change, start: int | None) -> None:
+        path, private = change.path, change.private
+        if change.kind is Kind.REMOVED:
+            uses.add(path, Deed.REMOVE, MISSING, Packed(""))
+        elif change.kind is Kind.FOLDER:
+            uses.add(path, Deed.MAKE_FOLDER, FOLDER, packed_folder(private))
+        else:
+            status = os.lstat(private)
+            if start or status.st_size >= SMALL_FILE_BYTES:
+                private = self._hold(private, start or 0)
+            packed = Packed(private)
+            deed = Deed.PUT if start is None else Deed.APPEND
+            write = uses.add(path, deed, sights.in_tree(Tree(packed)), packed)
+            is_fresh = self._began_ns - _SLACK_NS < status.st_mtime_ns < time.time_ns() + _SLACK_NS
+            write.start, write.mtime_ns = start or 0, None if is_fresh else status.st_mtime_ns
+
+    def _hold(self, private: str, start: int) -> str:
+        """Keep a file, from `start` on, until the unit ends."""
+        self._held.append(place := next(self._places))
+        if start:
+            with open(private, "rb") as source, open(place, "wb") as target:
+                source.seek(start)
+                shutil.copyfileobj(source, target)
+        else:
+            os.link(private, place)
+        return place
+
+
+def _start_of_addition(change: Change, read: footprint.Read | None) -> int | None:
+    """Return where the task's own bytes start, if all that it did to a file was to add them."""
+    if change.appended_from is not None or read is None or change.kind is not Kind.FILE:
+        return change.appended_from
+    if read.how & ~How.LOOKED != How.APPENDED:
+        return None
+    start = read.found.size if read.found else 0
+    return start if start <= os.lstat(change.private).st_size else None
+
+
+def _time_of(change: Change) -> float:
+    return os.lstat(change.private).st_mtime_ns if change.kind is Kind.FILE else -math.inf
+
+
+def _is_as_found(read: footprint.Read) -> bool:
+    status = sights.status_of(read.path)
+    return (status and sights.identity(status)) == read.found

@@ -1,0 +1,106 @@
+"""Programs that a task starts and does not wait for, as with `gzip out &`.
+
+What they write after the task's end would be lost, or pass for the next task's. So it is given
+a little longer. A *helper* is let off: a process that the worker still talks to, such as a pool's.
+"""
+
+import os
+import resource
+import stat
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+
+from tessel.values import errors
+
+#: No task that takes less has started a program.
+MIN_SECONDS = 2e-4
+_GRACE_SECONDS = 5.0
+
+
+class Stragglers:
+    def __init__(self, private_root: str) -> None:
+        self._root = private_root
+        self._let_off: set[int] = set()
+        self._faults = 0  # Of the children that have ended, so it grows with each.
+
+    def await_all(self, task: str) -> None:
+        """Note a misuse if one is still writing to the task's files in the end."""
+        faults = resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt
+        if faults == self._faults and not _has_children():
+            return
+        self._faults, began = faults, time.monotonic()
+        while (late := self._find()) and (waited := time.monotonic() - began) < _GRACE_SECONDS:
+            time.sleep(0.0002 + waited / 10)
+        self._let_off |= late
+        for pid in late:
+            name = _read(f"/proc/{pid}/comm").strip()
+            if path := next(self._written_by(pid), None):
+                errors.misuse(
+                    f"the task ended while {name}, which it started, was still writing {path}. Wait"
+                    " for that program in the task, or pass the path through tessel.untracked"
+                )
+            else:
+                print(
+                    f"tessel: task {task} left {name} running. Files that it writes from now on are"
+                    " lost, unless they are in tessel.untracked",
+                    file=sys.stderr,
+                )
+
+    def _find(self) -> set[int]:
+        """Orphans pass to the template, and stay in this worker's process group."""
+        found = set(_children("self"))
+        for pid in _children(os.getppid()):
+            with suppress(ProcessLookupError):
+                found |= {pid} if os.getpgid(pid) == os.getpid() != pid else set()
+        self._let_off &= found
+        if found := set(filter(_is_running, found - self._let_off)):
+            ours = _descriptors("self")
+            inherited = {ours.get(number) for number in "012"}
+            channels = {each for each in ours.values() if each.startswith(("pipe:", "socket:"))}
+            helpers = (p for p in found if (channels - inherited) & {*_descriptors(p).values()})
+            self._let_off.update(helpers)
+        return found - self._let_off
+
+    def _written_by(self, pid: int) -> Iterator[str]:
+        for number, path in _descriptors(pid).items():
+            with suppress(OSError):
+                is_writing = os.lstat(link := f"/proc/{pid}/fd/{number}").st_mode & stat.S_IWUSR
+                if is_writing and os.path.samefile(link, self._root + path):
+                    yield path
+        for child in _children(pid):
+            yield from self._written_by(child)
+
+
+def _has_children() -> bool:
+    with suppress(ChildProcessError):
+        os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        return True
+    return False
+
+
+def _is_running(pid: int) -> bool:
+    return _read(f"/proc/{pid}/stat").rpartition(") ")[2][:1] not in ("", "Z", "X")
+
+
+def _children(pid: int | str) -> list[int]:
+    with suppress(OSError):
+        threads = os.listdir(folder := f"/proc/{pid}/task")
+        return [int(each) for n in threads for each in _read(f"{folder}/{n}/children").split()]
+    return []
+
+
+def _descriptors(pid: int | str) -> dict[str, str]:
+    found = {}
+    with suppress(OSError):
+        for number in os.listdir(f"/proc/{pid}/fd"):
+            with suppress(OSError):
+                found[number] = os.readlink(f"/proc/{pid}/fd/{number}")
+    return found
+
+
+def _read(path: str) -> str:
+    with suppress(OSError), open(path, "rb", buffering=0) as file:
+        return os.fsdecode(file.read())
+    return ""

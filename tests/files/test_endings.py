@@ -1,0 +1,151 @@
+"""A job that is stopped as it ends, or whose records are lost, applies its updates once."""
+
+import os
+import shutil
+import signal
+
+import psutil
+import pytest
+
+from tests.support.clusters import running_cluster
+from tests.support.commands import tessel, wait_until
+from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+
+SOURCE = """
+import ctypes, os, signal, sys, time
+from tessel import *
+from tessel.script.link import Link
+
+@task
+def deposit(path: ReadWriteFile):
+    with open(path, "a") as file:
+        file.write("+")
+
+when = sys.stdin.read().split()
+
+def reach(moment, when=when, kill=os.kill, me=os.getpid()):
+    if when[:1] == [moment]:
+        kill(me, int(when[1]))
+
+def close(self, close=Link.close, **how):
+    reach("before")
+    summary = close(self, **how)
+    reach("after")
+    return summary
+
+class Last:
+    def __del__(self, reach=reach):
+        reach("exit")
+
+if when[:1] == ["last-handler"]:  # Handlers run in reverse order.
+    ctypes.CDLL(None)["__cxa_atexit"](ctypes.CDLL(None)["raise"], int(when[1]), None)
+Link.close, last = close, Last()
+deposit("balance")
+barrier()
+reach("middle")
+deposit("balance")
+"""
+
+
+@pytest.fixture
+def work(tmp_path):
+    write_files(tmp_path / "work", {SCRIPT: SOURCE, "balance": "0"})
+    return tmp_path / "work"
+
+
+@pytest.fixture(params=["cluster", "embedded"])
+def runner(request, cluster):
+    return cluster.runner if request.param == "cluster" else EMBEDDED
+
+
+@pytest.mark.parametrize("moment", ["before", "after", "exit", "last-handler"])
+def test_an_interrupt_at_the_end_is_too_late(moment, runner, work):
+    outcome = runner.run(work, stdin=f"{moment} {signal.SIGINT:d}")
+    assert (outcome.status, outcome.files["balance"][1]) == (0, b"0++"), str(outcome)
+    assert runner.run(work).files["balance"][1] == b"0++++"
+
+
+@pytest.mark.parametrize("moment", ["before", "after", "exit", "last-handler"])
+def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, work, tmp_path):
+    env = {"TESSEL_HOME": str(tmp_path / "home")}
+    assert runner.run(work, stdin=f"{moment} {signal.SIGKILL:d}", env=env).status != 0
+    for _ in range(1 if moment == "before" else 2):
+        outcome = runner.run(work, env=env)
+        assert outcome.files["balance"][1] == b"0++"
+        assert (outcome.status == 0) if moment == "before" else "has finished" in outcome.stderr
+    assert runner.run(work, options=["--fresh"], env=env).files["balance"][1] == b"0++++"
+    assert not os.listdir(tmp_path / "home/originals")
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_job_that_the_only_head_has_lost_starts_from_its_originals(disk, work, tmp_path):
+    with running_cluster(tmp_path / "cluster", slots=1) as cluster:
+        records = cluster.status()["heads"][0]["data_dir"]
+        cluster.down()
+        shutil.copytree(records, tmp_path / "old")
+        cluster.up()
+        assert cluster.runner.run(work, stdin=f"middle {signal.SIGKILL:d}").status != 0
+        cluster.down()
+        shutil.rmtree(records)
+        if disk == "old":
+            shutil.copytree(tmp_path / "old", records)
+        cluster.up()
+        outcome = cluster.runner.run(work)
+    assert (outcome.status, outcome.files["balance"][1]) == (0, b"0++"), str(outcome)
+
+
+def test_a_finished_embedded_job_is_not_listed_while_a_node_is_slow_to_stop(work, tmp_path):
+    env = {"TESSEL_HOME": str(tmp_path / "home")}
+    with EMBEDDED.start(work, stdin=f"after {signal.SIGSTOP:d}", env=env) as running:
+        script = psutil.Process(running.pid)
+        running.wait_for(lambda: script.status() == psutil.STATUS_STOPPED, "the end")
+        (supervisor,) = [one for one in script.children() if "supervise" in one.cmdline()]
+        supervisor.suspend()
+        try:
+            script.resume()
+            wait_until(lambda: not list(tmp_path.glob("home/jobs/*/cluster.json")), "its removal")
+            running.kill()
+        finally:
+            supervisor.resume()
+    assert tessel("jobs", "--json", env=env).strip() == "[]"
+
+
+def test_the_folder_of_a_killed_master_is_cleared_by_the_next(cluster, work, tmp_path):
+    env = {"TMPDIR": str(tmp_path / "tmp")}
+    os.mkdir(env["TMPDIR"])
+    with cluster.runner.start(work, stdin=f"middle {signal.SIGSTOP:d}", env=env) as running:
+        script = psutil.Process(running.pid)
+        running.wait_for(lambda: script.status() == psutil.STATUS_STOPPED, "the pause")
+        for process in *script.children(), script:
+            process.kill()
+    assert os.listdir(env["TMPDIR"])
+    assert cluster.runner.run(work, env=env).status == 0
+    assert not os.listdir(env["TMPDIR"])
+
+
+def test_rows_of_a_lost_job_are_not_followed_by_other_rows_for_the_same_calls(tmp_path):
+    script = """
+        import os
+        from tessel import sync, task
+        draw = task(lambda: os.urandom(4).hex())
+        def add():
+            print(sync(draw()), file=open("rows", "a"))
+        if not os.path.exists("done"):
+            os.system("true"); add()  # A program's marker stands, and so does this row.
+            open("done", "w").close()
+        add()
+        1 / 0
+    """
+    write_files(work := tmp_path / "drawing", {"script.py": script})
+    with running_cluster(tmp_path / "cluster", slots=1) as cluster:
+        records = cluster.status()["heads"][0]["data_dir"]
+        first = cluster.runner.run(work)
+        cluster.down()
+        shutil.rmtree(records)
+        cluster.up()
+        for _ in range(2):
+            refused = cluster.runner.run(work)
+            assert "script.py:5 would update" in refused.stderr, str(refused)
+            assert refused.files["rows"] == first.files["rows"]
+        fresh = cluster.runner.run(work, options=["--fresh"])
+    assert fresh.files["rows"][1].count(b"\n") == 3

@@ -1,0 +1,104 @@
+"""`tessel follow` and `tessel fetch`."""
+
+import pytest
+
+from tests.resume.jobs import Job
+from tests.support.commands import TESSEL, Command
+from tests.support.scripts import EMBEDDED, SCRIPT, assert_same
+
+STUDY = """
+    import os
+    import subprocess
+
+    from control import hold, ran
+    from tessel import *
+
+    @task
+    def slow(log: WriteFile):
+        with open(log, "w", buffering=1) as file:
+            file.write("day 1\\n")
+            print("from Python", flush=True)
+            subprocess.run(["echo", "from a program"])
+            ran("slow")
+            hold()
+            file.write("day 2\\n" * 200_000)
+
+    @task
+    def quick(text, out: WriteFile):
+        with open(out, "w") as file:
+            file.write(text)
+
+    @task
+    def fill(folder: WriteDir):
+        os.makedirs(folder, exist_ok=True)
+        for name in "ab":
+            with open(f"{folder}/{name}", "w") as file:
+                file.write(name)
+
+    slow("model.log")
+    quick("large" * 500_000, "large.txt")
+    fill("folder")
+    quick("c", "folder/c")
+    quick("small", "small.txt")
+"""
+
+
+@pytest.fixture(params=["embedded", "cluster"])
+def running(request, tmp_path, cluster):
+    """Yield the job, held in its first task, and a function that starts a command about it."""
+    where = ["--cluster", cluster.folder] if request.param == "cluster" else []
+    job = Job(tmp_path, cluster.runner if where else EMBEDDED, {SCRIPT: STUDY, "small.txt": "old"})
+    (job.control / "hold").touch()
+
+    def start(command, *words):
+        return Command([TESSEL, command, *where, *words], folder=job.folder)
+
+    with job.runner.start(job.folder, env={"TESSEL_SLOTS": "4"}) as script:
+        script.wait_for((job.control / "ran").exists, "the slow task")
+        yield job, script, start
+
+
+def ended(command):
+    with command:
+        return command.wait(), command.stdout, command.stderr
+
+
+def test_a_log_and_standard_output_are_followed_to_their_ends(running):
+    job, script, start = running
+    with start("follow", SCRIPT, "model.log") as log, start("follow", SCRIPT) as printed:
+        log.wait_for(lambda: log.stdout == "day 1\n", "the first line")
+        printed.wait_for(lambda: printed.stdout == "from Python\nfrom a program\n", "the text")
+        status, _, complaint = ended(start("follow", SCRIPT, "other.log"))
+        assert status == 1 and "called no task that writes it" in complaint
+        (job.control / "hold").unlink()
+        assert_same(job.expected(), script.finish())
+        assert log.wait() == printed.wait() == 0
+        # The job may end, and its nodes with it, before all of the last lines have been read.
+        assert ("day 1\n" + "day 2\n" * 200_000).startswith(log.stdout)
+        assert "model.log (node" in log.stderr
+
+
+def test_finished_files_are_fetched_ahead_of_their_turn(running, tmp_path):
+    job, script, start = running
+
+    def fetch(*words):
+        return ended(start("fetch", SCRIPT, *words))
+
+    script.wait_for(lambda: fetch("small.txt", "-")[1] == "small", "the small file")
+    script.wait_for(lambda: fetch("large.txt", tmp_path)[0] == 0, "the large file")
+    script.wait_for(
+        lambda: fetch("folder/c", "-")[1] == "c" and fetch("folder/a", "-")[1], "the folder"
+    )
+    assert fetch("folder", tmp_path / "copy")[0] == 0
+    assert (tmp_path / "large.txt").read_text() == "large" * 500_000
+    assert [file.read_text() for file in sorted(tmp_path.glob("copy/*"))] == ["a", "b", "c"]
+    assert fetch("folder/b")[0] == 0
+    (job.folder / "b.fetched").rename(tmp_path / "b")
+    assert (tmp_path / "b").read_text() == "b"
+    assert not (job.folder / "large.txt").exists()
+    assert "slow (" in fetch("model.log")[2]
+    assert "called no task that writes it" in fetch("folder/d")[2]
+    assert "name another place" in fetch("small.txt", ".")[2]
+    assert "no unfinished job matches" in ended(start("fetch", "never_run.py", "small.txt"))[2]
+    (job.control / "hold").unlink()
+    assert_same(job.expected(), script.finish())

@@ -1,0 +1,181 @@
+"""Checks a story against each promise about second runs and limits. This has no I/O."""
+
+import itertools
+import re
+
+from tests.promises.scripts.marks import without_nonces
+
+_MAY_REFUSE = "edit", "variable", "end", "records", "no room"
+_SAME_VALUES = "", "end", "records rolled back"
+_LONGEST_WAIT_SECONDS, _LEAST_PACE = 20, 0.25
+
+
+def _differences(run, oracle):
+    """Files that the oracle left alone are for `nothing_lost`."""
+    if without_nonces(run["stdout"]) != without_nonces(oracle["stdout"]):
+        yield f"it printed {run['stdout'][-300:]!r}, not {oracle['stdout'][-300:]!r}"
+    for path in sorted({*run["files"], *oracle["files"]}):
+        got, wanted = run["files"].get(path, "absent"), oracle["files"].get(path, "absent")
+        if wanted != oracle["start"].get(path) and without_nonces(got) != without_nonces(wanted):
+            yield f"{path} ends as {got!r}, not {wanted!r}"
+
+
+def _is_new_job(run):
+    return "new_job" in run and not any(_differences(run, run["new_job"]))
+
+
+def is_refusal(run):
+    """Its standard error ends with a message or an exception of Tessel's, and not another's."""
+    last = re.findall(r"^(tessel(?=[:.])|[\w.]*(?:Error|Exception)\b)", run["stderr"], re.MULTILINE)
+    return run["status"] > 0 and last[-1:] == ["tessel"]
+
+
+def _was_refused(run):
+    return run["status"] != 0 and not run["harm"]
+
+
+def _had_finished(run):
+    """No process can erase its job and exit in one step, so a kill may fall in between.
+
+    The user can tell: every file is in place, and no job is listed. But Python has to have ended
+    by then, and the process must not be waiting. Ctrl-C can be held off, and has no such excuse.
+    """
+    killed = run["harm"] == "SIGKILL" and run["status"] != 0
+    whole = not any(_differences(run, run["oracle"]))
+    return killed and whole and not (run["listed"] or run["waiting"] or run["in_python"])
+
+
+def sequential_rerun(story):
+    for number, run in enumerate(story["runs"]):
+        if run["status"] == 0 and not _is_new_job(run):
+            yield from (f"run {number}: {text}" for text in _differences(run, run["oracle"]))
+
+
+def applied_once(story):
+    for before, run in itertools.pairwise(story["runs"]):
+        if "new_job" not in run:
+            continue
+        if before["status"] == 0 and not _is_new_job(run):
+            yield "the run after a clean finish was not a new job"
+        if before["status"] != 0 and _is_new_job(run) and not _had_finished(before):
+            seen = {
+                key: before[key] for key in ("harm", "status", "listed", "waiting", "in_python")
+            }
+            yield f"every update was applied again, after a run that ended with {seen}"
+    for run in filter(_was_refused, story["runs"]):
+        for path, text in run["files"].items():
+            if len(lines := without_nonces(text).splitlines()) > len(set(lines)):
+                yield f"a run stopped, but {path} had become {text!r}"
+
+
+def same_values(story):
+    for before, run in itertools.pairwise(story["runs"]):
+        if run["change"] in _SAME_VALUES and not _is_new_job(run):
+            pairs = zip(before["stdout"].split("\n")[:-1], run["stdout"].split("\n")[:-1])  # noqa: B905
+            if unlike := [pair for pair in pairs if pair[0] != pair[1]]:
+                yield f"{unlike[0][0]!r} was printed, and by the next run {unlike[0][1]!r}"
+
+
+def nothing_lost(story):
+    left, originals = story["left"], story["originals"]
+    for look in story["looks"]:
+        if changed := sorted(path for path in left if look.get(path) != left[path]):
+            yield f"a run in another folder took or changed {changed}"
+    for number, run in enumerate(story["runs"]):
+        if run["status"] == 0:
+            oracle = run["oracle"]
+            for path, text in (originals | left).items():
+                untouched = oracle["files"].get(path) == oracle["start"].get(path)
+                if untouched and (got := run["files"].get(path, "absent")) != text:
+                    yield f"run {number} does not make {path}, which was {text!r} and is {got!r}"
+        elif _was_refused(run) and not _follows_a_finished_job(story["runs"][number - 1], run):
+            only_copies = [
+                one for one in left.items() if not _was_made_again(one[0], run, originals)
+            ]
+            for path, text in [*originals.items(), *only_copies]:
+                if text not in run["kept"]:
+                    yield f"run {number} stopped, and {text!r} of {path} is nowhere"
+
+
+def _follows_a_finished_job(before, run):
+    """Line by line, too, the originals are gone once every file has its last content.
+
+    A job that is still listed has yet to resume, and needs them.
+    """
+    oracle = run["oracle"]
+    whole = not any(_differences(run | {"stdout": oracle["stdout"]}, oracle))
+    return run["change"] == "end" and whole and not before.get("listed")
+
+
+def _was_made_again(path, run, originals):
+    return run["files"].get(path, originals.get(path)) != originals.get(path)
+
+
+def clear_refusal(story):
+    for number, run in enumerate(story["runs"]):
+        if not _was_refused(run):
+            continue
+        stop = f"run {number} stopped with status {run['status']}"
+        variable = run["change"].partition("variable ")[2]
+        if not run["change"].startswith(_MAY_REFUSE):
+            yield f"{stop}, and had no cause to: {run['stderr'][-600:]}"
+        elif not is_refusal(run):
+            yield f"{stop}, and no message of Tessel's: {run['stderr'][-600:]}"
+        elif variable not in run["stderr"]:
+            yield f"{stop}, and did not name {variable}: {run['stderr'][-600:]}"
+
+
+def nodes_survive(story):
+    if story.get("dead_nodes"):
+        yield f"{len(story['dead_nodes'])} nodes died, though nothing was done to them"
+
+
+def store_within_limit(story):
+    store = story.get("store")
+    if store and store["most"] > store["limit"] + store["value"]:
+        yield f"a node held {store['most']:,} bytes, and its limit is {store['limit']:,}"
+
+
+def whole_standard_error(story):
+    stderr = story.get("stderr")
+    if stderr and stderr["arrived"] < stderr["written"]:
+        yield f"{stderr['arrived']:,} of {stderr['written']:,} bytes arrived"
+
+
+def keeps_pace(story):
+    """The first half of the cut is for noticing it."""
+    if not (pace := story.get("pace")):
+        return
+    rounds, cut = pace["rounds"], pace["cut"]
+    moments = [0, *(at for at in rounds if 0 < at < cut), cut]
+    wait = max(later - earlier for earlier, later in itertools.pairwise(moments))
+    before = sum(-pace["before"] < at <= 0 for at in rounds) / pace["before"]
+    after = sum(cut / 2 < at <= cut for at in rounds) / (cut / 2)
+    if wait > _LONGEST_WAIT_SECONDS or after < _LEAST_PACE * before:
+        yield f"rounds a second went from {before:.2f} to {after:.2f}, with a wait of {wait:.0f} s"
+
+
+STORY_PROMISES = [
+    sequential_rerun,
+    applied_once,
+    same_values,
+    nothing_lost,
+    clear_refusal,
+    nodes_survive,
+    store_within_limit,
+    whole_standard_error,
+    keeps_pace,
+]
+
+
+def count_story(story):
+    runs = story["runs"]
+    ends = [pair for pair in itertools.pairwise(runs) if "new_job" in pair[1]]
+    return {
+        "stories": 1,
+        "stories' runs": len(runs),
+        "stories with a refusal": any(map(_was_refused, runs)),
+        "ends: exit 0": sum(first["status"] == 0 for first, _ in ends),
+        "ends: resumed or refused": sum(a["status"] != 0 and not _is_new_job(b) for a, b in ends),
+        "ends: killed once finished": sum(_had_finished(a) and _is_new_job(b) for a, b in ends),
+    }

@@ -1,0 +1,205 @@
+"""Real tasks of every sort outlive their master, start once, and have their effects once."""
+
+import contextlib
+import json
+import signal
+
+import psutil
+import pytest
+
+from tests.promises.jobs import TESSEL
+from tests.promises.testbed import is_alive, send
+from tests.support.commands import wait_until
+from tests.support.scripts import ORACLE, Runner, assert_same, write_files
+
+SCRIPT = """
+    import os, sys, time
+    from pathlib import Path
+    import numpy as np
+    import tessel
+    from tessel import Accumulate, ReadFile, ReadWrite, ReadWriteFile, WriteFile, task
+
+    signals = Path(tessel.untracked(sys.argv[1]))
+
+    def work(name):
+        with open(signals / "starts", "a") as starts:
+            starts.write(name + "\\n")
+        print(name, "begins")
+        time.sleep(0.6)  # Nodes do not keep track of a shorter one once it has ended.
+        while not (signals / "go").exists():
+            time.sleep(0.02)
+        print(name, "ends")
+        print(name, "has ended", file=sys.stderr, flush=True)
+
+    @task
+    def prelude():
+        time.sleep(0.5)
+
+    @task
+    def field(_):
+        work("field")
+        return np.arange(300_000.0)
+
+    @task
+    def step(state: ReadWrite[np.ndarray], number):
+        if number == 20:
+            work("chain")
+        state += number
+
+    @task
+    def model(forcing: ReadFile, restart: ReadWriteFile, history: WriteFile):
+        work("model")
+        Path(history).write_bytes(Path(forcing).read_bytes() * 300_000)
+        with open(restart, "a") as file:
+            file.write("one more leg\\n")
+
+    @task
+    def post(raw: WriteFile):
+        work("scratch")
+        Path(raw).write_text("raw")
+
+    @task
+    def size(raw: ReadFile):
+        return len(Path(raw).read_text())
+
+    @task
+    def names_its_own_files():
+        text = Path("forcing").read_text()
+        work("undeclared")
+        Path("own").write_text(text)
+        with open("log", "a") as log:
+            log.write("once\\n")
+
+    @task
+    def add(total: Accumulate[np.ndarray]):
+        work("accumulate")
+        total += 0.1
+
+    if (signals / "edited").exists():
+        size("forcing")
+    state, total = np.zeros(1000), np.zeros(3)
+    for number in range(40):
+        step(state, number)
+    model("forcing", "restart", "history")
+    post(raw := tessel.scratch("raw"))
+    names_its_own_files()
+    add(total)
+    shifted = field(prelude()) + np.ones(300_000)  # A unit whose second call reads a blob.
+    shifted, state, total, length = tessel.sync([shifted, state, total, size(raw)])
+    print(shifted.sum(), state.sum(), total, length)
+"""
+FILES = {"script.py": SCRIPT, "forcing": "forcing\n", "restart": "a leg\n", "log": "before\n"}
+NAMES = ["accumulate", "chain", "field", "model", "scratch", "undeclared"]
+
+
+class Job:
+    def __init__(self, testbed):
+        self._testbed, self.signals = testbed, testbed.folder / "signals"
+        self._folder = testbed.folder / "work"
+        self.signals.mkdir()
+        (self.signals / "go").touch()
+        write_files(self._folder, FILES)
+        self._expected = ORACLE.run(self._folder, args=[self.signals])
+        self._folder.rename(testbed.folder / "expected")
+        write_files(self._folder, FILES)
+        (self.signals / "go").unlink()
+        (self.signals / "starts").write_text("")
+
+    def start(self):
+        runner = Runner((*TESSEL, "run", "--cluster", str(self._testbed.cluster)))
+        return runner.start(self._folder, args=[self.signals])
+
+    @contextlib.contextmanager
+    def under_way(self):
+        """Yield a run whose tasks have all started, with its script's and its master's process."""
+        with self.start() as run:
+            run.wait_for(lambda: len(self._starts()) == len(NAMES), "the tasks to start")
+            script = psutil.Process(run.pid)
+            yield run, [script, *script.children()]
+
+    def kill(self, processes):
+        """Return once the nodes know. Standard error that they send until then is lost."""
+        send(processes, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_alive, processes)), "the script and its master to end")
+        assert self._busy_cores() == len(NAMES)  # The nodes answer this after they have seen that.
+
+    def let_tasks_end(self):
+        (self.signals / "go").touch()
+        wait_until(lambda: not self._busy_cores(), "the tasks to end")
+
+    def check(self, run):
+        outcome = run.finish()
+        assert_same(self._expected, outcome)
+        assert sorted(self._starts()) == NAMES, outcome.stderr
+        assert all(outcome.stderr.count(f"{name} has ended") == 1 for name in NAMES), outcome.stderr
+
+    def _starts(self):
+        return (self.signals / "starts").read_text().split()
+
+    def _busy_cores(self):
+        nodes = json.loads(self._testbed.command("status", "--json").stdout)["nodes"]
+        return sum(node["busy_cores"] for node in nodes)
+
+
+@pytest.fixture
+def job(testbed):
+    return Job(testbed)
+
+
+@pytest.mark.parametrize("edited", [False, True], ids=["the same script", "a call inserted"])
+def test_the_next_run_carries_on_with_running_tasks(job, edited):
+    with job.under_way() as (_, processes):
+        send(processes[:1], signal.SIGKILL)
+        psutil.wait_procs(processes[1:])  # The master takes the script's values with it.
+    if edited:
+        (job.signals / "edited").touch()
+    with job.start() as run:
+        run.wait_for(lambda: "carrying on with tasks" in run.stderr, "it to adopt them")
+        job.let_tasks_end()
+        job.check(run)
+
+
+def test_the_next_run_takes_what_has_ended_meanwhile(job):
+    with job.under_way() as (_, processes):
+        job.kill(processes[::-1])
+    job.let_tasks_end()
+    with job.start() as run:
+        job.check(run)
+
+
+SETTING = """
+    import subprocess, sys, time
+    from pathlib import Path
+    import tessel
+
+    @tessel.task
+    def ask(signals):
+        answer = subprocess.check_output("echo $SETTING", shell=True, text=True)
+        Path(signals, answer.strip()).touch()
+        while not Path(signals, "go").exists():
+            time.sleep(0.02)
+        return answer
+
+    print(tessel.sync(ask(tessel.untracked(sys.argv[1]))), end="")
+"""
+
+
+def test_nothing_is_taken_from_another_environment_though_the_ledger_is_empty(testbed):
+    folder, signals = testbed.folder / "work", testbed.folder / "signals"
+    write_files(folder, {"script.py": SETTING})
+    signals.mkdir()
+    runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
+    with runner.start(folder, args=[signals], env={"SETTING": "old"}) as run:
+        run.wait_for((signals / "old").exists, "the task to start")
+    (signals / "go").touch()
+    assert runner.run(folder, args=[signals], env={"SETTING": "new"}).stdout == "new\n"
+
+
+def test_a_paused_master_takes_what_had_ended_before_the_nodes_missed_it(job):
+    with job.under_way() as (run, processes):
+        send(processes, signal.SIGSTOP)
+        job.let_tasks_end()
+        lines = processes[1].net_connections
+        wait_until(lambda: all(one.status != "ESTABLISHED" for one in lines()), "all to hang up")
+        send(processes, signal.SIGCONT)
+        job.check(run)

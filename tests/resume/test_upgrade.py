@@ -1,0 +1,238 @@
+"""A job that an earlier release left unfinished resumes, and skips what is done.
+
+A call's fingerprint holds paths and the Python version, so no stored job could be resumed in
+every checkout. The earlier release is built, and makes the job here.
+"""
+
+import re
+import shutil
+import sys
+from collections import Counter
+
+import pytest
+
+from tests.support.releases import COMMITS, CURRENT, Installation, build_release
+from tests.support.scripts import ORACLE, SCRIPT, assert_same, write_files
+
+VARIED = """
+    import dataclasses, enum, os, shutil, sys
+    from pathlib import Path
+
+    import numpy as np
+
+    import physics
+    from tessel import *
+
+    DAMPING, TABLE = 0.5, {"ocean": np.linspace(0, 1, 5), "names": ("a", "b")}
+
+    def ran(name):
+        os.write(2, f"<ran {name}>\\n".encode())
+
+    class Scheme(enum.Enum):
+        UPWIND = 1
+
+    @dataclasses.dataclass
+    class Settings:
+        rate: float
+        scheme: Scheme = Scheme.UPWIND
+
+        def weight(self):
+            return self.rate * self.scheme.value
+
+    class Model:
+        def __init__(self):
+            self.heat, self.days = np.ones((2, 3)), []
+
+        @task
+        def advance(self: ReadWrite["Model"], day):
+            ran("advance")
+            self.heat *= 1.1
+            self.days.append(day)
+
+    @task(returns=2)
+    def spin_up(member, forcing: ReadFile, *, grid):
+        ran("spin_up")
+        return np.full(3, member + float(open(forcing).read())) + grid[:3], {"member": member}
+
+    @task
+    def step(state: ReadWrite[np.ndarray], settings, params: dict, history: WriteFile):
+        ran("step")
+        state += physics.absorbed(state) * DAMPING * settings.weight() + TABLE["ocean"][1]
+        print("year", params["year"], state[0])
+        np.save(history, state)
+
+    @task
+    def add(total: Accumulate[np.ndarray], seen: Accumulate[list], history: ReadFile):
+        ran("add")
+        total += np.load(history) / 7
+        seen.append(os.path.basename(history))
+
+    @task
+    def log(book: ReadWriteFile, about):
+        ran("log")
+        with open(book, "a") as file:
+            file.write(f"{about}\\n")
+
+    @task
+    def overwrite(out: Write[np.ndarray], large, parts):
+        ran("overwrite")
+        out[:] = large.sum() + sum(part.sum() for part in parts["states"])
+
+    @task
+    def lay_out(inputs: ReadDir, run: WriteDir):
+        ran("lay_out")
+        shutil.copytree(inputs, run, dirs_exist_ok=True)
+
+    @task
+    def amend(run: ReadWriteDir, files: list[ReadFile]):
+        ran("amend")
+        Path(run, "sizes.txt").write_text(str([os.path.getsize(file) for file in files]))
+
+    @task
+    def surroundings(out: WriteFile):
+        ran("surroundings")
+        Path(out).write_text(os.environ["SCENARIO"])
+        return os.path.basename(os.getcwd()), np.geterr()["divide"], str(np.array([1 / 3]))
+
+    @task
+    def last(total, states, model, histories: list[ReadFile], out: WriteFile):
+        ran("last")
+        np.savetxt(out, total + sum(states) + model.heat[0] + sum(map(np.load, histories)))
+
+    @task
+    def square(number):
+        ran("square")
+        return number**2
+
+    def scaled(factor):
+        @task
+        def scale(values):
+            ran("scale")
+            return [value * factor for value in values]
+        return scale
+
+    grid, large = put(np.arange(300_000.0)), np.arange(200_000.0)
+    total, seen, states, params, model, histories = np.zeros(3), [], [], {}, Model(), []
+    for member in range(3):
+        state, about = spin_up(member, "forcing.txt", grid=grid)
+        for year in range(2):
+            params["year"] = year
+            history = scratch("history.npy")
+            step(state, Settings(rate=0.1), params, history)
+            add(total, seen, history)
+            model.advance(year)
+        step(state, Settings(rate=0.2), params, Path(f"member{member}.npy"))
+        log("book.txt", about)
+        states.append(state)
+        histories.append(history)
+        print("submitted", member)
+    out = np.zeros(4)
+    overwrite(out, large, {"states": states})
+    lay_out("inputs", "run")
+    amend("run", ["member0.npy", "forcing.txt"])
+    print(sync(scaled(3)([1, 2.5, "x"])), sync(scaled(3)([1, 2.5, "x"])), sync(out))
+    print(sync([square(2), square(3), square(2)]))
+    os.chdir("inputs")
+    os.environ["SCENARIO"] = "high"
+    np.seterr(divide="raise")
+    np.set_printoptions(precision=3)
+    print(sync(surroundings("../scenario.txt")))
+    os.chdir("..")
+    barrier()
+    if os.path.exists("../stop"):
+        os._exit(9)
+    last(total, states, model, histories, "total.txt")
+    print(sync(total).tolist(), sync(seen), sync(model).days)
+"""
+FILES = {
+    SCRIPT: VARIED,
+    "physics.py": "SOLAR = 3.0\ndef absorbed(x):\n    return x * SOLAR\n",
+    "forcing.txt": "1.5",
+    "book.txt": "header\n",
+    "inputs/grid.txt": "coarse",
+    "inputs/more/mask.txt": "land",
+}
+DONE = Counter(spin_up=3, step=9, add=6, advance=6, log=3, scale=2, square=3)
+DONE.update(["overwrite", "lay_out", "amend", "surroundings"])
+
+
+def tasks_run(outcome):
+    return Counter(re.findall(r"<ran (\w+)>", outcome.stderr))
+
+
+@pytest.fixture(scope="module", params=COMMITS)
+def earlier(request, tmp_path_factory):
+    return request.param, build_release(request.param, tmp_path_factory.mktemp("release"))
+
+
+class UpgradedJob:
+    """The script has stopped near its end on an earlier release, and this one is installed."""
+
+    def __init__(self, earlier, root):
+        self.root, self.folder, self.files = root, root / "real/work", dict(FILES)
+        self.installation = Installation(root / "environment")
+        release, source = earlier
+        self.installation.install(source)
+        write_files(self.folder, FILES)
+        if release == "0.1.0" and sys.version_info >= (3, 14):
+            # There it left out a class's annotations, so tasks that get such a class run again.
+            self.edit("    @dataclasses.dataclass\n", "")
+            self.edit("rate: float", "def __init__(self, rate): self.rate = rate")
+            self.edit("scheme: Scheme =", "scheme =")
+        assert tasks_run(self.stop_part_way()) == DONE
+        self.installation.install(CURRENT)
+
+    def edit(self, old, new):
+        assert old in self.files[SCRIPT]
+        self.files[SCRIPT] = self.files[SCRIPT].replace(old, new)
+        write_files(self.folder, {SCRIPT: self.files[SCRIPT]})
+
+    def run(self):
+        return self.installation.runner.run(self.folder, env={"TESSEL_SLOTS": "2"})
+
+    def stop_part_way(self):
+        (self.root / "real/stop").touch()
+        outcome = self.run()
+        (self.root / "real/stop").unlink()
+        assert outcome.status == 9, str(outcome)
+        return outcome
+
+    def finish(self):
+        """Run to the end, and compare with the oracle. Return a count of the tasks that ran."""
+        shutil.rmtree(self.root / "oracle", ignore_errors=True)
+        write_files(self.root / "oracle/work", self.files)
+        outcome = self.run()
+        assert_same(ORACLE.run(self.root / "oracle/work"), outcome)
+        return tasks_run(outcome)
+
+
+def test_job_of_an_earlier_release_skips_its_done_tasks(earlier, tmp_path):
+    assert UpgradedJob(earlier, tmp_path).finish() == {"last": 1}
+
+
+def test_results_of_an_earlier_release_follow_their_calls_after_one_resume(earlier, tmp_path):
+    job = UpgradedJob(earlier, tmp_path)
+    # Skipped calls wait for no append. This new one does, and so the ledger has their new names.
+    job.edit("os._exit(9)", "sync(square(5)), os._exit(9)")
+    assert tasks_run(job.stop_part_way()) == {"square": 1}
+    job.edit("    grid, large =", "    log('new.txt', 1)\n    grid, large =")
+    assert job.finish() == {"log": 1, "last": 1}
+
+
+@pytest.mark.parametrize(
+    "edit", [("member in range(3)", "member in (0, 2, 1)"), ("rate=0.2", "rate=0.3")]
+)
+def test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes(edit, earlier, tmp_path):
+    job = UpgradedJob(earlier, tmp_path)
+    job.edit(*edit)
+    ran = Counter()
+    # Freed updates of `total` are needed again, and this release encodes them otherwise.
+    for _ in range(2):
+        (tmp_path / "real/stop").touch()
+        ran += tasks_run(outcome := job.run())
+        (tmp_path / "real/stop").unlink()
+        if "done anew" not in outcome.stderr:
+            break
+    assert outcome.status == 9, str(outcome)  # So it has stopped for them once at most.
+    assert ran["overwrite"] == 1 and not ran["lay_out"]
+    assert job.finish() == {"last": 1}

@@ -1,0 +1,78 @@
+"""What tasks write reaches a slow reader whole, and waits in nobody's memory."""
+
+import json
+import subprocess
+import time
+
+from tests.support.scripts import write_files
+
+
+def start(cluster, folder, script):
+    write_files(folder, {"script.py": script})
+    words = [*cluster.runner.words, "--report", "report.json", "script.py"]
+    return subprocess.Popen(words, cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+
+
+def read_late(run, folder):
+    """Act as a pager that is left alone for a while. Return both streams, and the peak memory."""
+    with run:
+        time.sleep(6)
+        out, errors = run.communicate(timeout=180)
+    assert run.returncode == 0, errors[-2000:]
+    return out, errors, json.loads((folder / "report.json").read_text())["master_peak_bytes"]
+
+
+def test_every_line_of_standard_error_arrives_whole(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONUNBUFFERED", "1")
+    script = """
+        import sys, tessel
+
+        @tessel.task
+        def chatter(member):
+            for step in range(2000):
+                print("line", member, step, "x" * 1000, file=sys.stderr)
+
+        for member in range(100):
+            chatter(member)
+    """
+    _, errors, peak = read_late(start(cluster, tmp_path, script), tmp_path)
+    lines = [line for line in errors.splitlines() if not line.startswith(b"tessel: ")]
+    expected = {b"line %d %d %s" % (m, s, b"x" * 1000) for m in range(100) for s in range(2000)}
+    assert len(lines) == len(expected) and not expected.difference(lines)
+    assert peak < 150e6  # Of script and master, for 200 MB of text.
+
+
+def test_a_task_is_not_timed_out_for_waiting_on_the_reader(cluster, tmp_path):
+    script = """
+        import sys, tessel
+
+        @tessel.task(timeout=3, retries=0)
+        def chatter():
+            sys.stderr.write("%" * 1_000_000)
+
+        chatter()
+    """
+    assert read_late(start(cluster, tmp_path, script), tmp_path)[1].count(b"%" * 1000) >= 990
+
+
+def test_a_last_line_with_no_end_arrives(cluster, tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
+    script = "import sys, tessel\ntessel.task(lambda: sys.stderr.write('and then'))()"
+    write_files(tmp_path, {"script.py": script})
+    assert "and then" in cluster.runner.run(tmp_path).stderr
+
+
+def test_printed_text_waits_on_the_nodes_while_the_script_is_behind(cluster, tmp_path):
+    script = """
+        import tessel
+
+        @tessel.task
+        def chatter(member):
+            print(str(member % 10) * 1_000_000)
+
+        for member in range(400):
+            chatter(member)
+    """
+    out, _, peak = read_late(start(cluster, tmp_path, script), tmp_path)
+    assert out == b"".join(b"%d" % (member % 10) * 1_000_000 + b"\n" for member in range(400))
+    assert peak < 250e6

@@ -1,0 +1,46 @@
+"""Earlier releases, built from this repository's history, and an installation that switches."""
+
+import io
+import shutil
+import subprocess
+import sys
+import sysconfig
+import tarfile
+import venv
+from pathlib import Path
+
+import pytest
+
+import tessel
+from tests.support.scripts import Runner
+
+COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e"}
+CURRENT = Path(tessel.__file__).parents[1]
+
+
+def build_release(release, folder):
+    """Put a release's package into `folder`, compiled for this Python. Return what to import."""
+    git, commit = ["git", "-C", Path(__file__).parents[2]], COMMITS[release]
+    if not shutil.which("git") or subprocess.call([*git, "cat-file", "-e", commit]):
+        pytest.skip(f"needs git and a full clone, to build release {release} from commit {commit}")
+    archive = subprocess.check_output([*git, "archive", commit, "src"])
+    with tarfile.open(fileobj=io.BytesIO(archive)) as sources:
+        sources.extractall(folder, filter="data")
+    source = Path(folder, "src")
+    for file in source.rglob("*.c"):
+        module = file.with_suffix(sysconfig.get_config_var("EXT_SUFFIX"))
+        headers = sysconfig.get_path("include")
+        subprocess.check_call(["cc", "-shared", "-fPIC", "-w", "-I", headers, file, "-o", module])
+    return source
+
+
+class Installation:
+    """An environment with this one's libraries, whose Tessel is replaced as in an upgrade."""
+
+    def __init__(self, folder):
+        venv.create(folder, symlinks=True)
+        self.runner = Runner((str(Path(folder, "bin/python")),))
+        self._links = Path(folder, "lib/python{}.{}/site-packages/a.pth".format(*sys.version_info))
+
+    def install(self, source):
+        self._links.write_text(f"{source}\n{sysconfig.get_path('purelib')}\n")

@@ -1,0 +1,87 @@
+"""What a task read counts in a resume, and what it wrote is written again."""
+
+import os
+import shutil
+from collections import Counter
+
+import pytest
+
+from tests.resume.jobs import Job
+from tests.support.scripts import SCRIPT
+
+STUDY = """
+    import os, subprocess
+    from pathlib import Path
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def simulate(member):
+        ran("simulate")
+        os.mkdir(folder := f"run{member}")
+        text = subprocess.check_output(["sh", "model.sh", str(member)])
+        Path(folder, "out").write_bytes(text * 400_000)
+        with open("log", "a") as log:
+            print(member, file=log)
+        return folder
+
+    @task
+    def analyse(folder):
+        ran("analyse")
+        return Path(folder, "out").read_text()[:8], os.path.exists("mask"), os.listdir("obs")
+
+    @task
+    def count():
+        ran("count")
+        Path("count").write_text(Path("count").read_text() + "+")
+
+    found = [analyse(simulate(member)) for member in range(3)]
+    count()
+    barrier()
+    pause()
+    print(found)
+"""
+FILES = {SCRIPT: STUDY, "model.sh": "echo old $1", "log": "log\n", "count": "", "obs/a": ""}
+
+
+@pytest.fixture
+def job(cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, FILES)
+    job.stop_part_way()
+    return job
+
+
+def test_nothing_runs_again_and_no_write_is_made_twice(job):
+    job.write({"model.sh": FILES["model.sh"]})  # The same bytes, with a new time.
+    outcome, ran = job.finish()
+    assert not ran, outcome.stderr
+
+
+def test_outputs_that_were_removed_come_back(job):
+    for member in range(3):
+        shutil.rmtree(job.folder / f"run{member}", ignore_errors=True)
+    outcome, ran = job.finish()
+    assert not ran, outcome.stderr
+
+
+def test_rebuilt_program_runs_its_tasks_and_their_readers_again(job):
+    job.write({"model.sh": "echo new $1"})
+    outcome, ran = job.finish()
+    assert ran.keys() == {"simulate", "analyse"}, outcome.stderr
+    assert "model.sh, which has changed" in outcome.stderr
+
+
+@pytest.mark.parametrize("change", ["mask", "obs/b"])
+def test_new_file_runs_those_that_looked_for_it_again(change, job):
+    os.remove(job.folder / "obs/a") if change == "obs/b" else None
+    job.files.pop("obs/a") if change == "obs/b" else None
+    job.write({change: ""})
+    outcome, ran = job.finish()
+    assert ran == Counter(analyse=3), outcome.stderr
+
+
+def test_results_from_before_a_change_stay_withdrawn(job):
+    job.write({"model.sh": "echo new $1"})
+    job.stop_part_way()
+    outcome, ran = job.finish()
+    assert not ran, outcome.stderr
