@@ -49,11 +49,26 @@ def lasting_ports(count: int, host: str) -> list[int]:
     """Choose free ports that a head can keep from one start to the next."""
     ports: list[int] = []
     for port in random.sample(_LASTING_PORTS, 1000):
-        with contextlib.suppress(OSError), socket.create_server((host, port)):
+        with contextlib.suppress(OSError):
+            _reserve((host, port))
             ports.append(port)
         if len(ports) == count:
             return ports
     raise ClusterError(f"no free ports were found on {host}")
+
+
+def _reserve(address: tuple[str, int]) -> None:
+    """Keep a port from being chosen again for a minute, or raise OSError if it is not free.
+
+    A closed connection lingers on the port for that long. It keeps out only sockets that lack
+    SO_REUSEADDR, as this one does when it binds, and no server does.
+    """
+    with socket.socket() as door:
+        door.bind(address)
+        door.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        door.listen()
+        with socket.create_connection(address):
+            door.accept()[0].close()
 
 
 def _is_address(host: str) -> bool:
