@@ -164,6 +164,7 @@ class CancelJob(Message):
 
 class Survey(Message):
     nodes: bool  #: Include the nodes, with figures that they are asked for now.
+    seconds: float = 1.0  #: How long to wait for the records.
 
 
 class DrainNode(Message):
