@@ -27,7 +27,7 @@ view, here = View(sys.argv[1]), os.getcwd()
 view.enter_directory(here)
 exec(sys.argv[2])
 with view.table:
-    reads, changes = footprint.take(view, dict(view.table.entries()))
+    reads, changes, _ = footprint.take(view, dict(view.table.entries()))
     how = {r.path: r.how.name + "?" * (not r.found) for r in reads if r.path.startswith(here + "/")}
     def content(change):
         is_file = change.kind.name == "FILE"

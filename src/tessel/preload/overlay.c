@@ -22,6 +22,8 @@ static int check_parent(Place *place) {
         return 0;
     *slash = 0;
     int result = check_access(place->name, W_OK | X_OK);
+    if (result < 0 && errno == ENOENT) /* It has gone since the task first went through it. */
+        add_flags(place->name, NOTHING, NULL);
     *slash = '/';
     return result;
 }

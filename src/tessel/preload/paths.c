@@ -59,8 +59,9 @@ static void examine(Place *place) {
         if (!own.st_mode || S_ISDIR(mode)) {
             bool is_special = mode && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode);
             place->side = is_shared || is_special ? OUTSIDE : DISK;
-            if (S_ISDIR(mode) && place->side == DISK && !(place->flags & FOLDER))
-                add_flags(place->name, FOLDER, NULL);
+            unsigned met = S_ISDIR(mode) ? FOLDER : mode ? NO_FOLDER : NOTHING;
+            if (place->side == DISK && !(place->flags & met))
+                add_flags(place->name, met, NULL);
             return;
         }
         place->flags |= ABSENT;

@@ -9,13 +9,24 @@ from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import NamedTuple
 
 from tessel.values import tree
+from tessel.values.sights import Shape
 from tessel.worker.files.exempt import with_parents
-from tessel.worker.files.table import COPIED, DECLARED, REMOVED, WRITTEN, Entry
+from tessel.worker.files.table import (
+    COPIED,
+    DECLARED,
+    FOLDER,
+    NO_FOLDER,
+    NOTHING,
+    REMOVED,
+    WRITTEN,
+    Entry,
+)
 from tessel.worker.files.table import Found as Found
 from tessel.worker.files.view import View
 
 _COARSEST_NS = 2 * 10**9  # Of the times that a copy can keep.
 _UNSEEN = Entry(0, None)
+_MET = {FOLDER: Shape.FOLDER, NOTHING: Shape.MISSING, NO_FOLDER: Shape.OTHER}
 
 
 class How(enum.IntFlag):
@@ -51,6 +62,8 @@ class Change(NamedTuple):
 class Footprint(NamedTuple):
     reads: list[Read]
     changes: list[Change]  #: Removals first, and then parents before children.
+    #: What the disk had at each path that the task went to or through, at the time that it did.
+    met: dict[str, Shape]
 
 
 def is_inside(path: str, folders: Container[str]) -> bool:
@@ -80,7 +93,12 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             reads.append(Read(path, how, found))
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
-    return Footprint(reads, [*changes, *_made(view, entries, left, above)])
+    met = {
+        path: _MET.get(kinds, Shape.UNSTEADY)
+        for path, entry in entries.items()
+        if (kinds := entry.flags & (FOLDER | NOTHING | NO_FOLDER))
+    }
+    return Footprint(reads, [*changes, *_made(view, entries, left, above)], met)
 
 
 def _is_bytecode(path: str) -> bool:
@@ -95,7 +113,7 @@ def _made(
         entry, private = entries.get(path, _UNSEEN), view.root + path
         is_moved_in = os.path.dirname(path) in new_folders
         if S_ISDIR(status.st_mode):
-            is_known = path in view.mirror.folders or os.path.isdir(path)
+            is_known = path in view.mirror.folders or entry.flags & FOLDER or os.path.isdir(path)
             if entry.flags & WRITTEN or is_moved_in or not is_known:
                 new_folders.add(path)
                 if path not in above:

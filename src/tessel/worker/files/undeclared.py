@@ -122,8 +122,11 @@ class Undeclared:
         ways = {path for path, read in seen.items() if read.sight == MISSING}
         ways.update(change.path for change in found.changes)
         for folder in {os.path.dirname(path) for path in ways}:
-            if way := self._way_to(folder, made | above):
+            if way := self._way_to(folder, made | above, found.met):
                 seen.setdefault(way.path, way)
+        for path, shape in found.met.items():
+            if shape is Shape.UNSTEADY and not untracked.is_untracked(path):
+                seen[path] = Read(name_of(path), UNSTEADY)
         uses.reads = list(seen.values())
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True
@@ -155,17 +158,23 @@ class Undeclared:
             declared_names=own,
         )
 
-    def _way_to(self, folder: str, own: set[str]) -> Read | None:
-        """What a task finds in a folder, or can put there, depends on whether that is there."""
+    def _way_to(self, folder: str, own: set[str], met: dict[str, Shape]) -> Read | None:
+        """What a task finds in a folder, or can put there, depends on whether that is there.
+
+        The disk may have changed since, so it is asked only about what the view did not note.
+        """
         if folder in own or folder == "/":
             return None
-        given = self.given.at(folder)
-        is_there = os.path.lexists(folder) or folder in self._view.mirror.folders
-        if given is None and is_there and not os.path.isdir(folder) and os.path.lexists(folder):
+        for step in sorted(with_parents(folder) - own):
+            if met.get(step) is Shape.MISSING:
+                return Read(name_of(step), MISSING)
+        given, shape = self.given.at(folder), met.get(folder) or _shape_now(folder)
+        if given is None and shape is Shape.OTHER:
             return None
+        is_there = shape is not Shape.MISSING or folder in self._view.mirror.folders
         if given == FOLDER or (given is None and is_there):
-            return Read(name_of(folder), FOLDER, was_given=not os.path.lexists(folder))
-        above = self._way_to(os.path.dirname(folder), own)
+            return Read(name_of(folder), FOLDER, was_given=shape is Shape.MISSING)
+        above = self._way_to(os.path.dirname(folder), own, met)
         return (
             above if above and above.sight == MISSING else Read(name_of(folder), given or MISSING)
         )
@@ -206,6 +215,12 @@ def _start_of_addition(change: Change, read: footprint.Read | None) -> int | Non
         return None
     start = read.found.size if read.found else 0
     return start if start <= os.lstat(change.private).st_size else None
+
+
+def _shape_now(path: str) -> Shape:
+    if os.path.isdir(path):
+        return Shape.FOLDER
+    return Shape.OTHER if os.path.lexists(path) else Shape.MISSING
 
 
 def _time_of(change: Change) -> float:

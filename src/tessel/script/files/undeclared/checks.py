@@ -150,11 +150,6 @@ class Checker:
         if is_restamped and report.floor >= 0 and read.sight.shape is Shape.FILE:
             return Stale(path, False, Cause.TASK, [writer] if writer else [])
         changes = self._past.later(path, ticket)
-        if read.sight == MISSING and report.failed and report.floor >= 0:
-            # It may have failed for want of the folder, which had come by the time that it ended.
-            folder = path.rpartition("/")[0]
-            if self._written.ticket_of(folder) >= report.floor:
-                return Stale(folder, False, Cause.TASK, [])
         if self._is_same(read.sight, held) or (read.or_folder and held.sight == FOLDER):
             # What is missing, a folder or was given cannot have been mistaken.
             if read.was_given or read.sight.shape in (Shape.MISSING, Shape.FOLDER, Shape.ANYTHING):
