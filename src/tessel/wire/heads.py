@@ -252,6 +252,7 @@ class NodeView(Record):
 class JobView(Record):
     job: Job
     status: JobStatus | None  #: None while it has no master.
+    is_unheard: bool = False  #: Its master is starting, or went silent, and may be alive.
 
 
 class Overview(Message):
@@ -265,6 +266,9 @@ class Overview(Message):
     jobs: list[JobView] | None  #: None if it cannot reach the records.
     nodes: list[NodeView]
     strays: list[str]  #: Jobs with data on nodes, of which the records know nothing.
+    stored: list[str] = msgspec.field(default_factory=list)  #: Jobs with data on nodes in reach,
+    live_nodes: int = 0  #: and how many those are.
+    is_settled: bool = True  #: It has been up long enough for all who are alive to connect.
 
 
 class Standing(Message):
