@@ -54,12 +54,15 @@ class EtcdStore:
         put: Mapping[str, bytes],
         delete: Sequence[Span] = (),
     ) -> bool:
-        if self.nearly_full and not delete:
-            raise StoreUnavailable(self.nearly_full)
+        refusal = "" if delete else self.nearly_full
         writes: list[Any] = [{"request_delete_range": self._range(span)} for span in delete]
         writes += [{"request_put": {"key": self._key(key), "value": put[key]}} for key in put]
-        request = {"compare": [self._compare(*pair) for pair in expect.items()], "success": writes}
+        # Even a refused commit is compared, since it may repeat one whose answer was lost.
+        compare = [self._compare(*pair) for pair in expect.items()]
+        request = {"compare": compare, "success": [] if refusal else writes}
         reply: _Transaction = await self._gateway.call("kv/txn", request, _Transaction)
+        if refusal and reply.succeeded:
+            raise StoreUnavailable(refusal)
         return reply.succeeded
 
     async def count_foreign_keys(self) -> int:
