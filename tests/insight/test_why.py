@@ -168,6 +168,19 @@ def test_a_chain_that_falls_behind_is_named_while_other_tasks_still_fill_the_slo
     assert job["insight"]["seconds_left"] >= 0.05 * (job["submitted"] / 2 - job["done"])
 
 
+def test_a_chain_is_not_judged_by_the_task_that_it_starts_from(tmp_path):
+    body = """
+        add(np.zeros(3), 1.0)
+        tessel.barrier()
+        total = np.zeros(3)
+        for number in range(10_000):
+            add(total, work(0.02 if number else 600))
+    """
+    with start(EMBEDDED, tmp_path, body) as running:
+        job = await_limits(running, lambda limits: limits and limits[0]["ahead"] > 0.3)
+    assert job["insight"]["limits"][0]["cause"] == "write_chain"
+
+
 def test_a_window_that_an_accumulator_has_filled_is_not_blamed(tmp_path):
     body = """
         total = np.zeros(3)

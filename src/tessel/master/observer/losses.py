@@ -241,6 +241,8 @@ class Losses:
     def _blame_chain(self, task: int) -> Blame:
         graph = self._graph
         link = graph.tasks.successor[task] or task
+        if not graph.tasks.strand[task]:  # The chain's start is often only an input to it.
+            link = graph.tasks.successor[link] or link
         if graph.kinds[graph.tasks.kind[link]].name.startswith(HELPER_PREFIX):
             return self._blame(Cause.REPLAY, link)
         is_written = chains.is_through_an_argument(graph, link)
