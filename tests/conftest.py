@@ -1,5 +1,6 @@
 import contextlib
 
+import hypothesis
 import pytest
 
 from tessel.values import tree
@@ -9,6 +10,9 @@ pytest.register_assert_rewrite("tests.support")
 from tests.support.clusters import running_cluster  # noqa: E402 (after the line above)
 
 _SHARED_CLUSTER = "shared-cluster"
+
+# The same examples in every run, however busy the machine is.
+hypothesis.settings.load_profile("ci")
 
 
 @pytest.fixture(scope="session", autouse=True)

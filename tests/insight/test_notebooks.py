@@ -213,7 +213,8 @@ def test_a_restarted_kernel_resumes(tmp_path):
     assert (tmp_path / "tally").read_text() == ".."
 
 
-def test_the_cell_that_imports_tessel_sees_values(tmp_path):
+def test_the_cell_that_imports_tessel_sees_values(tmp_path, monkeypatch):
+    monkeypatch.setenv("TESSEL_PROGRESS", "off")  # On a busy machine the cell would show some.
     with kernel(tmp_path) as notebook:
         cell = notebook.run("""
             import json, tessel

@@ -45,6 +45,14 @@ SCRIPT = """
         add(total, number)
     tessel.sync(total)
 """
+# However busy the machine is, the run always seems one second old.
+STOPPED_CLOCK = """
+    import types
+    from tessel.script.printing import progress
+
+    progress.time = types.SimpleNamespace(perf_counter=lambda: 1.0)
+    progress.Progress._started = property(lambda _: 0.0, lambda *_: None)
+"""
 ONE_HELD = SCRIPT + "    held(os.getcwd())\n"
 
 
@@ -85,9 +93,8 @@ def test_a_full_window_is_shown(tmp_path):
 
 
 def test_a_script_is_quiet_if_it_is_short_or_told_to_be(tmp_path):
-    write_files(tmp_path, {"script.py": SCRIPT})
-    outcome = EMBEDDED.run(tmp_path)
-    assert outcome.stderr == "" or outcome.report["seconds"] > 5
+    write_files(tmp_path, {"script.py": STOPPED_CLOCK + SCRIPT})
+    assert EMBEDDED.run(tmp_path).stderr == ""
     write_files(tmp_path, {"script.py": ONE_HELD})
     with (
         EMBEDDED.start(tmp_path, args=["1"], options=["--quiet"]) as by_option,

@@ -17,15 +17,11 @@ SCRIPT = """
 
     @tessel.task
     def draw(signals):
-        Path(signals, "running").touch()
-        while not Path(signals, "go").exists():
-            time.sleep(0.02)
         return os.urandom(2**20)
 
     @tessel.task
     def mark(value, signals):
-        time.sleep(0.5)  # For the input to be stored, and its batch formed.
-        Path(signals, "stored").touch()
+        Path(signals, "read").touch()
         while not Path(signals, "end").exists():
             time.sleep(0.02)
         return value[:8]
@@ -34,17 +30,34 @@ SCRIPT = """
     start = mark(value, sys.argv[1])
     print(tessel.sync(start) == tessel.sync(value)[:8])
 """
+HOLDING_MASTER = """
+    import asyncio, sys
+    from pathlib import Path
+
+    if "tessel.master" in sys.orig_argv:
+        from tessel.core.ledger import read_batches
+        from tessel.wire.head_client import HeadClient
+
+        async def append(client, job, index, entry, departures, send=HeadClient.append):
+            signals = Path(__file__).parents[1]
+            while next(read_batches([entry])).units and not Path(signals, "end").exists():
+                Path(signals, "formed").touch()
+                await asyncio.sleep(0.02)
+            return await send(client, job, index, entry, departures)
+
+        HeadClient.append = append
+"""
 
 
 def test_a_batch_formed_before_its_holders_were_lost_is_refused(testbed):
     runner = Runner((*TESSEL, "run", "--cluster", str(testbed.cluster)))
     work, signals, [head] = testbed.folder / "work", testbed.folder, testbed.heads
     write_files(work, {"script.py": SCRIPT})
-    with runner.start(work, args=[signals]) as script:
-        script.wait_for(Path(signals, "running").exists, "the first task")
-        head.kill()  # So that the batch stays in the master's hand.
-        Path(signals, "go").touch()
-        script.wait_for(Path(signals, "stored").exists, "the second task")
+    write_files(signals, {"site/sitecustomize.py": HOLDING_MASTER})
+    with runner.start(work, args=[signals], env={"PYTHONPATH": str(signals / "site")}) as script:
+        script.wait_for(Path(signals, "formed").exists, "the first task's batch")
+        script.wait_for(Path(signals, "read").exists, "the second task")
+        head.kill()
         master = psutil.Process(script.pid).children()
         send(master, signal.SIGSTOP)
         head.start()

@@ -3,7 +3,6 @@
 import contextlib
 import signal
 import subprocess
-import time
 
 import psutil
 import pytest
@@ -51,7 +50,7 @@ def test_a_woken_script_sets_no_file_aside(cluster, tmp_path):
 
 
 LINGERING = """
-    import os, sys, time
+    import os, sys, threading, time
     from pathlib import Path
     import psutil
     import tessel
@@ -75,7 +74,14 @@ LINGERING = """
 
         leases._ASK_SECONDS = 1e9  # As if the pause were too short to notice.
         pause()
+
+        def tell_of_waits(frame, *_):
+            if frame.f_code is threading.Condition.wait.__code__:
+                os.write(2, b"<as far as it can go without its master>")
+
+        sys.setprofile(tell_of_waits)
     save("second.txt")
+    os.write(2, b"<as far as it can go without its master>")
 """
 
 
@@ -87,7 +93,7 @@ def test_nor_does_one_whose_successor_had_another_home(cluster, tmp_path):
         old.wait_for((tmp_path / "paused").exists, "the pause")
         new = cluster.runner.run(work, env=homes[1])
         (tmp_path / "wake").touch()
-        time.sleep(1)  # For it to make its call, if it can without its master.
+        old.wait_for(lambda: "<as far as" in old.stderr, "its call")
         during = read_files(work)
         send(psutil.Process(old.pid).children(), signal.SIGCONT)
         woken = old.finish()

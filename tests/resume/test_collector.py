@@ -22,6 +22,7 @@ SCRIPT = """
         cycle = [things]
         cycle.append(cycle)
 
+    tessel.untracked(os.devnull)  # Or a late task may get a second attempt.
     gc.set_threshold(int(sys.stdin.read()))
     states = []
     for member in range({members}):
@@ -62,6 +63,7 @@ PADDED = """
         os.write(2, b"<ran>")
         return np.sum(value)
 
+    tessel.untracked(os.devnull)  # Or a late task may get a second attempt.
     junk = int(sys.stdin.read())
     for cls in np.longdouble, np.clongdouble:
         small, large = np.ones(2, cls) / 3, np.ones(400, cls) / 3

@@ -1,11 +1,9 @@
 """Earlier releases, built from this repository's history, and an installation that switches."""
 
-import io
 import shutil
 import subprocess
 import sys
 import sysconfig
-import tarfile
 import venv
 from pathlib import Path
 
@@ -24,8 +22,7 @@ def build_release(release, folder):
     if not shutil.which("git") or subprocess.call([*git, "cat-file", "-e", commit]):
         pytest.skip(f"needs git and a full clone, to build release {release} from commit {commit}")
     archive = subprocess.check_output([*git, "archive", commit, "src"])
-    with tarfile.open(fileobj=io.BytesIO(archive)) as sources:
-        sources.extractall(folder, filter="data")
+    subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
     source = Path(folder, "src")
     for file in source.rglob("*.c"):
         module = file.with_suffix(sysconfig.get_config_var("EXT_SUFFIX"))

@@ -16,6 +16,18 @@ def settle(array):
         pages.content_hash(array)
 
 
+@pytest.mark.parametrize("size", [3000, 1_000_000])
+def test_a_settled_array_is_not_read_again(size, monkeypatch):
+    try:
+        pages._files()
+    except OSError:
+        pytest.skip("this kernel gives no guards, so the other tests here show only plain hashing")
+    settle(array := np.ones(size))
+    expected = arrays.content_hash(array)
+    monkeypatch.delattr(arrays, "content_hash")
+    assert pages.content_hash(array) == expected
+
+
 @pytest.mark.parametrize("size", [3000, 10_000, 1_000_000])
 def test_every_write_shows(size):
     generator = np.random.default_rng(size)

@@ -1,0 +1,12 @@
+# Tests that failed, or proved nothing, on a busy machine
+
+**Found by** runs of the suite at a load of over 100 on 32 cores, and a model-run review of the tests.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `test_collector.py` counted 41 runs of 40 tasks. `test_upgrade.py` and `test_back_pressure.py` count likewise. | A task that is 0.2 s late may get a second attempt, and standard error shows both, as `docs/slow-nodes.md` says. | Their scripts call `untracked`, which rules second attempts out. The counts stay exact. |
+| A notebook's cell had text on standard error. | It lasted 5 s, and showed its progress. Running the tests that compare standard error with that time near zero found no other. | Progress is off in that test. |
+| Hypothesis's tests | Outside CI each example had 200 ms, and examples were drawn anew. | The profile for CI is always used. |
+| A short script is quiet | It accepted any text if the run took 5 s. | The script's clock is stopped, and no text is accepted. |
+| `test_late_records.py`, `test_overtaken.py` | They slept for a race to arise. | They wait until it has. |
+| `test_pages.py` | It passed where no array got a guard. | A new test needs one, or shows as skipped. |
