@@ -181,7 +181,8 @@ raise KeyError
     ("text", "exactly", "loosely"),
     [
         ("study.py", "ab", "ab"),
-        ("./study.py 1", "a", "a"),
+        ("study.py 1", "a", "a"),
+        ("./study.py 1", "", "a"),
         ("my work/study.py", "b", "b"),
         ("udy.py", "", "abc"),
         ("10", "", "c"),

@@ -18,8 +18,13 @@ def matching(text: str, jobs: list[JobState], *, loosely: bool = False) -> list[
     """Return the jobs that fit best, and this user's and folder's alone if there are any.
 
     Loosely, any part of a name or start of an id fits. That is for commands that only look.
+    For the others, the path of a file stands for that script, and for none of its namesakes.
     """
-    part = os.path.normpath(text)
+    part, (file, space, arguments) = os.path.normpath(text), text.partition(" ")
+    if not loosely and os.path.isfile(text):
+        part = os.path.realpath(text)
+    elif not loosely and (file.startswith(("./", "../")) or os.path.isfile(file)):
+        part = os.path.realpath(file) + space + arguments
     # A default name is the script's whole path, quoted if need be, and then its arguments.
     script = re.compile(rf"^(?:/\S*?|'/[^']*?|'?)(?:^|/|(?<=')){re.escape(part)}'?(?: |$)")
     tests: list[Callable[[JobState], object]] = [

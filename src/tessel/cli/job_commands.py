@@ -1,19 +1,21 @@
 """Commands about jobs. With no cluster named, they are about this user's embedded jobs."""
 
 import getpass
+import time
 from pathlib import Path
 
 from tessel.cli import options, tables
 from tessel.cli.choosing import JOB_HELP, matching, only_one, running_first
 from tessel.cli.options import command, flag, number, option
-from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, survey
+from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, ask_heads, survey
 from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
 from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.heads import CancelJob
+from tessel.wire.heads import CancelJob, Overview, Survey
 from tessel.wire.sizes import format_size
 from tessel.wire.wording import harmless
 
+_POLL_SECONDS = 0.2
 _ANY_USER = flag("--any-user", "allow another user's job")
 
 
@@ -49,15 +51,21 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")
+    unheard = _unheard(Cluster(directory)) if directory else set()
     known = all_jobs(directory)
+    doubtful = [job for job in known if job.state == "stopped" and (job.id, job.epoch) in unheard]
     chosen = {job.id: job for job in (only_one(name, matching(name, known)) for name in names)}
     if every:
         own = [job for job in known if job.user == getpass.getuser()]
-        chosen = {job.id: job for job in own if job.state != "running"}
+        chosen = {job.id: job for job in own if job.state != "running" and job not in doubtful}
+        for job in filter(doubtful.__contains__, own):
+            print(f"Left: {_may_be_alive(job)}")
     for job in chosen.values():  # Every check comes before the first removal.
         _check_owner(job, any_user)
         if job.state == "running":
             raise ClusterError(f"{job.id[:SHORT_ID]} is running; stop it with `tessel cancel`")
+        if job in doubtful:
+            raise ClusterError(_may_be_alive(job))
     for job in chosen.values():
         if directory is None:
             embedded.discard_stopped(Path(job.cluster))
@@ -66,8 +74,26 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
         recovery.forget(job.stored_name, job.cluster, job.id)
         size = format_size(job.stored_bytes)
         print(f"Discarded {job.id[:SHORT_ID]} ({size}): {job.short_name}")
-    if not chosen:
+    if not chosen and not doubtful:
         print("You have no stopped jobs.")
+
+
+def _unheard(cluster: Cluster) -> set[tuple[str, int]]:
+    """Return the runs that may be alive though no head hears them, once all could have called."""
+    while True:
+        answers = ask_heads(cluster, Survey(nodes=False)).values()
+        overviews = [answer for answer in answers if isinstance(answer, Overview)]
+        if not overviews or any(overview.is_settled for overview in overviews):
+            views = [view for overview in overviews for view in overview.jobs or []]
+            return {(view.job.id, view.job.epoch) for view in views if view.is_unheard}
+        time.sleep(_POLL_SECONDS)
+
+
+def _may_be_alive(job: JobState) -> str:
+    return (
+        f"the script of {job.id[:SHORT_ID]} may be starting, paused or cut off; stop it with"
+        " `tessel cancel`"
+    )
 
 
 def _check_owner(job: JobState, any_user: bool) -> None:

@@ -51,6 +51,7 @@ _LAZIEST_SECONDS, _HORIZON_OVER_PAUSE = 0.25, 20
 _PLENTY_SECONDS = 5.0  # With this much work in the window, a blocked script costs nothing.
 _FEW_VALUES = 64  # With more to come, a sync gains nothing from one early append.
 _TICK_SECONDS = 0.09
+_CRAMPED_SECONDS = 3.0
 _MIN_CACHE_BYTES = 4 * 2**20
 
 
@@ -137,7 +138,7 @@ class Master:
         self._measures: list[int] = []  # Requests.
         self._taken = 0  # Bytes of the window.
         self._progress = script.Progress(1, [], 0)
-        self._appended_at = self._reported_at = self._ticked_at = now
+        self._appended_at = self._reported_at = self._ticked_at = self._cramped_at = now
         self._setbacks = now, now, -1  # The first and the latest, and the tasks done by then.
 
     def on_script(self, message: script.ToMaster) -> None:
@@ -276,6 +277,7 @@ class Master:
         self.dispatcher.space.tick()
         if self.dispatcher.space.tight:
             self.resume.shed()
+            self._say_cramped()
         if self.keeping:
             self.keeping.tick(self.now)
         self.deliveries.synced.tick()
@@ -383,7 +385,13 @@ class Master:
                 " from its TMPDIR."
             )
 
+    def _say_cramped(self) -> None:
+        if self.now - self._cramped_at >= _CRAMPED_SECONDS:
+            self._cramped_at = self.now
+            self.outbox.tell(script.Cramped())
+
     def _on_full_disk(self, detail: str) -> None:
+        self._say_cramped()
         self.dispatcher.space.make_room()
         self.resume.shed()
         if self.keeping:

@@ -93,6 +93,10 @@ class Roster:
         if request.name in self._live:
             self._live[request.name].connection.send(request)
 
+    @property
+    def live_count(self) -> int:
+        return len(self._live)
+
     def working_cores(self) -> dict[str, int]:
         members = (node.presence.member for node in self._live.values())
         return {member.name: member.cores for member in members if not member.draining}

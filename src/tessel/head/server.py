@@ -15,6 +15,7 @@ from typing import TYPE_CHECKING
 from tessel.head.caretakers import Caretakers
 from tessel.head.grants import Grants
 from tessel.head.kept import surplus
+from tessel.head.masters import Masters
 from tessel.head.roster import Roster
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
@@ -28,7 +29,7 @@ if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
 
 SWEEP_SECONDS = 1.0
-_SURVEY_SECONDS = 1.0
+_PEER_SECONDS = 2.0
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +47,7 @@ class Head:
         self._counted = 0  # Of the roster's departures.
         self._caretakers = Caretakers(cluster)
         self._peers = HeadClient(cluster)
-        self._masters: dict[Connection, wire.JobReport] = {}
+        self._masters = Masters()
         self._strays: list[str] = []
         self._dropped: set[str] = set()  # Kept jobs.
         self._replies: set[asyncio.Task[None]] = set()
@@ -87,7 +88,7 @@ class Head:
             case wire.NodeReport():
                 self._roster.report(connection, message)
             case wire.JobReport():
-                self._masters[connection] = message
+                self._masters.on_report(connection, message)
             case wire.Demand():
                 self._grants.on_demand(connection, message)
             case wire.Join(presence):
@@ -96,9 +97,7 @@ class Head:
                 self._roster.watch(connection)
 
     def _drop(self, connection: Connection) -> None:
-        if report := self._masters.pop(connection, None):
-            done, submitted = report.status.done, report.status.submitted
-            log.info("job %s: its script left, last at %d/%d done", report.job.id, done, submitted)
+        self._masters.drop(connection)
         self._grants.drop(connection)
         self._roster.drop(connection)
 
@@ -112,6 +111,8 @@ class Head:
         except Exception as error:
             log.exception("failed to answer a %s", type(ask.question).__name__)
             answer = wire.Unavailable(f"{self._name} failed: {error!r}")
+        if isinstance(answer, wire.Opened):
+            self._masters.on_opened(connection, answer.job)
         connection.send(wire.Reply(ask.number, answer))
         connection.flush()
 
@@ -148,8 +149,8 @@ class Head:
                 await (await self._records()).cancel(job_id, epoch, discard)
                 self._roster.announce_cancelled({job_id: epoch}, to_all=True)
                 log.info("job %s: %s", job_id, "discarded" if discard else "cancelled")
-            case wire.Survey(nodes):
-                return await self._overview(nodes)
+            case wire.Survey(nodes, seconds):
+                return await self._overview(nodes, seconds)
             case wire.DrainNode():
                 self._roster.drain(question)
             case wire.AskStanding() if self._keeper is not None:
@@ -176,22 +177,20 @@ class Head:
         await self._roster.refresh()
         self._roster.announce_end({job_id})
 
-    async def _overview(self, with_nodes: bool) -> wire.Overview:
+    async def _overview(self, with_nodes: bool, seconds: float) -> wire.Overview:
         if with_nodes:
             await self._roster.refresh()
         problem, jobs = self._jobs.damage or (self._keeper.problem if self._keeper else ""), None
         try:
-            async with asyncio.timeout(_SURVEY_SECONDS):
-                jobs = self._views(await (await self._records()).unfinished())
+            async with asyncio.timeout(seconds):
+                jobs = self._masters.views(await (await self._records()).unfinished())
         except (StoreUnavailable, TimeoutError) as error:
             problem = problem or f"the records are out of reach: {str(error) or 'no answer'}"
         nodes = self._roster.views() if with_nodes else []
         place = socket.gethostname(), os.getpid(), str(self._data_dir)
-        return wire.Overview(self._name, *place, problem, jobs, nodes, self._strays)
-
-    def _views(self, jobs: list[wire.Job]) -> list[wire.JobView]:
-        statuses = {(one.job.id, one.job.epoch): one.status for one in self._masters.values()}
-        return [wire.JobView(job, statuses.get((job.id, job.epoch))) for job in jobs]
+        roster = self._roster
+        sight = sorted(roster.stored_jobs()), roster.live_count, roster.settled
+        return wire.Overview(self._name, *place, problem, jobs, nodes, self._strays, *sight)
 
     async def _sweep(self) -> None:
         stored = self._roster.stored_jobs()  # First, so that no new job can look like a stray.
@@ -203,7 +202,7 @@ class Head:
         ended = {job_id for job_id in unlisted if await self._jobs.has_ended(job_id)}
         self._roster.announce_end(ended)
         self._strays = sorted(unlisted - ended)
-        masterless = {view.job.id for view in self._views(jobs) if view.status is None}
+        masterless = {view.job.id for view in self._masters.views(jobs) if view.status is None}
         due = self._caretakers.due(masterless & stored, self._roster.changes)
         for job_id in await self._left_to_us(due):
             self._caretakers.start(job_id, self._roster.changes)
@@ -223,7 +222,7 @@ class Head:
                 log.info("job %s: its kept results were dropped, to make room", job.id)
 
     async def _tell_fenced(self, owners: set[tuple[str, int]]) -> None:
-        for connection, report in list(self._masters.items()):
+        for connection, report in list(self._masters.reports.items()):
             if (report.job.id, report.job.epoch) not in owners:
                 try:
                     await self._jobs.check(report.job)  # It may have opened since the scan.
@@ -231,14 +230,18 @@ class Head:
                     connection.send(wire.Refused(str(error)))
 
     async def _left_to_us(self, due: list[str]) -> list[str]:
-        """The first head in service takes care of the jobs for which no head sees a master."""
+        """Return the jobs for which no head sees a master, and no head is better placed than we.
+
+        That is the first of those in service that see the job's data, and the most nodes.
+        """
         if not due:
             return []
-        answers = await self._peers.ask_all(wire.Survey(nodes=False), 2 * _SURVEY_SECONDS)
+        answers = await self._peers.ask_all(wire.Survey(nodes=False), _PEER_SECONDS)
+        own_rank = -self._roster.live_count, self._name
         for name, answer in answers.items():
             if isinstance(answer, wire.Overview) and answer.jobs is not None:
-                if name < self._name:
-                    return []
-                mastered = {view.job.id for view in answer.jobs if view.status is not None}
-                due = [job_id for job_id in due if job_id not in mastered]
+                tended = {view.job.id for view in answer.jobs if view.status is not None}
+                if name != self._name and (-answer.live_nodes, name) < own_rank:
+                    tended.update(answer.stored)
+                due = [job_id for job_id in due if job_id not in tended]
         return due

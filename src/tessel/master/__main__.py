@@ -62,6 +62,7 @@ class MasterProcess:
         self._master: Master | None = None
         self._stderr = StderrRelay()
         self._early: list[script.ToMaster] = []
+        self._note_pieces: dict[str, list[bytes]] = {}
         self._advancing = self._stopped = False
         self._departures = 0  # The heads' count, when we last made sure of the nodes.
         self._heard_at = 0.0
@@ -136,6 +137,11 @@ class MasterProcess:
         elif isinstance(message, Layers):
             found = locate(message.layers, self._master.graph, self._master.copies)
             self._finders.popleft()(msgspec.msgpack.encode(found))
+        elif isinstance(message, script.NotePiece):
+            self._note_pieces.setdefault(message.key, []).append(message.data)
+        elif isinstance(message, script.Note):
+            message.value = b"".join(self._note_pieces.pop(message.key))
+            self._event(Master.on_script, message)
         elif isinstance(message, Stage):
             self._event(lambda _: self._staging.on_script(message))
         elif isinstance(message, Lend):
@@ -195,19 +201,20 @@ class MasterProcess:
             self._notify(notice)
         self._loans = Loans(master, job.epoch, self._folder, self._request_advance)
         self._staging = Staging(master, self._loans, job.id, peers)
-        self._master, self._observer = master, Observer(master, self.to_script)
 
         def attach(node: str) -> nodes.Attach:
             next_pack, place = master.writers.next_pack, (socket.gethostname(), str(self._folder))
             return nodes.Attach(job.id, user, job.epoch, start.setup, node, next_pack, place)
 
         self._dialer = Dialer(credentials, attach, self, self._notify, self._stop)
+        self._master, self._observer = master, Observer(master, self.to_script)
         self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)
         self._heads.report_job(job, partial(self._observer.status, spool.address), self._on_fenced)
-        self.to_script(
-            script.Ready(job.id, name, job.epoch, master.notes, str(self._folder), job.since)
-        )
+        for key, value in master.notes.items():
+            for piece in script.note_pieces(key, value):
+                self.to_script(piece)
+        self.to_script(script.Ready(job.id, name, job.epoch, {}, str(self._folder), job.since))
         while self._early:
             self._on_script(self._early.pop(0))
         await self._tick_forever(master, max(start.window // 4, _MIN_MAPPED_BYTES))
@@ -343,6 +350,10 @@ class MasterProcess:
                 " there, or point TMPDIR at a larger disk, and run the same command."
             )
         self.to_script(script.Stopped(reason))
+        # The script may live on for days, and no caretaker tends a job that has a master.
+        if self._master:
+            self._dialer.hang_up()
+            self._heads.close()
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
         def finished(task: asyncio.Task[None]) -> None:

@@ -27,11 +27,12 @@ from tessel.wire.nodes import Attach, Attached, FromNode, Held
 
 _SURVEY_SECONDS = 10.0
 _TICK_SECONDS = 0.1
+_IDLE_SECONDS = 300.0  # With no copy made, after which other jobs get their turn.
 
 
 class Caretaker:
     def __init__(self, entries: Iterable[bytes], now: float) -> None:
-        self.now = self._began = now
+        self.now = self._began = self._heard_at = now
         extents = Extents()
         self.outbox = Outbox()
         self._copies = Copies(extents, self.outbox)
@@ -49,6 +50,7 @@ class Caretaker:
 
     def on_node(self, host: Host, message: FromNode) -> None:
         if isinstance(message, Held):
+            self._heard_at = self.now
             self._copies.on_held(host, message, self.now)
 
     def on_lost(self, host: Host) -> None:
@@ -63,7 +65,7 @@ class Caretaker:
             return True
         copies.tick(self.now)
         copies.review(self.now, may_copy=True)
-        return not copies.at_rest()
+        return not copies.at_rest() and self.now - self._heard_at < _IDLE_SECONDS
 
 
 async def main(cluster: Cluster, job: str) -> None:

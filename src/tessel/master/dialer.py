@@ -69,6 +69,14 @@ class Dialer:
         if self._tasks:
             await asyncio.wait(self._tasks.values(), timeout=_LEAVE_SECONDS)
 
+    def hang_up(self) -> None:
+        """Let go of the nodes, as a process that has ended would."""
+        self._members = {}
+        for task in self._tasks.values():
+            task.cancel()
+        for _, connection in self._connections.values():
+            connection.abort(ConnectionError("the job has stopped"))
+
     def _dial_more(self) -> None:
         names = [name for name in self._members if name not in self._tasks]
         names.sort(key=lambda name: name not in self._favoured)

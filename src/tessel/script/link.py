@@ -23,6 +23,7 @@ from typing import cast
 
 from tessel.launch.masters import Master
 from tessel.script._batch import Batch
+from tessel.script.drops import Drops, take_all
 from tessel.script.lookahead import Lookahead
 from tessel.store import recipes
 from tessel.store.parts import Buffer, make_part, read_private
@@ -106,14 +107,13 @@ class Link(Batch):
         self.on_resume: Callable[[], None] = lambda: None
         #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
-        self._dropped: deque[int] = deque()
+        self.drops = Drops(lambda: self.next_ticket)
         self._untold: deque[list[int]] = deque()
         #: The script can no longer name this version or blob. Once each, never for a ticket, and
         #: only after the last `submit` that reads it. Safe in `__del__` and on any thread.
-        self.drop: Callable[[int], None] = self._dropped.append
-        self._replaced: deque[tuple[int, int]] = deque()
+        self.drop: Callable[[int], None] = self.drops.drop
         #: The same for a path's version, with the ticket of the call that has replaced it.
-        self.replace: Callable[[tuple[int, int]], None] = self._replaced.append
+        self.replace: Callable[[tuple[int, int]], None] = self.drops.replace
         self._lent: deque[int] = deque()
         #: A scratch file's version will be dropped, unless one of its own tasks names its path.
         self.lend: Callable[[int], None] = self._lent.append
@@ -129,6 +129,7 @@ class Link(Batch):
         self.staged: dict[int, Staged] = {}  #: By version. They are added on a background thread.
         self.small: dict[int, None] = {}  #: The same, for those that were too small for that.
         self._pieces: dict[int, list[bytes]] = {}
+        self._notes: dict[str, list[bytes]] = {}
         self._answered: set[int] = set()
         self._changed = threading.Condition()
         self._sending = threading.RLock()
@@ -150,6 +151,12 @@ class Link(Batch):
     def began_by_position(self) -> bool:
         """Whether calls must be encoded as before 0.3, to match the job's records."""
         return self._may_resume and BY_POSITION in self.ready().notes
+
+    def submit(
+        self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int, /
+    ) -> int:
+        self.drops.before_call()
+        return Batch.submit(self, kind, site, arguments, inputs, outputs)
 
     def define(self, kind: Kind) -> int:
         """Introduce a task function, and return its number."""
@@ -204,7 +211,8 @@ class Link(Batch):
         plain = False
         try:
             how = partial, ahead, early, hasty, failure, most, passing, optional
-            self._ask(wire.Fetch(request, versions, *how), request)
+            with self.drops:
+                self._ask(wire.Fetch(request, versions, *how), request)
             if ahead:
                 self._lookahead.keep(dict(zip(ahead, cast(list[bytes], values[1:]), strict=False)))
                 del values[1:]
@@ -220,15 +228,16 @@ class Link(Batch):
     def wait(self, ticket: int | None = None) -> None:
         """Wait until every task up to `ticket`, or every task so far, has settled."""
         last = self.next_ticket - 1 if ticket is None else ticket
-        self.flush()
         if last >= self.settled:
+            self.flush()
             self._before_waiting(last, False)
-        self._wait(lambda: self.settled > last)
+        self.wait_until(lambda: self.settled > last)
 
     def wait_until(self, condition: Callable[[], bool]) -> None:
         """Wait for something that changes only as tasks settle."""
-        self.flush()
-        self._wait(condition)
+        with self.drops:
+            self.flush()
+            self._wait(condition)
 
     def settle(self, ticket: int) -> None:
         """The tasks before this one, which `on_progress` had put off, have settled."""
@@ -257,7 +266,11 @@ class Link(Batch):
     def note(self, key: str, value: bytes) -> None:
         """Record a few bytes durably. The job's later runs find them in `ready().notes`."""
         request = next(self._requests)
-        self._ask(wire.Note(request, key, value), request)
+        with self._sending:
+            for piece in wire.note_pieces(key, value):
+                self._send(piece)
+            self._send(wire.Note(request, key), after_batch=True)
+        self._await_answer(request)
 
     @functools.cached_property
     def room(self) -> tuple[int, int]:
@@ -329,12 +342,16 @@ class Link(Batch):
         self.tell_dropped()
         if self._taken - self._released >= self._window:
             self._before_blocking()
-            self.flush()
-        self._wait(lambda: self._taken - self._released < self._window, for_window=True)
+            with self.drops:
+                self.flush()
+                self._wait(lambda: self._taken - self._released < self._window, for_window=True)
         self._flush_at = min(self._taken + _BATCH_BYTES, self._released + self._window)
 
     def _ask(self, message: Message, request: int) -> None:
         self._send(message, after_batch=True)
+        self._await_answer(request)
+
+    def _await_answer(self, request: int) -> None:
         self._wait(lambda: request in self._answered)
         self._answered.remove(request)
 
@@ -369,9 +386,8 @@ class Link(Batch):
 
     def _take_batch(self) -> list[Message]:
         # Drops are taken first, so that none can overtake a call that reads its version.
-        dropped = list(itertools.starmap(self._dropped.popleft, [()] * len(self._dropped)))
-        replaced = list(itertools.starmap(self._replaced.popleft, [()] * len(self._replaced)))
-        lent = list(itertools.starmap(self._lent.popleft, [()] * len(self._lent)))
+        dropped, replaced = self.drops.take()
+        lent = take_all(self._lent)
         if (dropped or replaced) and self.on_dropped:
             self._untold.append(dropped + [version for version, _ in replaced])
         calls = self._calls[:]
@@ -427,8 +443,13 @@ class Link(Batch):
                 self.on_snapshot(message)
             case Find(request, path):
                 self._send(Layers(request, self._layers_of(os.fsdecode(path))), after_batch=True)
+            case wire.NotePiece(key, data):
+                self._notes.setdefault(key, []).append(data)
             case wire.Ready():
+                message.notes = {key: b"".join(self._notes.pop(key)) for key in list(self._notes)}
                 self._ready = message
+            case wire.Cramped():
+                self.drops.give_way()
             case wire.Notice(text):
                 self.on_notice(text)
             case wire.Stopped(reason):

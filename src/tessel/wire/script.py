@@ -1,5 +1,7 @@
 """The conversation between a script's process and its master."""
 
+from collections.abc import Iterator
+
 import msgspec
 
 from tessel.wire.files import Lend, Loan, Reclaim, Small, Stage, Staged
@@ -14,6 +16,7 @@ TASK_BYTES, INPUT_BYTES, VERSION_BYTES = 64, 12, 44
 #: A larger ticket with undeclared files is not sent in a Report. The script fetches it in its turn.
 MAX_USES_BYTES = 64 * 1024
 TOO_LARGE = b"\0"  #: No version of a path is this short.
+NOTE_PIECE_BYTES = 8 * 2**20
 BY_POSITION = "by position"  #: The master adds this note if the job began before 0.3.
 FILES_NOTE = "files."  #: Notes with keys that start so are forgotten when the job finishes.
 
@@ -80,11 +83,23 @@ class Release(Message):
 
 
 class Note(Message):
-    """Records a few bytes in the ledger, for the job's later runs."""
+    """Records the pieces with this key in the ledger, for the job's later runs."""
 
     request: int
     key: str
-    value: bytes
+    value: bytes = b""  #: The master's process joins the pieces here.
+
+
+class NotePiece(Message):
+    """More of a note, since one or all may outgrow a frame. A Note or Ready follows the last."""
+
+    key: str
+    data: bytes
+
+
+def note_pieces(key: str, value: bytes) -> Iterator[NotePiece]:
+    for start in range(0, len(value) or 1, NOTE_PIECE_BYTES):
+        yield NotePiece(key, value[start : start + NOTE_PIECE_BYTES])
 
 
 class Fence(Message):
@@ -150,6 +165,7 @@ ToMaster = (
     | Fetch
     | Release
     | Note
+    | NotePiece
     | Fence
     | Stage
     | Lend
@@ -164,7 +180,7 @@ class Ready(Message):
     job_id: str
     name: str
     epoch: int  #: 1 on a job's first run.
-    notes: dict[str, bytes]
+    notes: dict[str, bytes]  #: Empty on the way. The script joins the pieces here.
     spool: str  #: A folder for the files of large blobs.
     since: int = 1  #: The first epoch since the job last finished.
 
@@ -221,6 +237,10 @@ class Progress(Message):
     released: int  #: Bytes given back to the window so far, less a charge for unread blobs.
 
 
+class Cramped(Message):
+    """Comes every few seconds while the nodes are short of room. See `script/drops.py`."""
+
+
 class Notice(Message):
     """Something for the user to read."""
 
@@ -248,8 +268,10 @@ ToScript = (
     Ready
     | Values
     | Piece
+    | NotePiece
     | Answer
     | Progress
+    | Cramped
     | Notice
     | Stopped
     | Summary

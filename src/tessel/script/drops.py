@@ -1,0 +1,133 @@
+"""Which of the versions that the script has let go of may be freed.
+
+A script that unwinds, after an exception or Ctrl-C, lets go of results that its next run will
+read. That cannot be told from any other drop as it happens. So a drop counts only once the script
+*goes on*: it calls a task, waits for one, or ends well. While it handles an exception, that counts
+only for versions made in the handler.
+
+The script's threads put drops and marks in one queue, and the thread that sends a batch sorts them.
+"""
+
+import itertools
+import sys
+import threading
+from collections import deque
+from collections.abc import Callable
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+class _InHandler(int):
+    """A mark like 0, which says that the script has gone on, but inside an exception's handler."""
+
+    exception: int  # An id. The exception itself would keep its frames' variables alive.
+    ticket: int
+
+
+class Drops:
+    def __init__(self, next_ticket: Callable[[], int]) -> None:
+        self._next_ticket = next_ticket
+        self._queue: deque[int] = deque()
+        self._replaced: deque[tuple[int, int]] = deque()
+        self.drop, self.replace = self._queue.append, self._replaced.append
+        self._caller = 0  # The thread that last called a task.
+        self._waits: dict[int, int] = {}  # By thread: the mark that stands while it waits.
+        self._is_shaken = self._is_sealed = self._has_ended = False
+        # The rest is for one thread at a time.
+        self._held: list[int] = []
+        self._held_replaced: list[tuple[int, int]] = []
+        self._handler = 0, 0  # The exception of the last mark, and its handler's first ticket.
+        self._looked_at = 0  # So many of the held are known to be older than that.
+        self._aged = self._sealed = 0  # So many of them, from the first.
+        self._cramps: deque[None] = deque()
+
+    def before_call(self) -> None:
+        self._caller = threading.get_ident()
+        if sys.exception() is None:
+            self._is_shaken = False
+            self._queue.append(0)
+        else:
+            self._queue.append(self._mark())
+
+    def __enter__(self) -> None:
+        """A thread waits for tasks. If it is the script's, what is dropped meanwhile counts too."""
+        thread = threading.get_ident()
+        if not self._is_shaken and thread in (self._caller, threading.main_thread().ident):
+            self._waits[thread] = mark = self._mark()
+            self._queue.append(mark)
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if self._waits.pop(threading.get_ident(), None) is not None and kind:
+            self.shake()
+
+    def shake(self) -> None:
+        """An exception is on its way to the script. Only a call shows that it has got over it."""
+        self._is_shaken = True
+
+    def end(self) -> None:
+        """The script has got to its end, so every drop counts."""
+        self._has_ended = True
+
+    def seal(self) -> None:
+        """The run will not finish. What it has dropped so far, and not gone on from, stays."""
+        self._queue.append(_SEAL)
+
+    def give_way(self) -> None:
+        """The nodes are short of room. The drops that were held when they last said so count."""
+        self._cramps.append(None)
+
+    def take(self) -> tuple[list[int], list[tuple[int, int]]]:
+        """Return the versions and blobs that may be freed now, and those that were replaced."""
+        self._held_replaced += take_all(self._replaced)
+        items = take_all(self._queue)
+        # Only now, so that a wait which an interrupt has ended does not speak for later drops.
+        items += [0] if self._has_ended else list(self._waits.values())
+        due: list[int] = []
+        for item in items:
+            if item > 0:
+                self._held.append(item)
+            elif item < 0:  # A blob, which every run supplies anew.
+                due.append(item)
+            elif item is _SEAL:
+                self._is_sealed, self._sealed = True, len(self._held)
+            elif self._is_sealed:
+                pass
+            elif isinstance(item, _InHandler):
+                self._take_newer(item, due)
+            else:
+                due += self._held
+                self._held.clear()
+                self._handler, self._aged = (0, 0), 0
+        first = self._handler[1]
+        if take_all(self._cramps):
+            due += self._held[self._sealed : self._aged]
+            del self._held[self._sealed : self._aged]
+            self._aged, self._looked_at = len(self._held), 0
+            first = first if self._is_sealed else 0
+        replaced = self._held_replaced
+        self._held_replaced = [pair for pair in replaced if pair[0] < first] if first else []
+        return due, [pair for pair in replaced if pair[0] >= first] if first else replaced
+
+    def _mark(self) -> int:
+        if (exception := sys.exception()) is None:
+            return 0
+        mark = _InHandler()
+        mark.exception, mark.ticket = id(exception), self._next_ticket()
+        return mark
+
+    def _take_newer(self, mark: _InHandler, due: list[int]) -> None:
+        if mark.exception != self._handler[0]:
+            self._handler, self._looked_at = (mark.exception, mark.ticket), len(self._held)
+        first, recent = self._handler[1], self._held[self._looked_at :]
+        due += [version for version in recent if version >= first]
+        self._held[self._looked_at :] = [version for version in recent if version < first]
+        self._looked_at = len(self._held)
+
+
+_SEAL = _InHandler()
+
+
+def take_all(queue: deque[T]) -> list[T]:
+    """Empty a queue that other threads may be adding to."""
+    return list(itertools.starmap(queue.popleft, [()] * len(queue)))
