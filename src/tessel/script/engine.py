@@ -44,6 +44,9 @@ class Engine:
 
         return sequential_scratch(name)
 
+    def unwind(self, error: BaseException | None) -> None:
+        """The script's last line has run. Its threads and exit handlers have yet to end."""
+
     def finish(self, error: BaseException | None) -> BaseException | None:
         """End the run, given what the script raised. Return what to report in its place."""
         return error

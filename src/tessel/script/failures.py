@@ -6,7 +6,8 @@ too, with the same exception. Nothing can catch that, so the script need go no f
 """
 
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from typing import NoReturn
 
 from tessel.script import overruns
@@ -27,6 +28,10 @@ class TaskCrashed(RuntimeError):
     """A task's process ended under it: it crashed, or went over its memory or its timeout."""
 
 
+class _Unseen(BaseException):
+    """Ends a sync in place of a failure that could not reach the script."""
+
+
 class Failures:
     def __init__(
         self, link: Link, sites: Sites, on_raise: Callable[[int], None], is_held: Callable[[], bool]
@@ -41,6 +46,7 @@ class Failures:
         self._unseen: dict[int, Report] = {}
         self._errors: dict[int, BaseException] = {}
         self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
+        self._deaf: set[int] = set()  # Threads.
         self._lock = threading.Lock()
 
     def add(self, report: Report) -> bool:
@@ -68,8 +74,20 @@ class Failures:
                 self._unseen.pop(ticket, None)
             self._on_raise(ticket)
 
+    @contextmanager
+    def left_unseen(self) -> Iterator[None]:
+        """For where Python discards exceptions. A failure ends the block, and is raised later."""
+        self._deaf.add(thread := threading.get_ident())
+        try:
+            with suppress(_Unseen):
+                yield
+        finally:
+            self._deaf.discard(thread)
+
     def raise_error(self, report: Report, *, implicit: bool = False) -> NoReturn:
         """`implicit` is whether it comes out of an ordinary use of a value."""
+        if threading.get_ident() in self._deaf:
+            raise _Unseen
         ticket = report.ticket
         if ticket not in self._errors:
             error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.

@@ -16,7 +16,7 @@ from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
 from tessel.script import engine, native
 from tessel.script.ambient.start import watch
-from tessel.script.ending import committing
+from tessel.script.ending import committing, is_cut_short, is_success
 from tessel.script.failures import Failures
 from tessel.script.files import Files
 from tessel.script.future import Future, Hooks, on_drop
@@ -25,6 +25,7 @@ from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
+from tessel.script.start import exits
 from tessel.script.start.options import RunOptions
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -37,6 +38,16 @@ if TYPE_CHECKING:
     from tessel.script.mapping import Callee
     from tessel.script.tasks import Task
     from tessel.script.waits import Waiter
+
+
+_EXITED_EARLY = "the script exited while its job was ending; run the same command to resume"
+
+
+def _after(error: BaseException | None, late: BaseException) -> BaseException:
+    """Return what to report if a run that was ending with `error` then meets another."""
+    if error is not None and not isinstance(error, SystemExit):
+        return error
+    return JobStopped(_EXITED_EARLY) if is_success(late) else late
 
 
 class Session(engine.Engine):
@@ -97,6 +108,7 @@ class Session(engine.Engine):
         gate.watch(self._files)
         self._waiter: Waiter | None = None
         self._built.set()
+        exits.watch(self)
         os.register_at_fork(before=self._before_fork, after_in_child=self._leave_to_parent)
 
     def call(
@@ -160,22 +172,37 @@ class Session(engine.Engine):
         """An interrupt has ended a notebook cell. Later ones do not wait for its tasks."""
         self._output.abandon()
 
+    @property
+    def has_calls(self) -> bool:
+        return self._link.submitted > 0
+
+    def unwind(self, error: BaseException | None) -> None:
+        if not is_success(error):
+            self._link.drops.seal()
+
     def finish(self, error: BaseException | None) -> BaseException | None:
-        finished, summary = False, None
+        summary = None
+        self.unwind(error)
+        if is_success(error):
+            self._link.drops.end()
         try:
-            if not isinstance(error, KeyboardInterrupt | JobStopped):
-                error, finished = self._settle(error)
-        except (KeyboardInterrupt, JobStopped, Exception) as late:
-            error = late
+            if not is_cut_short(error):
+                error = self._settle(error)
+        except BaseException as late:  # A signal's handler may even exit, with tasks unfinished.
+            error = _after(None, late)
+        self.unwind(error)
         self._files.stop_showing()
         self._files.retirer.close()
         if error is not None:
             self._files.explain(error)
         try:
-            self._output.close(self._failures.ticket_of(error))
-            summary = self._end_job(finished or not self.is_resumable)
-        except (KeyboardInterrupt, JobStopped, Exception) as late:
-            error = late if error is None or isinstance(error, SystemExit) else error
+            self._close_output(error)
+        except BaseException as late:
+            error = _after(error, late)
+        try:
+            summary = self._end_job(is_success(error) or not self.is_resumable)
+        except BaseException as late:
+            error = _after(error, late)
         with contextlib.ExitStack() as cleanup:
             finished = self._is_finished or not self.is_resumable
             cleanup.callback(self._progress.close, finished)
@@ -190,6 +217,17 @@ class Session(engine.Engine):
             self._report.write_text(json.dumps(self._figures(summary), indent=2) + "\n")
         return error
 
+    def _close_output(self, error: BaseException | None) -> None:
+        """Raise if any of it could not be written. Python would find that out too late."""
+        self._output.close(self._failures.ticket_of(error))
+        for stream in sys.stdout, sys.stderr:
+            if hasattr(stream, "flush") and not getattr(stream, "closed", False):
+                stream.flush()
+        lost = self._output._error
+        # Python's manual has a script that expects its reader to leave put /dev/null in its place.
+        if lost and not (isinstance(lost, BrokenPipeError) and os.path.samefile(1, os.devnull)):
+            raise lost
+
     def _end_job(self, finished: bool) -> Summary | None:
         """All that may fail or take long comes before the commit, and only clearing up after."""
         if not finished:
@@ -201,13 +239,14 @@ class Session(engine.Engine):
             self._is_finished = True
         return summary
 
-    def _settle(self, error: BaseException | None) -> tuple[BaseException | None, bool]:
-        """Do what a sequential run would have. Return its exception, and if it got to its end."""
+    def _settle(self, error: BaseException | None) -> BaseException | None:
+        """Do what a sequential run would have, and return its exception."""
         link, failures = self._link, self._failures
         last = failures.ticket_of(error)
         self._note_survival(but=last)
         if self._waiter is not None:
             self._waiter.submitter.replays.submit()
+            self.unwind(error)  # The next run may add more logs to these, and replay them together.
         while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
             link.wait(link.settled)
         ticket, error = failures.earliest_fatal(error) or (None, error)
@@ -217,9 +256,10 @@ class Session(engine.Engine):
             self._open().check_shared_state()
         self._files.publish_all(ticket)
         self._files.flush(has_raised=not isinstance(error, TaskMisuse))
-        return error, ticket is None and (error is None or isinstance(error, SystemExit))
+        return error
 
     def _on_raise(self, ticket: int) -> None:
+        self._link.drops.shake()
         self._files.caught(ticket)
         self._output.note_raise(ticket)
 
@@ -291,11 +331,12 @@ class Session(engine.Engine):
         """A child cannot wait for anything, so it must find written objects up to date."""
         if engine.current is not self or self._waiter is None:
             return
-        with self._lock:
+        with self._failures.left_unseen(), self._lock:
             if self._waiter.objects.held:
                 self._waiter.update_everything()
         # Not all futures: their values may be far larger than memory.
-        self._waiter.sync(loader.globals_of_functions(), paths=False)
+        with self._failures.left_unseen():
+            self._waiter.sync(loader.globals_of_functions(), paths=False)
 
     def _leave_to_parent(self) -> None:
         self._close("this is a child process; sync it before starting the child")

@@ -6,12 +6,28 @@ import os
 import sys
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, ClassVar, NoReturn
 
 from tessel.script import engine
 from tessel.script.start import runner, startup
 from tessel.values.finalizers import flush_open_files
 from tessel.values.modules import is_user_file
+
+
+class _Exit(SystemExit):
+    """Tells an exit that ends the process from one that is caught: no frame asks for its code."""
+
+    taken: ClassVar[SystemExit | None] = None
+
+    def __getattribute__(self, name: str) -> Any:
+        value = super().__getattribute__(name)
+        if name == "code" and sys._getframe().f_back is None:
+            _Exit.taken = SystemExit(value)
+        return value
+
+
+def _exit(status: object = None, /) -> NoReturn:
+    raise _Exit(*() if status is None else (status,))
 
 
 def start_hosted() -> engine.Engine:
@@ -30,7 +46,9 @@ def start_hosted() -> engine.Engine:
         from tessel.script.start.notebook import Cells
 
         Cells(shell, session)
-    finish_at_exit(session)
+    if keep:
+        sys.exit = _exit
+    finish_at_exit(session, lambda: _Exit.taken)
     return session
 
 
@@ -64,8 +82,13 @@ def ipython() -> Any:
     return module.get_ipython() if module else None
 
 
-def finish_at_exit(session: engine.Engine) -> Callable[[], None]:
-    """End the job when the interpreter does. Return a function that calls this off."""
+def finish_at_exit(
+    session: engine.Engine, raised: Callable[[], BaseException | None] = lambda: None
+) -> Callable[[], None]:
+    """End the job when the interpreter does. Return a function that calls this off.
+
+    `raised` gives what has ended the program, if that is known. Python keeps no `SystemExit`.
+    """
     from tessel.script.start import teardown
 
     process = os.getpid()
@@ -74,7 +97,8 @@ def finish_at_exit(session: engine.Engine) -> Callable[[], None]:
         if os.getpid() != process:
             return
         is_script = not (hasattr(sys, "ps1") or ipython() or "pytest" in sys.modules)
-        shown = getattr(sys, "last_value", None) if is_script else None
+        if (shown := raised()) is None and is_script:
+            shown = getattr(sys, "last_value", None)
         error = session.finish(shown)
         teardown.arrange()
         if error is not None and error is not shown:

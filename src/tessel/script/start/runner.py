@@ -92,6 +92,7 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
         execute()
     except BaseException as raised:
         error = raised
+    engine.get().unwind(error)
     if os.getpid() == process and not isinstance(error, KeyboardInterrupt):
         try:
             # The script's threads and exit handlers may still call tasks.

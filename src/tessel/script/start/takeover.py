@@ -6,6 +6,7 @@ file in the same globals, rewritten, and exits. Functions that exist by then get
 """
 
 import ast
+import dis
 import os
 import sys
 from types import FrameType
@@ -37,9 +38,16 @@ def take_over_if_script() -> None:
     loader.has_script = True
     loader.gate_imports()
     loader.gate_loaded_functions()
-    cancel_exit_handler = hosted.finish_at_exit(engine.get())
+    raised: BaseException | None = None
+    cancel_exit_handler = hosted.finish_at_exit(engine.get(), lambda: raised)
 
-    def on_event(frame: FrameType, event: str, _: object) -> Any:
+    def on_event(frame: FrameType, event: str, argument: Any) -> Any:
+        nonlocal raised
+        if event == "exception":
+            raised = argument[1]
+        elif event == "return":
+            raised = None if _is_returning(frame) else raised
+            engine.get().unwind(raised)
         rest = _rest(tree.body, frame.f_lineno, line) if event == "line" else None
         if rest is None and event != "return":
             return on_event
@@ -47,6 +55,7 @@ def take_over_if_script() -> None:
         frame.f_trace = None
         if rest is not None:
             cancel_exit_handler()
+            raised = None
             before_import.catch_up(tree, rest[0].lineno)
             loader.gate_loaded_functions()
             sys.call_tracing(runner.run_to_the_end, (lambda: execute(rest),))
@@ -60,6 +69,11 @@ def take_over_if_script() -> None:
 
     sys.settrace(lambda *_: None)
     main.f_trace = on_event
+
+
+def _is_returning(frame: FrameType) -> bool:
+    """A trace function hears of a return also when an exception leaves the frame."""
+    return dis.opname[frame.f_code.co_code[frame.f_lasti]].startswith("RETURN")
 
 
 def _main_frame() -> FrameType | None:

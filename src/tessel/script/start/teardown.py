@@ -45,7 +45,7 @@ class _Globals:
         flush_open_files()  # Something else may hold one, such as a function's default.
         gc.collect()
         for file in reversed(files):
-            with suppress(OSError, ValueError):
+            with suppress(Exception):  # A closed file may raise anything, as gzip's does.
                 if file.fileno() > 2:
                     file.close()
 

@@ -1,0 +1,79 @@
+"""Ends of the process that skip Python's own: `os._exit`, and `os.exec` of another program.
+
+Either can give status 0, so the job is finished first. `multiprocessing` ends its children so.
+"""
+
+import ctypes
+import functools
+import os
+import sys
+import threading
+from types import FrameType
+from typing import TYPE_CHECKING, Any, NoReturn
+
+from tessel.script import engine
+from tessel.script.start import runner
+
+if TYPE_CHECKING:
+    from tessel.script.session import Session
+
+_real_exit = os._exit
+_BUSY_MODULES = "tessel.script.session", "tessel.script.link", "tessel.script.calls"
+
+
+class _Ending:
+    """Stands in for a function of `os`, and travels to workers as that."""
+
+    def __init__(self, session: "Session", name: str) -> None:
+        self._session, self._function = session, getattr(os, name)
+        functools.update_wrapper(self, self._function)
+        self.__module__ = "os"
+
+    def __call__(self, *args: Any, **kwargs: Any) -> Any:
+        session, first = self._session, next(iter((*args, *kwargs.values())), None)
+        if engine.current is session and session.has_calls:
+            if self._function is not _real_exit:
+                if first is not None and os.path.isfile(first) and os.access(first, os.X_OK):
+                    _finish(session, 0)
+            elif isinstance(first, int) and not (first % 256 and session.is_resumable):
+                _finish(session, first)
+        return self._function(*args, **kwargs)
+
+    def __reduce__(self) -> str:
+        return str(self._function.__name__)
+
+
+def watch(session: "Session") -> None:
+    for name in "_exit", "execv", "execve":
+        function, wrapped = getattr(os, name), _Ending(session, name)
+        for holder in os, sys.modules["__main__"]:  # It may have taken the function by name.
+            if getattr(holder, name, None) is function:
+                setattr(holder, name, wrapped)
+
+
+def _finish(session: "Session", status: int) -> None:
+    """Return only if the job ends as the script has asked."""
+    from tessel.script.link import JobStopped
+
+    wanted = SystemExit(status)
+    if _is_in_mid_step():
+        _fail(JobStopped("the process was ended with its job unfinished; run it again to resume"))
+    if (error := session.finish(wanted)) is not wanted:
+        _fail(error)
+    ctypes.CDLL(None).fflush(None)  # See `at_last`, in `script/files/homes.py`.
+
+
+def _is_in_mid_step() -> bool:
+    """Whether this is another thread, or a signal's handler that has interrupted Tessel."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_globals.get("__name__") not in _BUSY_MODULES:
+        frame = frame.f_back
+    return frame is not None or threading.current_thread() is not threading.main_thread()
+
+
+def _fail(error: BaseException | None) -> NoReturn:
+    try:
+        if isinstance(message := runner.report(error), str):
+            print(message, file=sys.stderr, flush=True)
+    finally:
+        _real_exit(1)
