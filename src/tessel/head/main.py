@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import os
+import re
 import signal
 import ssl
 from pathlib import Path
@@ -24,15 +26,31 @@ from tessel.wire.loop import log_only_bugs
 if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
 
+_ETCD_ENTRY = re.compile(r"member|voter|\.voter\.\d+|\.touch|\.nfs\w+")
+
 log = logging.getLogger(__name__)
 
 
 def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
     """Serve until SIGTERM."""
+    if cluster.settings().runs_etcd:
+        _refuse_others_etcd(data_dir)
     if lock(data_dir / "head.lock") is None:
         raise ClusterError(f"another head is using {data_dir}")
     sync_path(data_dir.parent)
     uvloop.run(_serve(cluster, plan, data_dir))
+
+
+def _refuse_others_etcd(data_dir: Path) -> None:
+    """A head wipes its `etcd` folder whenever it finds no sound records there."""
+    folder = data_dir / "etcd"
+    was_a_heads = (data_dir / "head.lock").exists() or (folder / "voter").exists()
+    for name in sorted(os.listdir(folder)) if folder.is_dir() else ():
+        if not (was_a_heads and _ETCD_ENTRY.fullmatch(name)):
+            raise ClusterError(
+                f"{folder} holds {name!r}, which Tessel did not make. Give the head a --data-dir"
+                " of its own, or move that away"
+            )
 
 
 async def _serve(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:

@@ -3,12 +3,28 @@
 import contextlib
 import fcntl
 import os
+import re
+import shutil
 import struct
 import tempfile
 from pathlib import Path
 
 # From linux/fs.h.
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
+_POOL_FOLDER = re.compile(r"(tmp|[0-9a-f]{8,}-)[a-z0-9_]{8}")  # "tmp" before 0.3.0.
+
+
+def clear_work(work: Path, *, was_a_nodes: bool) -> None:
+    """Remove what an earlier node's workers left. Refuse a folder that holds anything else."""
+    names = sorted(os.listdir(work)) if work.is_dir() else []
+    for name in names:
+        if not (was_a_nodes and _POOL_FOLDER.fullmatch(name)):
+            raise SystemExit(
+                f"tessel: {work} holds {name!r}, which Tessel did not make. Give the node a"
+                " --data-dir of its own, or move that away"
+            )
+    for name in names:
+        shutil.rmtree(work / name, ignore_errors=True)
 
 
 def make_pool_folder(root: Path, job: str) -> Path:

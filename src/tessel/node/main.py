@@ -14,6 +14,7 @@ from pathlib import Path
 import msgspec
 
 from tessel.node.ballast import Ballast
+from tessel.node.folders import clear_work
 from tessel.node.node import Node
 from tessel.node.room import Room, measure_room
 from tessel.node.session import Session
@@ -58,7 +59,7 @@ class DataDirectory:
                 raise no_locks(path)
         except BlockingIOError:
             raise SystemExit(f"tessel: another node is using {path}") from None
-        shutil.rmtree(path / "work", ignore_errors=True)
+        clear_work(path / "work", was_a_nodes=self._packs.exists())
         self.work.mkdir(exist_ok=True)
         if not self._packs.exists():
             self._packs.mkdir()

@@ -1,0 +1,39 @@
+"""A member deletes nothing in its data folder that Tessel did not make."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from tessel.head.main import run_head
+from tessel.node.main import DataDirectory
+from tessel.wire.cluster import ClusterError
+from tests.support.scripts import write_files
+
+
+@pytest.mark.parametrize(
+    "files",
+    [["work/2026/only"], ["work/tmpabcd1234/only"], ["packs-1/job/mark", "work/2026/only"]],
+    ids=["scratch", "temporary-name", "added-later"],
+)
+def test_a_node_refuses_the_users_work_folder(tmp_path, files):
+    write_files(tmp_path, dict.fromkeys(files, "mine"))
+    with pytest.raises(SystemExit, match="which Tessel did not make"):
+        DataDirectory(tmp_path, 0)
+    assert all((tmp_path / name).exists() for name in files)
+
+
+def test_a_node_clears_what_any_release_left(tmp_path):
+    left = ["packs-1/job/mark", "work/tmp_bcd1234/setup", f"work/{'0a' * 16}-x_cd1234/0/files/a"]
+    write_files(tmp_path, dict.fromkeys(left, ""))
+    assert not any(DataDirectory(tmp_path, 0).work.iterdir())
+
+
+@pytest.mark.parametrize(
+    "files", [["etcd/only"], ["etcd/member/wal/0.wal"], ["head.lock", "etcd/only"]]
+)
+def test_a_head_refuses_the_users_etcd_folder_every_time(tmp_path, files):
+    write_files(tmp_path, dict.fromkeys(files, "mine"))
+    for _ in range(2):
+        with pytest.raises(ClusterError, match="which Tessel did not make"):
+            run_head(Mock(), Mock(), tmp_path)
+    assert all((tmp_path / name).exists() for name in files)
