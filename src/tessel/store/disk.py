@@ -9,7 +9,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import TypeVar
 
@@ -20,6 +20,7 @@ from tessel.store.holes import Holes
 from tessel.store.layout import PAGE_BYTES, pages
 from tessel.store.mark import Mark, decode_mark
 from tessel.store.parts import checksum_all
+from tessel.store.stalls import Stalls
 from tessel.wire.connection import pulse
 from tessel.wire.durable import sync_path
 from tessel.wire.nodes import Extent
@@ -39,6 +40,7 @@ _fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_int64, ctypes.c_int6
 _syncers, _readers, _cleaner = ThreadPoolExecutor(8), ThreadPoolExecutor(2), ThreadPoolExecutor(1)
 _hashers = ThreadPoolExecutor(4)
 _late_closes = threading.Semaphore(32)  # Each holds a descriptor, and a dead file's blocks.
+_stalls = Stalls()
 _RETRY_SECONDS = 0.05
 _HASHED_BYTES = 2**20
 
@@ -56,6 +58,18 @@ def _grow_for_tiny(descriptor: int, offset: int, size: int) -> None:
 def _close_late(descriptor: int) -> None:
     os.close(descriptor)
     _late_closes.release()
+
+
+def _uncache(path: str) -> None:
+    """After a failed write, Linux keeps the pages as if they were on the disk."""
+    try:
+        with open(path, "rb", buffering=0) as file:
+            with contextlib.suppress(OSError):  # What it fails to write will then read wrongly.
+                os.fdatasync(file.fileno())  # Pages that wait to be written are not dropped.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    except OSError as error:  # Nor can it be read.
+        if error.errno in OUT_OF_DESCRIPTORS:
+            raise
 
 
 def _patiently(work: Callable[[], T]) -> T:
@@ -181,7 +195,7 @@ class Disk(PackFiles):
             os.unlink(path)
 
     def verify(self, extents: list[Extent], done: Callable[[list[Extent]], None]) -> None:
-        """Find which of the extents are here and intact."""
+        """Find which of the extents are intact on the disk itself."""
 
         def intact(extent: Extent) -> bool:
             chunks = (
@@ -189,9 +203,14 @@ class Disk(PackFiles):
             )
             return checksum_all(chunks) == extent.checksum
 
+        def work() -> list[Extent]:
+            for path in {self.locate(extent)[0] for extent in extents}:
+                _uncache(path)
+            return list(filter(intact, extents))
+
         for extent in extents:
             self.spare(extent)
-        self._in_thread(_readers, lambda: list(filter(intact, extents)), done)
+        self._in_thread(_readers, work, done)
 
     def sync(self, extents: Iterable[Extent], done: Callable[[], None]) -> None:
         paths = {self.locate(extent)[0] for extent in extents}
@@ -210,7 +229,7 @@ class Disk(PackFiles):
             self._named.update(path for path in new if path.endswith(".log"))
             done()
 
-        self._in_thread(_syncers, work, finish)
+        _stalls.watch(self._in_thread(_syncers, work, finish))
 
     def erase_large(self, extent: Extent) -> None:
         self._unlink(self.locate(extent)[0])
@@ -311,8 +330,9 @@ class Disk(PackFiles):
 
     def _in_thread(
         self, pool: ThreadPoolExecutor, work: Callable[[], T], done: Callable[[T], None]
-    ) -> None:
+    ) -> Future[T]:
         # An error, such as a failed fsync, reaches the loop's handler and ends the process.
         call = asyncio.get_running_loop().call_soon_threadsafe
         future = pool.submit(_patiently, work)
         future.add_done_callback(lambda ended: call(lambda: done(ended.result())))
+        return future

@@ -1,0 +1,33 @@
+"""When work that keeps coming back, as from full disks, means that a job can get no further."""
+
+from collections.abc import Iterable
+
+from tessel.core.attempts import Unit
+
+STUCK_SECONDS = 60.0
+_GRACE_SECONDS = 10.0
+
+
+class Setbacks:
+    """A run of them, with no task done and no long calm between."""
+
+    def __init__(self) -> None:
+        self._first = self._last = 0.0
+        self._longest = 0.0  # That an attempt lasted before it came back.
+        self._executed = -1
+
+    def forget(self) -> None:
+        self._executed = -1
+
+    def note(self, now: float, sent_at: float, executed: int) -> None:
+        """An attempt that was sent then has come back. `executed` counts the tasks done."""
+        if executed != self._executed or sent_at - self._last > STUCK_SECONDS / 2:
+            self._first, self._longest = now, 0.0
+        self._last, self._executed = now, executed
+        self._longest = max(self._longest, now - sent_at)
+
+    def are_hopeless(self, underway: Iterable[Unit]) -> bool:
+        """A unit that is older than they are, or has far outlasted them all, may yet succeed."""
+        oldest = max(self._first, self._last - 2 * self._longest - _GRACE_SECONDS)
+        is_long = self._last - self._first > STUCK_SECONDS
+        return is_long and all(unit.sent_at > oldest for unit in underway)
