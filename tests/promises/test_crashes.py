@@ -56,10 +56,10 @@ class HeldJob:
         script.wait_for(lambda: os.listdir(self._signals), "the last task")
         return psutil.Process(int(os.listdir(self._signals)[0].removeprefix("pid")))
 
-    def kill_worker(self, script):
+    def kill_worker(self, script, number=signal.SIGKILL):
         worker = self.worker(script)
         (self._signals / f"pid{worker.pid}").unlink()
-        worker.kill()
+        worker.send_signal(number)
 
     def finish(self, script):
         (self._signals / "go").touch()
@@ -80,12 +80,12 @@ def test_kill_9_of_a_worker(held):
         assert held.finish(script)["executed"] == 51
 
 
-def test_a_task_whose_worker_is_killed_8_times_fails(held):
+def test_kills_from_outside_never_become_the_tasks_error(held):
+    """They are by SIGTERM, which the out-of-memory killer does not send."""
     with held.start() as script:
-        for _ in range(8):
-            held.kill_worker(script)
-        outcome = script.finish()
-    assert outcome.status == 1 and "TaskCrashed" in outcome.stderr, str(outcome)
+        for _ in range(10):
+            held.kill_worker(script, signal.SIGTERM)
+        assert held.finish(script)["executed"] == 51
 
 
 def test_a_job_waits_for_a_second_node_and_says_so(testbed, held):

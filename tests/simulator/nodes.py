@@ -106,11 +106,11 @@ class Workers:
         self.running.clear()
 
     def murder(self, unit):
-        """Unless that would be a task's eighth kill, which by the manual makes it fail."""
+        """Unless that would be a task's 32nd kill, which by the manual may stop the job."""
         body = msgspec.msgpack.decode(self._work[unit].body, type=Body)
         task, kills = (self._session.attach.job, body.calls[0].ticket), self._process.world.kills
         kills[task] += 1
-        if kills[task] >= 8:
+        if kills[task] >= 32:
             return
         self.kill(unit)
         self._session.on_worker(unit, Returned(unit, Cause.KILLED, "was killed"))

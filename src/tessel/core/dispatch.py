@@ -16,7 +16,7 @@ from tessel.core.crews import Crews
 from tessel.core.estimates import Estimates
 from tessel.core.graph import Graph
 from tessel.core.homes import Homes
-from tessel.core.hosts import Host
+from tessel.core.hosts import Halt, Host
 from tessel.core.lineage import Lineage
 from tessel.core.loans import Loans
 from tessel.core.overdrafts import Overdrafts
@@ -32,9 +32,10 @@ from tessel.core.writers import Writers
 from tessel.wire.nodes import Cancel, Cause, Crew, Ran, Returned, Run, Split
 from tessel.wire.work import LARGE_BYTES, Define, Outcome
 
-#: A worker that is killed from outside costs its task no retry. But the kernel's out-of-memory
-#: killer looks the same, so a task that is killed this often has failed.
+#: A worker's death costs its task no retry. But a task that is `FELLED` this often has failed.
 MAX_KILLS = 8
+#: Other kills are never its error. After so many in a row with nothing else going on, a job stops.
+MAX_FUTILE_KILLS = 32
 _CHEAP_TO_MOVE_BYTES, _MANY_INPUTS = 256 * 1024, 8
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -67,6 +68,8 @@ class Dispatcher:
         self._next_number = 1
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
+        #: By task that has been killed: how often since the last progress, and a count of that.
+        self._futile: dict[int, tuple[int, int]] = {}
         self._recalled: set[int] = set()
         self._measured: set[int] = set()
 
@@ -213,18 +216,12 @@ class Dispatcher:
             for extent in unit.fetched:
                 if self._graph.extents[extent] == message.missing:
                     self.doubt(extent)
-        elif len(unit.tasks) > 1:
-            # Nobody is blamed until the culprit has been found alone. A kill from outside is
-            # usually nobody's fault, so the tasks are parted only when it happens again.
-            if message.cause is Cause.CRASHED or self._kills[first]:
-                self._planner.alone.update(unit.tasks)
-            self._kills[first] = 1
-        elif message.cause is Cause.KILLED:
-            self._kills[first] += 1
-            if self._kills[first] >= MAX_KILLS:
-                detail = f"{message.detail} {MAX_KILLS} times, probably for lack of memory"
-                self._commits.crashed(unit, detail)
+        elif message.cause is not Cause.CRASHED:
+            if self._on_killed(host, unit, message, now):
+                self._commits.crashed(unit, f"{message.detail} {MAX_KILLS} times")
                 return
+        elif len(unit.tasks) > 1:  # Nobody is blamed until the culprit has been found alone.
+            self._planner.alone.update(unit.tasks)
         elif not self._may_retry(first):
             self._commits.crashed(unit, message.detail)
             return
@@ -242,6 +239,32 @@ class Dispatcher:
         """Run elsewhere whatever the host has."""
         for unit in [unit for unit in self.units.values() if unit.host is host]:
             self._commits.squash(unit)
+
+    def _on_killed(self, host: Host, unit: Unit, message: Returned, now: float) -> bool:
+        """Return whether the unit's one task is to blame, and has failed."""
+        first, executed = unit.tasks[0], self._commits.executed
+        count, executed_then = self._futile.get(first, (0, executed))
+        if count and len(unit.tasks) > 1:  # Once is usually nobody's fault.
+            self._planner.alone.update(unit.tasks)
+        if message.cause is Cause.KILLED or len(self.placement.usable) > 1:
+            host.bench(now)  # A node that kills all that it gets is always the idle one.
+        others = (each.tasks[0] for each in self.units.values() if each.tasks)
+        is_futile = executed == executed_then and all(map(self._futile.__contains__, others))
+        count = count + 1 if is_futile else 1
+        self._futile[first] = count, executed
+        if message.cause is Cause.FELLED:
+            self._kills[first] += len(unit.tasks) == 1
+            return self._kills[first] >= MAX_KILLS
+        news = f"{self._graph.describe(first)} {message.detail}"
+        if count == MAX_KILLS:
+            self._outbox.notify(f"{news} on {host.member.name}, and keeps being tried again")
+        elif count >= MAX_FUTILE_KILLS:
+            raise Halt(
+                f"{news} {MAX_FUTILE_KILLS} times in a row, last on node {host.member.name}, and"
+                " nothing else can run. Something ends that node's workers, perhaps for lack of"
+                " memory. Put that right, then run the same command to resume."
+            )
+        return False
 
     def _keeping_up(self, task: int, hosts: dict[Host, None]) -> dict[Host, None]:
         """Leave out the hosts whose backlog the task would add to, unless it frees as much."""

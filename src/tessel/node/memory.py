@@ -1,6 +1,7 @@
 """How much memory a task is using."""
 
 import itertools
+import re
 from pathlib import Path
 
 import psutil
@@ -23,6 +24,20 @@ def private_bytes(pid: int, exact_above: float) -> int:
         return sum(map(_proportional_bytes, family))
     except (psutil.Error, OSError):  # One has just ended. The next look will do.
         return 0
+
+
+def helpers_bytes(pid: int) -> int:
+    """Return what the descendants alone have: for an idle worker, those of its earlier tasks."""
+    try:
+        return sum(map(_proportional_bytes, _family(pid)[1:]))
+    except OSError:
+        return 0
+
+
+def count_oom_kills() -> int:
+    """Return how often this machine's out-of-memory killer has struck."""
+    found = re.search(r"^oom_kill (\d+)", Path("/proc/vmstat").read_text(), re.MULTILINE)
+    return int(found[1]) if found else 0
 
 
 def _family(pid: int) -> list[int]:

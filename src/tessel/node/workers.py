@@ -13,16 +13,18 @@ from collections import deque
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 
 from tessel.launch import templates
 from tessel.node.folders import make_pool_folder
-from tessel.node.memory import private_bytes
+from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes
 from tessel.node.session import Session
 from tessel.node.stderr import StderrPipe
+from tessel.node.stopwatch import Stopwatch, sample
 from tessel.store.parts import remove_files
-from tessel.wire import template
+from tessel.wire import gauge, template
 from tessel.wire.background import spawn
 from tessel.wire.connection import Connection, adopt
 from tessel.wire.framing import Message
@@ -33,12 +35,15 @@ _IDLE_SECONDS = 60.0
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
+_File = socket.socket | BinaryIO
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
 
 @dataclass(eq=False)
 class _Worker:
     number: int
+    gauge_file: BinaryIO | None = None
+    oom_kills: int = 0  # The machine's, before it started.
     connection: Connection | None = None
     unsent: list[Message] = field(default_factory=list)
     pid: int = 0
@@ -55,6 +60,26 @@ class _Worker:
         else:
             self.unsent.append(message)
 
+    def read_gauge(self) -> gauge.Reading:
+        assert self.gauge_file
+        return gauge.read(self.gauge_file)
+
+    def explain_exit(self, status: int) -> tuple[Cause, str]:
+        """Return whose doing the worker's end was, and what it was."""
+        reading, detail = self.read_gauge(), _describe_exit(status)
+        if status == template.BROKEN_STATUS and not reading.turns:
+            return Cause.KILLED, "found a worker that could not start"
+        if status not in _OUTSIDE_SIGNALS and status != -signal.SIGBUS:
+            return Cause.CRASHED, detail
+        if not reading.is_in_task:
+            return Cause.KILLED, detail
+        # SIGBUS is what a full or broken disk does to a mapped file.
+        if reading.signalled == reading.turns or status == -signal.SIGBUS:
+            return Cause.FELLED, detail
+        if status == -signal.SIGKILL and count_oom_kills() > self.oom_kills:
+            return Cause.FELLED, f"{detail}, probably for lack of memory,"
+        return Cause.KILLED, detail
+
 
 class WorkerPool:
     def __init__(self, session: Session, root: Path) -> None:
@@ -67,8 +92,8 @@ class WorkerPool:
         self._by_unit: dict[int, _Worker] = {}
         self._control: socket.socket | None = None
         self._pipes: list[StderrPipe] = []  # One for each template that there has been.
-        # For the template, whose socket holds under 300. A Fork goes with the worker's socket.
-        self._orders: deque[tuple[template.Fork | template.Kill, list[socket.socket]]] = deque()
+        # For the template, whose socket holds under 300. A Fork goes with the worker's files.
+        self._orders: deque[tuple[template.Fork | template.Kill, list[_File]]] = deque()
         self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
         self._warming = self._loop.call_later(_WARM_SECONDS, self._warm)
 
@@ -83,6 +108,7 @@ class WorkerPool:
             self._loop.call_soon(self._lose, worker, Cause.FULL, f"cannot start a worker: {error}")
             return
         worker.unit, worker.kind = unit, kind
+        helpers = helpers_bytes(worker.pid) if kind.memory and worker.pid else 0
         self._by_unit[unit] = worker
         for definition in self._definitions[worker.defined :]:
             worker.send(definition)
@@ -91,7 +117,7 @@ class WorkerPool:
         if worker.connection:
             worker.connection.flush()
         if worker.pid:
-            self._enforce_limits(worker)
+            self._enforce_limits(worker, helpers)
 
     def feed(self, unit: int, feed: Feed) -> None:
         self._by_unit[unit].send(feed)
@@ -131,8 +157,10 @@ class WorkerPool:
         worker, pipe = _Worker(next(self._numbers)), self._pipes[-1]
         for name in "files", "scratch":  # Here a full disk is the node's fault, and not a task's.
             (self._folder / str(worker.number) / name).mkdir(parents=True)
+        worker.gauge_file, worker.oom_kills = gauge.create(), count_oom_kills()
+        their_gauge = open(os.dup(worker.gauge_file.fileno()), "rb", buffering=0)  # noqa: SIM115
         ours, theirs = socket.socketpair()
-        self._order(template.Fork(worker.number), theirs)
+        self._order(template.Fork(worker.number), theirs, their_gauge)
 
         def opened(connection: Connection) -> None:
             worker.connection = connection
@@ -165,16 +193,16 @@ class WorkerPool:
         ours.setblocking(False)
         self._control = ours
 
-    def _order(self, order: template.Fork | template.Kill, *sockets: socket.socket) -> None:
+    def _order(self, order: template.Fork | template.Kill, *files: _File) -> None:
         if self._control:
-            self._orders.append((order, list(sockets)))
+            self._orders.append((order, list(files)))
             self._send_orders(self._control)
 
     def _send_orders(self, control: socket.socket) -> None:
         while self._orders:
-            order, sockets = self._orders[0]
+            order, files = self._orders[0]
             try:
-                socket.send_fds(control, [template.encode(order)], [s.fileno() for s in sockets])
+                socket.send_fds(control, [template.encode(order)], [f.fileno() for f in files])
             except BlockingIOError:
                 self._loop.add_writer(control.fileno(), self._send_orders, control)
                 return
@@ -184,8 +212,8 @@ class WorkerPool:
         self._loop.remove_writer(control.fileno())
 
     def _drop_order(self) -> None:
-        for sock in self._orders.popleft()[1]:
-            sock.close()
+        for file in self._orders.popleft()[1]:
+            file.close()
 
     def _close_control(self) -> None:
         while self._orders:
@@ -218,8 +246,8 @@ class WorkerPool:
                 worker = self._workers[number]
                 if worker in self._idle:
                     self._idle.remove(worker)
-                cause = Cause.KILLED if status in _OUTSIDE_SIGNALS else Cause.CRASHED
-                self._pipes[-1].then(partial(self._lose, worker, cause, _describe_exit(status)))
+                self._stop_watching(worker)
+                self._pipes[-1].then(partial(self._lose, worker, *worker.explain_exit(status)))
             case template.Unprepared(reason):
                 self._pipes[-1].then(partial(self._session.line.send, Unfit(reason)))
             case None:
@@ -250,36 +278,38 @@ class WorkerPool:
                 self._end(worker)
         self._session.on_worker(unit, news)
 
-    def _enforce_limits(self, worker: _Worker) -> None:
+    def _enforce_limits(self, worker: _Worker, helpers: int = 0) -> None:
+        """They hold only while the task's own code runs. `helpers` are bytes that are not its."""
         kind = worker.kind
         if kind and kind.timeout:
-            self._allow_time(worker, kind.timeout, kind.timeout)
+            self._watch_time(worker, kind.timeout, Stopwatch(kind.timeout))
         if kind and kind.memory:
-            self._watch_memory(worker, kind.memory, None)
+            self._watch_memory(worker, kind.memory, helpers)
 
-    def _allow_time(self, worker: _Worker, seconds: float, timeout: float) -> None:
-        """A task is not charged for the time in which nobody was reading standard error."""
-        pipe = self._pipes[-1]
-        before = pipe.stalled_seconds
+    def _watch_time(self, worker: _Worker, timeout: float, watch: Stopwatch) -> None:
+        seen = sample(worker.pid, self._loop.time(), self._pipes[-1].stalled_seconds)
+        watch.look(seen if worker.read_gauge().is_in_task else None)
+        if watch.seconds > timeout:
+            self._lose(worker, Cause.CRASHED, f"ran past its timeout of {timeout:g} s")
+        elif watch.stopped_seconds > timeout:
+            self._lose(worker, Cause.KILLED, "was stopped by a signal")
+        else:
+            worker.timers["time"] = self._loop.call_later(
+                watch.interval, self._watch_time, worker, timeout, watch
+            )
 
-        def look() -> None:
-            if (stalled := pipe.stalled_seconds - before) > 0:
-                self._allow_time(worker, stalled, timeout)
-            else:
-                self._lose(worker, Cause.CRASHED, f"ran past its timeout of {timeout:g} s")
-
-        worker.timers["time"] = self._loop.call_later(seconds, look)
-
-    def _watch_memory(self, worker: _Worker, limit: int, baseline: int | None) -> None:
+    def _watch_memory(self, worker: _Worker, limit: int, helpers: int) -> None:
         began = time.thread_time()
-        used = private_bytes(worker.pid, exact_above=0 if baseline is None else baseline + limit)
-        if baseline is not None and used - baseline > limit:
-            detail = f"ran out of memory: it used {used - baseline:,} bytes and asked for {limit:,}"
-            self._lose(worker, Cause.CRASHED, detail)
-            return
+        if (reading := worker.read_gauge()).is_in_task:
+            baseline = reading.baseline + helpers
+            used = private_bytes(worker.pid, exact_above=baseline + limit) - baseline
+            if used > limit and worker.read_gauge().turns == reading.turns:
+                detail = f"ran out of memory: it used {used:,} bytes and asked for {limit:,}"
+                self._lose(worker, Cause.CRASHED, detail)
+                return
         pause = (time.thread_time() - began) * len(self._by_unit) / _MEMORY_POLL_SHARE
         worker.timers["memory"] = self._loop.call_later(
-            max(pause, _MEMORY_POLL_SECONDS), self._watch_memory, worker, limit, baseline or used
+            max(pause, _MEMORY_POLL_SECONDS), self._watch_memory, worker, limit, helpers
         )
 
     def _lose(self, worker: _Worker, cause: Cause, detail: str) -> None:
@@ -299,11 +329,16 @@ class WorkerPool:
             self._idle.remove(worker)
         if worker.connection:
             worker.connection.close()
+        if worker.gauge_file:
+            worker.gauge_file.close()
 
     def _vacate(self, worker: _Worker) -> None:
         if worker.unit is not None:
             del self._by_unit[worker.unit]
         worker.unit = worker.kind = None
+        self._stop_watching(worker)
+
+    def _stop_watching(self, worker: _Worker) -> None:
         while worker.timers:
             worker.timers.popitem()[1].cancel()
 

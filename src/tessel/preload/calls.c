@@ -2,6 +2,8 @@
  * needs one. */
 #include "view.h"
 
+#include "faults.h"
+
 #include <sys/inotify.h>
 #include <sys/socket.h>
 #include <sys/statfs.h>
@@ -66,14 +68,20 @@ static int prepare_stream(Place *place, const char *path, const char *mode) {
                         NULL);
 }
 
+static FILE *checked(FILE *stream, const Place *place) {
+    if (!stream)
+        check_path(place->path);
+    return stream;
+}
+
 FILE *fopen(const char *path, const char *mode) {
     Place place;
-    return prepare_stream(&place, path, mode) < 0 ? NULL : NEXT(fopen)(place.path, mode);
+    return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(fopen)(place.path, mode), &place);
 }
 
 FILE *freopen(const char *path, const char *mode, FILE *stream) {
     Place place;
-    return prepare_stream(&place, path, mode) < 0 ? NULL : NEXT(freopen)(place.path, mode, stream);
+    return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(freopen)(place.path, mode, stream), &place);
 }
 ALIAS(fopen64, fopen);
 ALIAS(freopen64, freopen);

@@ -6,6 +6,8 @@
  */
 #include "view.h"
 
+#include "faults.h"
+
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
@@ -82,7 +84,11 @@ static bool reclaim(int descriptor) {
 #define WRITING(type, name, parameters, ...)                                                       \
     type name parameters {                                                                         \
         type result = NEXT(name)(__VA_ARGS__);                                                     \
-        return result < 0 && reclaim(file) ? NEXT(name)(__VA_ARGS__) : result;                     \
+        if (result < 0 && reclaim(file))                                                           \
+            result = NEXT(name)(__VA_ARGS__);                                                      \
+        if (result < 0)                                                                            \
+            check_file(file);                                                                      \
+        return result;                                                                             \
     }
 
 WRITING(ssize_t, write, (int file, const void *data, size_t size), file, data, size)
@@ -139,7 +145,14 @@ CHANGING(int, futimens, (int file, const struct timespec times[2]), times)
 CHANGING(int, futimes, (int file, const struct timeval times[2]), times)
 CHANGING(int, fsetxattr, (int file, const char *name, const void *value, size_t size, int flags),
          name, value, size, flags)
-CHANGING(int, posix_fallocate, (int file, off_t at, off_t size), at, size)
+
+int posix_fallocate(int file, off_t at, off_t size) {
+    prepare_descriptor(file);
+    int error = NEXT(posix_fallocate)(file, at, size);
+    if (error && fail(error))
+        check_file(file);
+    return error;
+}
 ALIAS(posix_fallocate64, posix_fallocate);
 
 /* Other tasks may have the same file open. */

@@ -6,6 +6,8 @@
  */
 #include "view.h"
 
+#include "faults.h"
+
 #include <elf.h>
 #include <signal.h>
 #include <sys/prctl.h>
@@ -87,6 +89,8 @@ static char *with_private_path(char *text) {
 }
 
 void run_foreign(const char *path, char **arguments) {
+    if (is_viewing())
+        note_fault(UNSEEN_WRITES);
     if (!can_be_traced(path) || !start_tracer()) {
         for (char **each = arguments + !!*arguments; *each; each++)
             *each = with_private_path(*each);

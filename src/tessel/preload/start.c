@@ -1,6 +1,8 @@
 /* A process's start, and the libraries that it loads. */
 #include "view.h"
 
+#include "faults.h"
+
 #include <link.h>
 
 static char library[PATH_MAX];
@@ -102,6 +104,7 @@ static int add_fortran_runtime(struct dl_phdr_info *loaded, size_t size, void *c
  * own. */
 void tessel_view_flush(void) {
     const char *names[256] = {0};
+    flush_streams();
     fflush(NULL);
     dl_iterate_phdr(add_fortran_runtime, names);
     for (const char **name = names; *name; name++) {

@@ -1,6 +1,8 @@
 /* Ways to the kernel and to libc that pass no hook. */
 #include "view.h"
 
+#include "faults.h"
+
 long kernel(long number, long a, long b, long c, long d, long e, long f) {
     long result;
 #if defined(__x86_64__)
@@ -13,7 +15,12 @@ long kernel(long number, long a, long b, long c, long d, long e, long f) {
     result = NEXT(syscall)(number, a, b, c, d, e, f);
     result = result == -1 ? -errno : result;
 #endif
-    return result < 0 && result > -4096 ? fail(-result) : result;
+    if (result >= 0 || result <= -4096)
+        return result;
+    fail(-result);
+    if (is_disk_error(errno))
+        check_system_call(number, (long[]){a, b, c, d, e, f});
+    return -1;
 }
 
 /* Before glibc 2.36, `dlsym` finds a function's oldest version. A port that is younger than

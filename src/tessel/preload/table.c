@@ -5,6 +5,8 @@
  */
 #include "view.h"
 
+#include "faults.h"
+
 #include <sys/mman.h>
 
 enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27 };
@@ -21,6 +23,8 @@ typedef struct {
     uint32_t state;      /* Since the last clearing. */
     uint32_t first, end; /* The offsets of the call's entries. */
     uint32_t opens;      /* Of paths that are not exempt. */
+    int32_t fault;       /* See `note_fault`. */
+    dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
     uint32_t lasting[BUCKETS], chains[BUCKETS];
@@ -97,6 +101,14 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
 }
 
+bool is_on_nodes_disk(const struct stat *status) { return status->st_dev == table->device; }
+
+void note_fault(int error) {
+    if (table->fault <= 0)
+        table->fault = error;
+    SET(table->state, TOUCHED);
+}
+
 void count_open(void) { table->opens++; }
 
 bool is_viewing(void) {
@@ -147,6 +159,9 @@ int tessel_view_create(const char *root, const char *name) {
     attach(address);
     if (!table)
         return -1;
+    struct stat status;
+    status_of(root, &status);
+    table->device = status.st_dev;
     table->root_length = stpcpy(table->root, root) - table->root;
     table->first = table->end = sizeof(Table);
     return file;
@@ -170,7 +185,7 @@ void tessel_view_clear(void) {
     for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
         table->chains[bucket_of(ENTRY(at)->name)] = 0;
     table->end = table->first;
-    table->state = 0;
+    table->state = table->fault = 0;
 }
 
 /* Forgets the lasting entries too. */
@@ -187,6 +202,9 @@ void tessel_view_keep(void) {
     table->first = table->end;
     table->state = 0;
 }
+
+/* Returns how the node's disk has failed the call, or UNSEEN_WRITES, or 0. */
+int tessel_view_fault(void) { return table->fault; }
 
 unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import errno
 import mmap
 import os
 import resource
@@ -18,6 +19,9 @@ Buffer = bytes | bytearray | memoryview  #: Flat, with one byte an item.
 
 _MAP_LIMIT = 65_530  # Linux's usual `vm.max_map_count`, for all of a process's mappings.
 _mappings: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
+_POPULATE_READ = 22
+_madvise = ctypes.CDLL(None, use_errno=True).madvise
+_madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 
 checksum = xxhash.xxh3_64_intdigest
 
@@ -67,7 +71,7 @@ def remove_files(parts: Iterable[Part]) -> None:
     """Remove the files of parts that no store will take."""
     for part in parts:
         if part.path:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(OSError):
                 os.unlink(part.path)
 
 
@@ -91,6 +95,17 @@ def read_private_from(descriptor: int, start: int, size: int) -> memoryview:
     while filled < size and (count := os.preadv(descriptor, [view[filled:]], start + filled)):
         filled += count
     return view
+
+
+def paged_in(data: Buffer) -> Buffer:
+    """Raise OSError if `data` is mapped from sectors that a reader would get SIGBUS for."""
+    if isinstance(data, memoryview) and isinstance(data.obj, mmap.mmap) and len(data):
+        address = ctypes.addressof(ctypes.c_char.from_buffer(data))
+        skew = address % mmap.PAGESIZE
+        is_refused = _madvise(address - skew, skew + len(data), _POPULATE_READ)
+        if is_refused and ctypes.get_errno() == errno.EFAULT:  # Before Linux 5.14, EINVAL.
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+    return data
 
 
 def _may_map() -> bool:

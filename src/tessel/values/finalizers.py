@@ -1,20 +1,18 @@
 """What Python does for objects at their end, where Tessel has to do it or to hold it back.
 
-In a worker, `__del__` must not run for a copy of an object that lives on. Copies of arguments and
-results die between tasks. What dies while the user's code is running is the task's own.
+In a worker, `__del__` must not run for a copy of an object that lives on, and must run for what a
+task makes and drops. Copies of arguments and results become garbage between tasks. So that garbage
+is collected before a task starts, and whatever dies from then until its end is the task's own.
 """
 
 import gc
 import io
-import sys
 from collections.abc import Callable
 from contextlib import suppress
-from types import FrameType
 from typing import Any
 
-from tessel.values.modules import is_user_file
-
 _BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+_MOST_COLLECTIONS = 8  # A finalizer may make more garbage, even for ever.
 
 
 def flush_open_files() -> None:
@@ -25,12 +23,29 @@ def flush_open_files() -> None:
 
 
 class Finalizer:
+    """Stands for a user's `__del__`, which runs only from `begin_task` to `end_task`."""
+
+    is_due = False
+
     def __init__(self, function: Any) -> None:
         self.function = function
 
     def __get__(self, instance: object, owner: type) -> Callable[..., Any]:
         method: Callable[..., Any] = self.function.__get__(instance, owner)
-        frame: FrameType | None = sys._getframe().f_back
-        while frame is not None and not is_user_file(frame.f_code.co_filename):
-            frame = frame.f_back
-        return method if frame is not None or instance is None else lambda: None
+        return method if Finalizer.is_due or instance is None else lambda: None
+
+
+def begin_task() -> None:
+    _collect()
+    Finalizer.is_due = True
+
+
+def end_task() -> None:
+    _collect()
+    Finalizer.is_due = False
+
+
+def _collect() -> None:
+    for _ in range(_MOST_COLLECTIONS):
+        if not gc.collect():
+            return

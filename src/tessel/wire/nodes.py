@@ -316,8 +316,9 @@ class Cause(Enum):
     RECALLED = 0
     NO_INPUT = 1  #: No source gave the input.
     FULL = 2  #: The disk is full.
-    KILLED = 3  #: Something outside killed the worker.
+    KILLED = 3  #: Something outside killed the worker, or it could not start.
     CRASHED = 4  #: The task ended its process, or broke its own limits.
+    FELLED = 5  #: It died in a way that the task may have caused, such as for lack of memory.
 
 
 class Returned(Message):

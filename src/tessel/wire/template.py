@@ -5,10 +5,11 @@ import msgspec
 from tessel.wire.framing import Message
 
 MAX_PACKET_BYTES = 2**16
+BROKEN_STATUS = 70  #: A worker exits with this after an error in its own code.
 
 
 class Fork(Message):
-    """Start a worker. Its socket comes with the packet."""
+    """Start a worker. Its socket and its gauge come with the packet."""
 
     worker: int
 

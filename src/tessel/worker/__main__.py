@@ -21,6 +21,7 @@ import msgspec
 
 from tessel.launch.lifetime import adopt_orphans, die_with
 from tessel.wire import template as wire
+from tessel.wire.gauge import Gauge
 from tessel.wire.work import Setup
 from tessel.worker.effects import Effects
 from tessel.worker.executor import prepare
@@ -59,12 +60,13 @@ class Template:
                 os.waitpid(pid, 0)
 
     def _obey(self) -> bool:
-        packet, descriptors, _, _ = socket.recv_fds(self._node, wire.MAX_PACKET_BYTES, 1)
+        packet, descriptors, _, _ = socket.recv_fds(self._node, wire.MAX_PACKET_BYTES, 2)
         match wire.decode_order(packet) if packet else None:
             case wire.Fork(worker):
-                pid = os.fork() or self._become_worker(worker, descriptors[0])
+                pid = os.fork() or self._become_worker(worker, *descriptors)
                 os.setpgid(pid, pid)
-                os.close(descriptors[0])
+                for descriptor in descriptors:
+                    os.close(descriptor)
                 self._workers[worker] = pid
                 self._node.send(wire.encode(wire.Forked(worker, pid)))
             case wire.Kill(worker) if worker in self._workers:
@@ -80,7 +82,7 @@ class Template:
                 self._node.send(wire.encode(wire.Exited(worker, os.waitstatus_to_exitcode(status))))
                 shutil.rmtree(self._folder / str(worker), ignore_errors=True)
 
-    def _become_worker(self, worker: int, descriptor: int) -> NoReturn:
+    def _become_worker(self, worker: int, descriptor: int, gauge: int) -> NoReturn:
         try:
             die_with(self._pid)
             os.setpgid(0, 0)
@@ -90,12 +92,13 @@ class Template:
             for sock in self._node, self._wake, self._waker:
                 sock.close()
             folder = self._folder / str(worker)
-            Worker(socket.socket(fileno=descriptor), folder, self._folder, self._effects).serve()
+            node = socket.socket(fileno=descriptor)
+            Worker(node, Gauge(gauge), folder, self._folder, self._effects).serve()
         except ConnectionError:
             pass  # The node has cancelled the unit, and hung up just before it kills us.
         except BaseException:
             traceback.print_exc()
-            os._exit(70)
+            os._exit(wire.BROKEN_STATUS)
         os._exit(0)
 
 

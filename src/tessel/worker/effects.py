@@ -8,6 +8,7 @@ names `tempfile` did not make up. What compiled code does by itself is not seen.
 import os
 import re
 import socket
+from collections.abc import Callable
 from typing import Any
 from weakref import WeakSet
 
@@ -16,6 +17,7 @@ from tessel.wire.work import SCRATCH_MARK
 from tessel.worker.files import exempt
 
 _SOCKETS = "socket.bind", "socket.connect", "socket.sendto", "socket.sendmsg"
+_SIGNALS = "os.kill", "os.killpg", "signal.pthread_kill"
 _MADE_UP = "tempfile.mkdtemp"
 _MADE_UP_FLAGS = os.O_EXCL | os.O_NOFOLLOW  # As `tempfile` opens its files.
 #: For each event, the argument that has a command, or a path that it changes.
@@ -37,8 +39,9 @@ class Effects:
         self._temporary: tuple[str, ...] = ()
         self._sockets: WeakSet[socket.socket] = WeakSet()
         self._is_outward = False
+        self.on_signal: Callable[[], None] = lambda: None  #: Hears before one is sent.
         _audit.install(self._hear)
-        for event in *_SOCKETS, _MADE_UP, *_COMMANDS, *_CHANGES:
+        for event in *_SOCKETS, *_SIGNALS, _MADE_UP, *_COMMANDS, *_CHANGES:
             _audit.want(event)
 
     def begin(self) -> None:
@@ -65,6 +68,8 @@ class Effects:
             command = str(arguments[_COMMANDS[event]])
             paths = _ABSOLUTE_PATH.findall(command)
             self._is_outward |= bool(_REMOTE.search(command)) or any(map(self._is_shared, paths))
+        elif event in _SIGNALS:
+            self.on_signal()
         elif event in _SOCKETS:
             self._is_outward = True
             if isinstance(arguments[0], socket.socket):

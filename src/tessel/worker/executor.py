@@ -10,6 +10,7 @@ import marshal
 import os
 import sys
 import time
+import traceback
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,7 @@ from tessel.values import (
     caches,
     codec,
     errors,
+    finalizers,
     hooks,
     recorder,
     setup,
@@ -30,6 +32,7 @@ from tessel.values.imports import Finder
 from tessel.values.nodes import ATOMS
 from tessel.values.report import TaskReport
 from tessel.values.sheaves import Sheaf
+from tessel.wire.gauge import Gauge
 from tessel.wire.offers import WORTH_KEEPING_SECONDS
 from tessel.wire.work import SCRATCH_FOLDER, SCRATCH_MARK, Body, Call, Kind, Setup
 from tessel.worker import failures
@@ -38,16 +41,12 @@ from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
 from tessel.worker.sharing import Matching, Sharing
-from tessel.worker.storage import CorruptInput, Inputs, Outputs
+from tessel.worker.storage import CorruptInput, Inputs, NodeFault, Outputs
 from tessel.worker.stragglers import MIN_SECONDS, Stragglers
 from tessel.worker.versions import Versions
 
 _BOUND, _BLOCKS, _DESCRIPTION, _STATE = 1, 6, 7, 10  # Positions in a call.
 _clock, _libraries = time.perf_counter, compiled.LIBRARIES
-
-
-class NodeFault(BaseException):
-    """Carries an OSError of the node's own past the handlers for a task's errors."""
 
 
 def prepare(job: Setup) -> None:
@@ -58,8 +57,9 @@ def prepare(job: Setup) -> None:
 
 
 class Executor:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, gauge: Gauge) -> None:
         hooks.in_worker = True
+        self._gauge = gauge
         self._folder, self._pid = str(folder), os.getpid()
         self._finder = Finder(self._folder)
         sys.meta_path.insert(0, self._finder)
@@ -76,7 +76,7 @@ class Executor:
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory)
-        self._stragglers = Stragglers(self._view.root)
+        self._stragglers = Stragglers(self._view.root, self._sandbox.is_declared_output)
 
     @property
     def is_spent(self) -> bool:
@@ -257,11 +257,21 @@ class Executor:
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
         if _libraries:
             self._guest.carried.before_task(program.encoded)
+        if program.has_finalizers:
+            finalizers.begin_task()
+        self._gauge.enter(measured=program.has_memory_limit)
         began = _clock()
         try:
             result = function(*args, **kwargs)
+        except BaseException as error:
+            if program.has_finalizers:
+                traceback.clear_frames(error.__traceback__)  # They keep its variables alive.
+            raise
         finally:
             self._seconds = _clock() - began
+            self._gauge.leave()
+            if program.has_finalizers:
+                finalizers.end_task()
             if self._seconds > MIN_SECONDS:
                 with self._view.table:
                     self._stragglers.await_all(program.name)
@@ -391,8 +401,6 @@ class Executor:
         if os.getpid() != self._pid:  # A child that the task forked has called `sys.exit`.
             os._exit(error.code or 0 if isinstance(error, SystemExit) else 1)  # type: ignore[arg-type]
         if self._in_sandbox or self._view_state[0]:
-            if full := self._sandbox.lack_of_room(error):
-                raise NodeFault(full) from None
             self._leave_sandbox(call, failed=True)
         failure = failures.describe(error, self._kinds[call.kind].name, self._encode_now)
         self._reporting().failure = failure

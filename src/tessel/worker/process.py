@@ -5,6 +5,7 @@ watchdog thread hands over the calls that have finished and gives up those that 
 neither waits behind it.
 """
 
+import ctypes
 import os
 import socket
 import threading
@@ -14,7 +15,9 @@ from pathlib import Path
 
 import msgspec
 
+from tessel.launch.preload import LIBRARY
 from tessel.wire.framing import Channel, Message
+from tessel.wire.gauge import Gauge
 from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
 from tessel.worker.effects import Effects
 from tessel.worker.executor import Executor
@@ -37,10 +40,14 @@ class _Unit:
 
 
 class Worker:
-    def __init__(self, node: socket.socket, folder: Path, outbox: Path, effects: Effects) -> None:
+    def __init__(
+        self, node: socket.socket, gauge: Gauge, folder: Path, outbox: Path, effects: Effects
+    ) -> None:
         self._channel = Channel(node, Define | Work | Feed)
         self._messages = iter(self._channel)
-        self._executor = Executor(folder)
+        self._executor = Executor(folder, gauge)
+        self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
+        effects.on_signal = gauge.note_signal
         self._outbox, self._effects = str(outbox), effects
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
@@ -48,11 +55,13 @@ class Worker:
         self._watchdog = threading.Thread(target=self._watch, name="tessel", daemon=True)
 
     def serve(self) -> None:
+        self._screen_interrupts()
         for message in self._messages:
             if isinstance(message, Define):
                 self._executor.define(message.number, message.kind)
             elif isinstance(message, Work):  # A Feed here has come too late.
                 news = self._run(message)
+                self._screen_interrupts()  # A task may have set the handler anew.
                 self._channel.send(*[Spent()] * self._executor.is_spent, news)
 
     def _run(self, work: Work) -> Message:

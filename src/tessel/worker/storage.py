@@ -1,6 +1,7 @@
 """A unit's view of the node's store: where its inputs are, and where its outputs go."""
 
 import contextlib
+import errno
 import fcntl
 import math
 import os
@@ -16,6 +17,7 @@ from tessel.store.parts import (
     checksum_all,
     make_part,
     move_to_part,
+    paged_in,
     read_private_from,
     remove_files,
     spool_part,
@@ -28,9 +30,14 @@ from tessel.wire.work import LARGE_BYTES, SHEAF_BYTES, SMALL_BYTES, Body, Part, 
 
 _COSTLY_BYTES, _TRUST_SECONDS = 64 * 2**20, 5.0
 _MAX_PINNED_FILES = 32
+_SHORTAGES = errno.EMFILE, errno.ENFILE, errno.ENOMEM
 _INDEX_BYTES = 4096  # Of most sheaves.
 _STAMP_SECONDS = 86_400  # Ahead of the clock.
 _MAX_MESSAGE_BYTES = 128 * 2**20  # Past this, even modest outputs reach the node as files.
+
+
+class NodeFault(BaseException):
+    """Carries an OSError of the node's own past the handlers for a task's errors."""
 
 
 class CorruptInput(BaseException):
@@ -79,6 +86,7 @@ class Inputs:
         with self._opened(extent) as file:
             is_large = size >= LARGE_BYTES
             data = read_private_from(file, at, size) if is_large else os.pread(file, size, at)
+            paged_in(data)
         if len(data) != size:
             raise CorruptInput(extent)
         return data
@@ -127,7 +135,9 @@ class Inputs:
             source = self._pinned.get(path, path)
             with open(source, "rb", buffering=0, closefd=source is path) as file:
                 yield file.fileno()
-        except (FileNotFoundError, ValueError) as error:  # ValueError: the file is empty.
+        except (OSError, ValueError) as error:  # ValueError: the file is empty.
+            if isinstance(error, OSError) and error.errno in _SHORTAGES:
+                raise NodeFault(error) from None
             raise CorruptInput(extent) from error
 
     def _read(self, extent: int, start: int, size: int, expected: int) -> bytes | memoryview:
@@ -144,11 +154,11 @@ class Inputs:
         if size >= bare.BARE_FROM_BYTES:
             with self._opened(extent) as file:
                 data = bare.read_path_version(file, 0, size)
-            assert isinstance(data, Joined)
-            if tree.is_lone(data.pieces[-1]):
-                if checksum_all(data.pieces) != expected:
-                    raise CorruptInput(extent)
-                return data
+                assert isinstance(data, Joined)
+                if tree.is_lone(data.pieces[-1]):
+                    if checksum_all(map(paged_in, data.pieces)) != expected:
+                        raise CorruptInput(extent)
+                    return data
         return self._read(extent, start, size, expected)
 
 
@@ -158,13 +168,13 @@ def _has_checksum(view: memoryview, expected: int, file: int) -> bool:
     That worker dates the file in the future, a stamp that any write to it removes.
     """
     if len(view) < _COSTLY_BYTES:
-        return checksum(view) == expected
+        return checksum(paged_in(view)) == expected
     with _locked(file):
         status = os.fstat(file)
         age = time.time() + _STAMP_SECONDS - status.st_mtime
         if 0 <= age < _TRUST_SECONDS and status.st_mtime_ns != status.st_ctime_ns:
             return True
-        if checksum(view) != expected:
+        if checksum(paged_in(view)) != expected:
             return False
         with contextlib.suppress(OSError):
             os.utime(file, (time.time(), time.time() + _STAMP_SECONDS))

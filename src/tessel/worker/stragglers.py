@@ -1,7 +1,8 @@
 """Programs that a task starts and does not wait for, as with `gzip out &`.
 
 What they write after the task's end would be lost, or pass for the next task's. So it is given
-a little longer. A *helper* is let off: a process that the worker still talks to, such as a pool's.
+a little longer. A *helper* is let off: a process that the worker still talks to, such as a pool's,
+unless it is a program that has a declared output open for writing.
 """
 
 import os
@@ -9,7 +10,7 @@ import resource
 import stat
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
 from tessel.values import errors
@@ -20,8 +21,8 @@ _GRACE_SECONDS = 5.0
 
 
 class Stragglers:
-    def __init__(self, private_root: str) -> None:
-        self._root = private_root
+    def __init__(self, private_root: str, is_declared_output: Callable[[str], bool]) -> None:
+        self._root, self._is_declared_output = private_root, is_declared_output
         self._let_off: set[int] = set()
         self._faults = 0  # Of the children that have ended, so it grows with each.
 
@@ -49,19 +50,25 @@ class Stragglers:
                 )
 
     def _find(self) -> set[int]:
-        """Orphans pass to the template, and stay in this worker's process group."""
-        found = set(_children("self"))
-        for pid in _children(os.getppid()):
+        """Orphans pass to the template. Most stay in this worker's process group."""
+        found, orphans = set(_children("self")), _children(os.getppid())
+        for pid in orphans:
             with suppress(ProcessLookupError):
                 found |= {pid} if os.getpgid(pid) == os.getpid() != pid else set()
         self._let_off &= found
+        writers = set(filter(self._is_writer, found.union(orphans)))
         if found := set(filter(_is_running, found - self._let_off)):
             ours = _descriptors("self")
             inherited = {ours.get(number) for number in "012"}
             channels = {each for each in ours.values() if each.startswith(("pipe:", "socket:"))}
             helpers = (p for p in found if (channels - inherited) & {*_descriptors(p).values()})
             self._let_off.update(helpers)
-        return found - self._let_off
+        return (found - self._let_off) | writers
+
+    def _is_writer(self, pid: int) -> bool:
+        """Workers, and the copies that they fork, have our command line."""
+        is_program = _read(f"/proc/{pid}/cmdline") != _read("/proc/self/cmdline")
+        return is_program and any(map(self._is_declared_output, self._written_by(pid)))
 
     def _written_by(self, pid: int) -> Iterator[str]:
         for number, path in _descriptors(pid).items():

@@ -24,25 +24,19 @@ class _Log:
 class OpenFiles:
     def __init__(self, table: Table, places: Iterator[str]) -> None:
         self._table, self._places = table, places
-        self._known = 0
         #: The descriptor of each output that is still open, and so may change.
         self.unfinished: dict[str, int] = {}
         self.logs: list[_Log] = []
 
-    def finish(self, is_output: Callable[[str], bool], *, thoroughly: bool) -> None:
+    def finish(self, is_output: Callable[[str], bool]) -> None:
         """Write out what Python, C and Fortran hold back."""
-        descriptors = os.listdir("/proc/self/fd")
-        may_be_open = thoroughly or len(descriptors) > self._known
-        self.unfinished = _outputs_among(descriptors, is_output) if may_be_open else {}
+        self.unfinished = self._open_outputs(is_output)
         if self.unfinished:
             gc.collect()
         if self.unfinished or self.logs:
             flush_open_files()
             self._table.flush_streams()
-            descriptors = os.listdir("/proc/self/fd")
-            self.unfinished = _outputs_among(descriptors, is_output)
-        # While one stays open, the next may take its place, as a Fortran unit does.
-        self._known = 0 if self.unfinished else len(descriptors)
+            self.unfinished = self._open_outputs(is_output)
 
     def follow(self, changes: list[Change]) -> list[Change]:
         """Return what the task did to earlier tasks' open files, and remember its own."""
@@ -58,14 +52,14 @@ class OpenFiles:
             self.logs.remove(log)
             os.unlink(log.place)
 
-
-def _outputs_among(descriptors: list[str], is_output: Callable[[str], bool]) -> dict[str, int]:
-    found = {}
-    for descriptor in descriptors:
-        with suppress(OSError):
-            if is_output(path := os.readlink(f"/proc/self/fd/{descriptor}")):
-                found[path] = int(descriptor)
-    return found
+    def _open_outputs(self, is_output: Callable[[str], bool]) -> dict[str, int]:
+        found = {}
+        with self._table:
+            for descriptor in os.listdir("/proc/self/fd"):
+                with suppress(OSError):
+                    if is_output(path := os.readlink(f"/proc/self/fd/{descriptor}")):
+                        found[path] = int(descriptor)
+        return found
 
 
 def _is_open(log: _Log) -> bool:

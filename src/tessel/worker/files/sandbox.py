@@ -3,7 +3,6 @@
 import errno
 import marshal
 import os
-import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -12,6 +11,7 @@ from tessel.values.codec import Encoding
 from tessel.wire.work import Call
 from tessel.worker.files import footprint, mentions
 from tessel.worker.files.collect import Collector, Notes
+from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.open_files import OpenFiles
@@ -21,8 +21,7 @@ from tessel.worker.files.undeclared import Undeclared
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs, Outputs
 
-_NODE_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ENOMEM, errno.ENFILE}
-_FULL_BYTES, _MAX_CAUSES = 64 * 1024, 8
+_NODE_ERRORS = {*DISK_ERRORS, errno.ENOMEM, errno.ENFILE}
 
 
 class Sandbox:
@@ -37,6 +36,7 @@ class Sandbox:
         self.view.untrack(scratch)
         self.view.pass_over(str(folder.parent))
         self._open_files = OpenFiles(self._table, self._shelf.places)
+        self._disk = DiskFaults(self.view.root)
         self.undeclared = Undeclared(self.view, self._shelf.places)
         self._notes: Notes = []
         self._layout: Layout | None = None
@@ -72,20 +72,6 @@ class Sandbox:
         self._is_tidy = False
         self.forget()
 
-    def lack_of_room(self, error: BaseException) -> OSError | None:
-        """Return the node's own fault, if its full disk may be why a task raised this."""
-        cause: BaseException | None = error
-        for _ in range(_MAX_CAUSES):
-            is_full = isinstance(cause, OSError) and cause.errno in (errno.ENOSPC, errno.EDQUOT)
-            file = getattr(cause, "filename", None)
-            if is_full and (file is None or self._is_private(str(file))):
-                break
-            cause = None if cause is None else cause.__cause__ or cause.__context__
-        else:  # HDF5 and other programs do not say why they failed.
-            if shutil.disk_usage(self.view.root).free >= _FULL_BYTES:
-                return None
-        return OSError(errno.ENOSPC, f"no room for the files of a task, in {self.view.root}")
-
     def enter(self, description: bytes, call: Call) -> list[object]:
         """Put a call's files in place, and return the values of its path parameters."""
         if not self._counted:
@@ -115,7 +101,13 @@ class Sandbox:
         return True
 
     def leave(self, call: Call, failed: bool) -> None:
-        """Store the call's files. Unless it `failed`, raise FileFault if it misused one."""
+        """Store the call's files. Unless it `failed`, raise FileFault if it misused one.
+
+        OSError is the node's own fault.
+        """
+        self._finish_writing()
+        with self._table:
+            self._disk.check(failed=failed)
         try:
             with self._table:
                 faults = self._finish(call, failed)
@@ -137,6 +129,9 @@ class Sandbox:
             self._open_files.forget_closed()
             self._table.state[0] = 1  # So that the next call leaves too.
 
+    def is_declared_output(self, path: str) -> bool:
+        return self._layout is not None and self._layout.is_output(self.view.root + path)
+
     def search(self, made: Encoding | bytes) -> None:
         """Note the scratch paths in something that the script can get hold of."""
         self._name(mentions.in_bytes(made if isinstance(made, bytes) else made.tree))
@@ -155,12 +150,11 @@ class Sandbox:
     def _name(self, numbers: Iterable[int]) -> None:
         self._notes += [("named", number) for number in numbers]
 
-    def _is_private(self, path: str) -> bool:
-        return os.path.isdir(self.view.root + os.path.dirname(os.path.abspath(path)))
-
     def _blame(self, error: Exception) -> Exception:
         """A full or broken disk is the node's fault. A name that is too long, say, is not."""
         if not isinstance(error, OSError) or error.errno in _NODE_ERRORS:
+            return error
+        if not os.path.isdir(self.view.root):
             return error
         reason = str(error).replace(self.view.root, "")
         return FileFault(f"the task's paths cannot be used: {reason}")
@@ -178,7 +172,6 @@ class Sandbox:
                 "the task used too many undeclared paths to follow; pass their folder through "
                 "tessel.untracked"
             )
-        self._finish_writing(entries)
         if layout:
             appended = {path for path, entry in entries.items() if entry.flags & How.APPENDED}
             for path in [path for path, entry in entries.items() if entry.flags & COPIED]:
@@ -192,17 +185,19 @@ class Sandbox:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
         return faults
 
-    def _finish_writing(self, entries: dict[str, Entry]) -> None:
-        layout, root = self._layout, self.view.root
-        own = {path for path, entry in entries.items() if entry.flags & WRITTEN}
+    def _finish_writing(self) -> None:
+        """The view is in force for this, since finalizers are part of the task."""
+        layout = self._layout
+        entries = self._table.entries() if self._table.state[0] & NOTED else ()
+        own = {path for path, entry in entries if entry.flags & WRITTEN}
         own -= layout.declared if layout else set()
         own.update(self.view.given)
 
         def is_output(path: str) -> bool:
-            return path in own or (layout is not None and layout.is_output(root + path))
+            return path in own or self.is_declared_output(path)
 
         if own or (layout and layout.written) or self._open_files.logs:
-            self._open_files.finish(is_output, thoroughly=bool(own))
+            self._open_files.finish(is_output)
 
     def _hand_over(self, call: Call, entries: dict[str, Entry], failed: bool) -> None:
         found = footprint.take(self.view, entries)

@@ -1,0 +1,16 @@
+/* What `faults.c` and the rest of the library know of each other. */
+#pragma GCC visibility push(hidden)
+
+/* faults.c */
+bool is_disk_error(int error);
+void check_file(int descriptor); /* These follow a call that has failed, and keep its errno. */
+void check_path(const char *path);
+void check_system_call(long number, const long with[6]);
+void flush_streams(void);
+
+/* table.c */
+enum { UNSEEN_WRITES = -1 };
+bool is_on_nodes_disk(const struct stat *status);
+void note_fault(int error); /* Or UNSEEN_WRITES, which an error outranks. */
+
+#pragma GCC visibility pop

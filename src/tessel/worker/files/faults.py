@@ -1,0 +1,31 @@
+"""Whether the node's disk has let a call down, whatever the task made of that.
+
+See `preload/faults.c`, which sees the errors of all but static programs and mapped files.
+"""
+
+import ctypes
+import errno
+import os
+import shutil
+
+from tessel.launch.preload import LIBRARY
+
+DISK_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ESTALE, errno.EUCLEAN}
+_UNSEEN_WRITES = -1
+_FULL_BYTES = 64 * 1024
+
+
+class DiskFaults:
+    def __init__(self, private_root: str) -> None:
+        self._root, self._noted = private_root, ctypes.PyDLL(LIBRARY).tessel_view_fault
+
+    def check(self, *, failed: bool) -> None:
+        """Raise OSError if the attempt is void."""
+        number = self._noted()
+        if number <= 0:
+            os.stat(self._root)  # A cleaner of old files may have removed it.
+            is_doubtful = failed or number == _UNSEEN_WRITES
+            if not is_doubtful or shutil.disk_usage(self._root).free >= _FULL_BYTES:
+                return
+            number = errno.ENOSPC
+        raise OSError(number, f"{os.strerror(number)}, for the files of a task in {self._root}")

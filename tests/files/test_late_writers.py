@@ -1,0 +1,35 @@
+"""An output that a program of the task's is still writing is not taken."""
+
+from tests.promises.snippets import run
+
+
+def test_a_writer_in_a_session_of_its_own_is_awaited(cluster, tmp_path):
+    body = """
+        import subprocess
+
+        @task
+        def model(out: tessel.WriteFile):
+            command = "(sleep 0.5; echo whole) &"
+            with open(out, "w") as file:
+                subprocess.run(["sh", "-c", command], stdout=file, start_new_session=True)
+
+        model("out")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.files["out"][1] == b"whole\n", str(outcome)
+
+
+def test_a_writer_whose_input_was_never_closed_is_named(cluster, tmp_path):
+    body = """
+        import subprocess
+
+        @task
+        def model(out: tessel.WriteFile):
+            with open(out, "w") as file:
+                sorter = subprocess.Popen(["sort"], stdin=subprocess.PIPE, stdout=file, bufsize=0)
+            sorter.stdin.write(b"rows")
+
+        model("out")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 1 and "sort, which it started, was still writing" in outcome.stderr
