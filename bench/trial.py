@@ -99,7 +99,6 @@ class Trial:
         self.check(script)
         report = self.report()
         return script.wait_for("finished") | {
-            **({"raced": report["raced"]} if "raced" in report else {}),  # 0.2.0 has none.
             "master_peak_mb": report["master_peak_bytes"] / 1e6,
             "stored_peak_mb": report["stored_peak_bytes"] / 1e6,
         }

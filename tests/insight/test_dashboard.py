@@ -23,7 +23,7 @@ NAME = '<img src=x onerror="document.title=1"> \\ "run"\nof mine'
 SCRIPT = """
     import time
     from tessel import task, untracked
-    untracked("elsewhere")  # So the long call is not raced, and takes one slot.
+
     @task
     def work(seconds):
         time.sleep(seconds)

@@ -332,7 +332,6 @@ def _was_adopted(job, attempt):
 def _count(job):
     return {
         "attempts adopted": sum(_was_adopted(job, one) for one in job.attempts),
-        "tasks raced": sum((end["report"] or {}).get("raced", 0) for end in job.ended.values()),
         "tasks revoked": sum(len(batch.get("revoked", ())) for batch in job.batches),
         "glimpses": len(job.of["glimpse"]),
         "results seen early": len(_results(p for one in job.of["glimpse"] for p in one["files"])),

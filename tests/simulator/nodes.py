@@ -193,5 +193,5 @@ class Workers:
         del seconds[:handed_over]
         outcome = Outcome(len(seconds), failed, 0, stored, seconds, sum(seconds))
         outcome.reports, outcome.raised = body.reports(stored), outputs.raised
-        outcome.is_outward = any(sent.kind in world.outward_kinds for sent in body.calls)
+
         return Finished(outcome, parts)

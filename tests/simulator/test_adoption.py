@@ -186,7 +186,6 @@ def chain(drops=(2, 4, 6)):
 @pytest.mark.parametrize("drops", [(2, 4, 6), (2, 6)], ids=["whole", "in two parts"])
 @pytest.mark.parametrize("killed_at", [0.15, 50], ids=["before it is cut short", "after"])
 def test_a_chain_is_adopted_under_new_numbers(story, drops, killed_at):
-    story.world.outward_kinds = {0}  # Or its overdue links would be raced, and so start twice.
     story.begin(script(*chain(drops)))
     story.at(0.15)
     assert all(len(unit.tasks) > 1 for unit in story.world.run.master.dispatcher.units.values())

@@ -22,7 +22,6 @@ from tessel.core import (
     lanes,
     ledger,
     placement,
-    races,
     ready,
     units,
     writers,
@@ -57,7 +56,7 @@ class World:
         self.tick_seconds = 0.1 if count < 100 else 1.0
         self.listeners, self.runs, self.nodes = {}, {}, {}
         self.cuts, self.slow, self.kills = Counter(), Counter(), Counter()
-        self.drags, self.outward_kinds = {}, set()  # By node, how much longer its tasks take.
+        self.drags = {}  # By node, how much longer its tasks take.
         self.dragged_until = 0.0
         self.heads, self.checker = Heads(self), Checker(self)
         self.checkers, self.neighbour = [self.checker], None
@@ -181,8 +180,7 @@ def scaled_down(eager_crews=False, bundled=False, crowded=False):
             (estimates, "HELPER_PREFIX", "b"),  # That kind stands for lifted operations.
             *((m, "WORTH_KEEPING_SECONDS", 0.01) for m in (commits, session)),
             (transfer, "CHUNK_BYTES", programs.LARGE_BYTES),
-            *((m, "NOISE_SECONDS", 0.01) for m in (laggards, races)),
-            (races, "_ANSWER_SECONDS", 0.02),
+            (laggards, "NOISE_SECONDS", 0.01),
             (ledger, "ENTRY_BYTES", 700),
             (units, "_MAX_TASKS", 7),
             (writers, "_MAX_LOG_BYTES", 40_000),

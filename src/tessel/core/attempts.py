@@ -43,17 +43,6 @@ class Unit:
     mirroring: int = 0  #: and how many of them its node is still sending to their partners.
     #: If another run sent it, and numbered its versions otherwise: ours, by those.
     renumbering: dict[int, int] | None = None
-    # The rest is for `races`.
-    began: float = 0.0  #: If that is known to be later than it was sent.
-    races_at: float = 0.0  #: Once its node has been asked about it.
-    rival: "Unit | None" = None  #: Another attempt at the same tasks. Both are SENT.
-    floor: int | None = None  #: Its own, if it has had a rival; see `Report.floor`.
-
-    def give_way(self) -> None:
-        """Leave the tasks to the rival."""
-        if self.rival:
-            self.rival.rival = None
-            self.rival, self.tasks = None, []
 
     def translate(self, outcome: Outcome) -> bool:
         """Give an adopted attempt's outcome this run's numbers. Return whether it has them all."""

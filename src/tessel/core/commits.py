@@ -208,7 +208,6 @@ class Commits:
             assert unit.stage is not Stage.RECORDING
             if unit.stage is Stage.SENT:
                 self._underway.cancel(unit)
-                unit.give_way()
             unit.stage = Stage.SQUASHED
             doomed += unit.dependents + unit.crew
             unit.crew.clear()

@@ -9,7 +9,7 @@ import msgspec
 
 from tessel.core.attempts import Stage, Unit
 from tessel.core.backlog import Backlog
-from tessel.core.columns import fill, gather
+from tessel.core.columns import gather
 from tessel.core.commits import Commits
 from tessel.core.copies import FEW_READERS, Copies
 from tessel.core.crews import Crews
@@ -133,23 +133,6 @@ class Dispatcher:
         plan.seconds = sum(map(self.estimates.seconds.__getitem__, kinds))
         self._planner.locate(plan)
         return self._book(plan, host, now)
-
-    def send_again(self, tasks: list[int], hosts: dict[Host, None], now: float) -> Unit | None:
-        """Send a second unit of these tasks to one of the hosts, if nothing stands in the way."""
-        graph = self._graph
-        if self.space.tight or self._lineage.revived or any(gather(graph.tasks.cause, tasks)):
-            return None
-        seconds = sum(map(self.estimates.seconds.__getitem__, gather(graph.tasks.kind, tasks)))
-        plan = self._planner.describe(list(tasks), seconds)
-        if not all(version < 0 or graph.versions.extent[version] for version in plan.needed):
-            return None
-        floor = graph.tasks.floor[tasks[0]]
-        if not self._locate(plan):
-            fill(graph.tasks.floor, tasks, floor)
-            return None
-        unit = self._book(plan, self._choose(plan, hosts), now)
-        self._send(plan, unit, urgent=True)
-        return unit
 
     def on_split(self, host: Host, message: Split) -> None:
         bundle = self.units.get(message.bundle)

@@ -2,9 +2,9 @@
 
 A unit is measured against the longest that its functions have lately taken on a typical node, so
 uneven tasks get more rope, and a slow node's own times count for nothing. A node is *slow* once it
-has lost a race (see `races`), or has been late twice in a row while few others were. It then gets
-only work that no other has a core for, and no second copies. Each further offence benches it, for
-longer each time. A few units on time clear it. See `journal/stragglers.md`.
+has been late twice in a row while few others were. It then gets only work that no other has a core
+for, and no second copies. Each further offence benches it, for longer each time. A few units on
+time clear it. What it has started is waited for; see `journal/bugs/rival-attempts.md`.
 """
 
 from collections import defaultdict
@@ -19,6 +19,7 @@ from tessel.core.graph import Graph
 from tessel.core.hosts import Host
 from tessel.core.roster import Roster
 from tessel.core.writers import Writers
+from tessel.wire.nodes import Ran
 from tessel.wire.work import Outcome
 
 NOISE_SECONDS = 0.2  #: A busy machine may delay anything by this much.
@@ -45,32 +46,49 @@ class Laggards:
     ) -> None:
         self._estimates, self._placement = dispatcher.estimates, dispatcher.placement
         self._graph, self._roster, self._writers = graph, roster, writers
+        self._units = dispatcher.units
         self._records: dict[Host, _Record] = {}  # They outlast being cleared.
         self._late: dict[Host, int] = {}  # Units in a row.
         self._late_until: dict[Host, float] = {}  # An idle host has no other way to be cleared.
         self._longest: defaultdict[int, dict[Host, float]] = defaultdict(dict)  # By kind.
         self._typical: dict[int, float] = {}  # The median of those, until the next tick.
 
-    def expect(self, tasks: list[int]) -> tuple[float, float]:
+    def on_ran(self, host: Host, message: Ran, now: float) -> None:
+        """Call before the dispatcher hears of it."""
+        unit = self._units.get(message.unit)
+        if unit and self._learn(host, unit, message.outcome, now):
+            overdue = {u.host for u in self._units.values() if u.host and self._is_overdue(u, now)}
+            if self._are_few(overdue):
+                self._convict(host, unit, now)
+
+    def _is_overdue(self, unit: Unit, now: float) -> bool:
+        if unit.crew or not unit.cores or not unit.tasks:
+            return False  # Lanes have their own patience.
+        usual, long = self._expect(unit.tasks)
+        if unit.pieces:  # They run side by side.
+            long += min(usual, unit.seconds) - usual
+        return now - unit.sent_at > _ON_TIME * long + NOISE_SECONDS
+
+    def _expect(self, tasks: list[int]) -> tuple[float, float]:
         """Return the seconds that tasks usually take, and those if one of them is a long one."""
         kinds, means = gather(self._graph.tasks.kind, tasks), self._estimates.seconds
         usual = sum(map(means.__getitem__, kinds))
         long = usual + max(self._typical_longest(kind) - means[kind] for kind in set(kinds))
         return min(usual, long), long
 
-    def are_few(self, hosts: Collection[Host]) -> bool:
+    def _are_few(self, hosts: Collection[Host]) -> bool:
         """Whether these could all be slow, beside those that are or seem to be."""
         behind = {*hosts, *self._late, *(host for host in self._records if host.slow)}
         return len(behind) <= max(1, len(behind.union(self._placement.usable)) // _FEW)
 
-    def learn(self, host: Host, unit: Unit, outcome: Outcome, now: float) -> bool:
+    def _learn(self, host: Host, unit: Unit, outcome: Outcome, now: float) -> bool:
         """Take in a unit's times, before the estimates do. Return whether the host seems slow."""
         record, spent = self._records[host] if host.slow else None, sum(outcome.seconds)
         if not outcome.count or (spent < _NOTED_SECONDS and not record):
             self._late.pop(host, None)
             return False
         tasks, late = unit.tasks[: outcome.count], self._late.pop(host, 0)
-        usual, long = self.expect(tasks)
+        usual, long = self._expect(tasks)
         self._note_longest(host, tasks, outcome)
         if spent > _LATE * long + NOISE_SECONDS:
             self._late[host], self._late_until[host] = late + 1, now + _REST_GROWTH * spent
@@ -81,7 +99,7 @@ class Laggards:
                 self._clear(host, now)
         return False
 
-    def convict(self, host: Host, unit: Unit, now: float) -> None:
+    def _convict(self, host: Host, unit: Unit, now: float) -> None:
         """The host has been slow with this unit."""
         record, seconds = self._records.get(host), now - unit.sent_at
         if record and host.slow and unit.sent_at < record.since:  # That has been counted.

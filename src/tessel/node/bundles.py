@@ -83,13 +83,6 @@ class Bundles:
         if bundle := self._by_piece.get(unit):
             self._split(bundle, [unit])
 
-    def dissolve(self, unit: int) -> None:
-        """Make each piece of a bundle a unit of its own."""
-        if bundle := self._bundles.get(unit):
-            self._hand_over(bundle)
-            for piece in list(bundle.tickets):
-                self._split(bundle, [piece])
-
     def cancel(self, unit: int) -> list[int]:
         """Return the bookings to end."""
         bundle = self._bundles.pop(unit, None)
@@ -179,6 +172,5 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
         placed=[ticket for outcome in outcomes for ticket in outcome.placed],
         raised=[ticket for outcome in outcomes for ticket in outcome.raised],
         bases={own: bases for outcome in outcomes for own, bases in outcome.bases.items()},
-        is_outward=any(outcome.is_outward for outcome in outcomes),
     )
     return Finished(merged, [Part(len(small), checksum(small), bytes(small)), *large])

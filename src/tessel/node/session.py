@@ -106,11 +106,6 @@ class Session:
                 self._cancel(self._bundles.cancel(unit))
             case wire.Recall(cores, widest):
                 self._give_back(cores, widest)
-            case wire.Inquire(unit) if booking := self._bookings.get(unit):
-                seconds = self._cores.now - booking.since if booking.started else 0.0
-                self.line.send(wire.Running(unit, seconds))
-            case wire.Inquire(unit):
-                self._bundles.dissolve(unit)
             case Define(number, kind):
                 self._kinds[number] = kind
                 self._workers.define(message)

@@ -139,12 +139,6 @@ class Recall(Message):
     widest: int  #: The most cores that one of them may claim.
 
 
-class Inquire(Message):
-    """Ask for a Running. A bundle's pieces become units of their own instead."""
-
-    unit: int
-
-
 class Hold(Message):
     """Make these extents of a sealed pack durable, fetching those that are absent or damaged."""
 
@@ -274,7 +268,7 @@ class Found(Record):
 
 Request = Read | Keep | Echo | Place | Tail | Find
 _Orders = Claim | Open | Seal | Run | Cancel | Recall | Hold | Free | Vacate | Discard | Probe
-FromMaster = Define | Steer | Shown | Stop | Recorded | Adopt | Decline | Inquire | _Orders
+FromMaster = Define | Steer | Shown | Stop | Recorded | Adopt | Decline | _Orders
 ToNode = Attach | Ping | FromMaster | Read | Keep | Echo | Place | Relay
 
 
@@ -309,7 +303,6 @@ class Split(Message):
 
 class Running(Message):
     unit: int
-    seconds: float  #: Since it started, or 0.
 
 
 class Cause(Enum):
@@ -383,8 +376,8 @@ FromNode = (
     | Lapsed
     | Split
     | Ran
-    | Running
     | Returned
+    | Running
     | Stored
     | Stranded
     | Sealed

@@ -190,7 +190,6 @@ class Outcome(Record):
     raised: list[int] = msgspec.field(default_factory=list)
     #: For each part that is a recipe, its bases. All are named by their extents' checksums.
     bases: dict[int, list[int]] = msgspec.field(default_factory=dict)
-    is_outward: bool = False  #: A call may have had effects outside its view.
 
 
 class Finished(Message):

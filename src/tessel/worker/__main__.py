@@ -23,15 +23,13 @@ from tessel.launch.lifetime import adopt_orphans, die_with
 from tessel.wire import template as wire
 from tessel.wire.gauge import Gauge
 from tessel.wire.work import Setup
-from tessel.worker.effects import Effects
 from tessel.worker.executor import prepare
 from tessel.worker.process import Worker
 
 
 class Template:
-    def __init__(self, node: socket.socket, folder: Path, effects: Effects) -> None:
+    def __init__(self, node: socket.socket, folder: Path) -> None:
         self._node, self._folder, self._pid = node, folder, os.getpid()
-        self._effects = effects
         self._workers: dict[int, int] = {}  # Process ids, by worker.
         self._wake, self._waker = socket.socketpair()
         self._waker.setblocking(False)
@@ -93,7 +91,7 @@ class Template:
                 sock.close()
             folder = self._folder / str(worker)
             node = socket.socket(fileno=descriptor)
-            Worker(node, Gauge(gauge), folder, self._folder, self._effects).serve()
+            Worker(node, Gauge(gauge), folder, self._folder).serve()
         except ConnectionError:
             pass  # The node has cancelled the unit, and hung up just before it kills us.
         except BaseException:
@@ -119,7 +117,6 @@ def main() -> None:
     if not (packet := node.recv(wire.MAX_PACKET_BYTES)):
         os._exit(0)  # It was started in advance, and no job came.
     folder = Path(os.fsdecode(packet))
-    effects = Effects(str(folder))
     try:
         prepare(msgspec.msgpack.decode((folder / "setup").read_bytes(), type=Setup))
     except Exception as error:
@@ -127,7 +124,7 @@ def main() -> None:
             node.send(wire.encode(wire.Unprepared(str(error)[:4000] or repr(error))))
     else:
         gc.freeze()  # Or each worker's collector would touch, and so copy, every inherited page.
-        Template(node, folder, effects).serve()
+        Template(node, folder).serve()
     shutil.rmtree(folder, ignore_errors=True)
     os._exit(0)
 

@@ -16,15 +16,16 @@ from pathlib import Path
 import msgspec
 
 from tessel.launch.preload import LIBRARY
+from tessel.values import _audit
 from tessel.wire.framing import Channel, Message
 from tessel.wire.gauge import Gauge
 from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
-from tessel.worker.effects import Effects
 from tessel.worker.executor import Executor
 from tessel.worker.lane import LaneOutputs
 from tessel.worker.storage import CorruptInput, Inputs, Outputs
 
 _WATCH_SECONDS = 0.02
+_SENDING = "os.kill", "os.killpg", "signal.pthread_kill"  # Audit events.
 _decode_body = msgspec.msgpack.Decoder(Body).decode
 
 
@@ -32,7 +33,6 @@ _decode_body = msgspec.msgpack.Decoder(Body).decode
 class _Unit:
     body: Body
     outputs: Outputs
-    effects: Effects
     began: float = field(default_factory=time.monotonic)
     current: int = 0
     cut: bool = False  # No more calls may start.
@@ -40,15 +40,15 @@ class _Unit:
 
 
 class Worker:
-    def __init__(
-        self, node: socket.socket, gauge: Gauge, folder: Path, outbox: Path, effects: Effects
-    ) -> None:
+    def __init__(self, node: socket.socket, gauge: Gauge, folder: Path, outbox: Path) -> None:
         self._channel = Channel(node, Define | Work | Feed)
         self._messages = iter(self._channel)
         self._executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
-        effects.on_signal = gauge.note_signal
-        self._outbox, self._effects = str(outbox), effects
+        _audit.install(lambda event, _: gauge.note_signal() if event in _SENDING else None)
+        for event in _SENDING:
+            _audit.want(event)
+        self._outbox = str(outbox)
         self._lock = threading.Lock()
         self._watched: _Unit | None = None
         self._busy = threading.Event()
@@ -67,8 +67,7 @@ class Worker:
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)
         lane = body.lane and LaneOutputs(self._outbox, body, body.lane)
-        unit = _Unit(body, lane or Outputs(self._outbox), self._effects)
-        self._effects.begin()
+        unit = _Unit(body, lane or Outputs(self._outbox))
         if len(body.calls) > 1:
             self._watched = unit
             self._busy.set()
@@ -149,6 +148,5 @@ def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.placed = unit.outputs.placed[:]
     outcome.raised = unit.outputs.raised[:]
     outcome.bases = unit.outputs.bases.copy()
-    outcome.is_outward = unit.effects.are_outward
     outcome.ended, outcome.pid = time.time(), os.getpid()
     return Finished(outcome, parts)

@@ -206,7 +206,7 @@ def grow(call, seconds, folder: ReadWriteDir, tape: ReadWriteFile):
 
 @task
 def toil(call, seconds, path: WriteFile, seen: Accumulate[list], state: ReadWrite[dict]):
-    """It is long enough to be adopted or raced, and has an effect of every kind."""
+    """It is long enough to be adopted, and has an effect of every kind."""
     print("toiling", call)
     mark = attempt(call, [unpack(state["data"])], seconds)
     Path(path).write_bytes(pack(mark, 40_000))
@@ -476,7 +476,7 @@ class Program:
         self.show("scores", f"{score!r} {scores.tolist()} {trail}")
 
 
-# Every attempt logs there. Tessel leaves a library's cache alone too, and then still races tasks.
+# Every attempt logs there. Tessel leaves a library's cache alone too.
 if os.environ["PROMISES_HISTORY"] != os.environ.get("NUMBA_CACHE_DIR"):
     getattr(tessel, "untracked", str)(os.environ["PROMISES_HISTORY"])
 versions.record()
