@@ -9,6 +9,8 @@
 | Standard output on a full disk was lost, with status 0. | The write's error waited for a next call. | The end raises it, and flushes the streams, before the job is finished. |
 | `os._exit(0)`, and the end of a `forkserver` child, dropped pending tasks with status 0. `os.exec` left the job to be resumed. | No exit handler runs. | `start/exits.py` finishes the job first. From another thread, or a signal's handler inside Tessel, the status is 1 instead. |
 | A task's `sys.exit(0)` gave status 0 and left the job. | Every failure kept the job. | The status alone decides. |
+| A `--report` that could not be written gave status 1 for a finished job. | It is written last. | The run says so, and keeps its status. |
+| Under a debugger or tracer, `sys.exit(1)` finished the job. | As for the last statement. | There `sys.exit` raises a subclass that notes when Python takes its code. A bare `raise SystemExit(1)` is still missed. |
 
 **Cost.** A script that ends with another status on purpose leaves a job, which the same command resumes.
 

@@ -96,6 +96,22 @@ def test_output_that_cannot_be_written_leaves_the_job_to_resume(cluster, tmp_pat
     assert (tmp_path / "balance").read_text() == "1"
 
 
+def test_a_report_that_cannot_be_written_does_not_fail_a_finished_job(cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: DEPOSIT, "balance": "0"})
+    outcome = cluster.runner.run(tmp_path, options=["--report", "/dev/full"])
+    assert outcome.status == 0 and "cannot write /dev/full" in outcome.stderr, str(outcome)
+
+
+def test_a_task_may_name_a_function_that_ends_the_process(cluster, tmp_path):
+    source = """
+        import tessel
+        from os import _exit, execv
+        print(tessel.task(lambda: (_exit.__name__, execv.__name__))())
+    """
+    write_files(tmp_path, {SCRIPT: source})
+    assert cluster.runner.run(tmp_path).stdout == "('_exit', 'execv')\n"
+
+
 def test_a_child_of_multiprocessing_waits_for_its_tasks(tmp_path):
     source = """
         import multiprocessing, tessel

@@ -214,7 +214,10 @@ class Session(engine.Engine):
             cleanup.callback(self._files.close, finished)
         self._close("the job has ended")
         if self._report and summary:
-            self._report.write_text(json.dumps(self._figures(summary), indent=2) + "\n")
+            try:
+                self._report.write_text(json.dumps(self._figures(summary), indent=2) + "\n")
+            except OSError as trouble:  # Another status would have a finished job run again.
+                self._link.on_notice(f"cannot write {self._report}: {trouble.strerror}")
         return error
 
     def _close_output(self, error: BaseException | None) -> None:

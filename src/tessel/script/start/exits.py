@@ -6,6 +6,7 @@ Either can give status 0, so the job is finished first. `multiprocessing` ends i
 import ctypes
 import functools
 import os
+import shutil
 import sys
 import threading
 from types import FrameType
@@ -26,6 +27,7 @@ class _Ending:
 
     def __init__(self, session: "Session", name: str) -> None:
         self._session, self._function = session, getattr(os, name)
+        self._process = os.getpid()
         functools.update_wrapper(self, self._function)
         self.__module__ = "os"
 
@@ -33,10 +35,12 @@ class _Ending:
         session, first = self._session, next(iter((*args, *kwargs.values())), None)
         if engine.current is session and session.has_calls:
             if self._function is not _real_exit:
-                if first is not None and os.path.isfile(first) and os.access(first, os.X_OK):
+                if isinstance(first, int) or (first and shutil.which(os.path.abspath(first))):
                     _finish(session, 0)
             elif isinstance(first, int) and not (first % 256 and session.is_resumable):
                 _finish(session, first)
+        if engine.current is not session and os.getpid() == self._process:
+            ctypes.CDLL(None).fflush(None)  # See `at_last`, in `script/files/homes.py`.
         return self._function(*args, **kwargs)
 
     def __reduce__(self) -> str:
@@ -52,15 +56,16 @@ def watch(session: "Session") -> None:
 
 
 def _finish(session: "Session", status: int) -> None:
-    """Return only if the job ends as the script has asked."""
+    """Return only if the process may end as the script has asked."""
     from tessel.script.link import JobStopped
 
     wanted = SystemExit(status)
     if _is_in_mid_step():
+        if status % 256:
+            return
         _fail(JobStopped("the process was ended with its job unfinished; run it again to resume"))
     if (error := session.finish(wanted)) is not wanted:
         _fail(error)
-    ctypes.CDLL(None).fflush(None)  # See `at_last`, in `script/files/homes.py`.
 
 
 def _is_in_mid_step() -> bool:
