@@ -27,14 +27,13 @@ SYNCS = """
 """
 
 
-def test_synced_values_stay_while_there_is_room_and_go_when_there_is_none(tmp_path):
+def test_synced_values_stay_for_a_resumed_run(tmp_path):
     write_files(folder := tmp_path / "work", {"script.py": SYNCS})
     with running_cluster(tmp_path / "cluster", 2, 1, ["--store-size", "48MB"]) as cluster:
-        for count, fits in (8, True), (60, False):  # Of 2 MB, on both nodes.
-            for stdin in "die", "":
-                run = cluster.runner.run(folder, args=[count], stdin=stdin)
-                assert run.stdout == f"{sum(range(count))}\n", str(run)
-            assert ("runs again" not in run.stderr) == fits, str(run)
+        for stdin in "die", "":
+            run = cluster.runner.run(folder, args=[8], stdin=stdin)  # Of 2 MB, on both nodes.
+            assert run.stdout == "28\n", str(run)
+        assert run.report["executed"] == 0, str(run)
 
 
 def test_output_behind_a_failure_waits_outside_memory(cluster, tmp_path):

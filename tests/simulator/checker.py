@@ -30,7 +30,6 @@ class Checker:
         self._places = {}
         self._pieces = []
         self._run = self._expected = None
-        self._runs = []
         self._erased = set()
         self._harmed = set()  # Extents of which a fault has taken a synced copy.
         self._hidden = defaultdict(set)  # The same, by drive, while the heads can't know of it.
@@ -40,16 +39,10 @@ class Checker:
     @property
     def redoing(self):
         """Whether done tasks have a reason to run again, and their old outputs to go."""
-        return self.edited or self.data_destroyed or self._has_shed
-
-    @property
-    def _has_shed(self):
-        """Whether synced values have filled the stores, and so been freed."""
-        return any(run.master and run.master.deliveries.synced.has_shed for run in self._runs)
+        return self.edited or self.data_destroyed
 
     def opened(self, run):
         self._run, self._pieces = run, []
-        self._runs.append(run)
         run.expected_values = run.program.sequential()
         for call in self._failed:  # Failed tasks are tried again, and may differ.
             self._forget(call)
@@ -144,7 +137,7 @@ class Checker:
         failing = any(call.raises for call in run.program.calls.values())
         for name, number in self._places.items():
             version = run.program.versions.get(name)
-            if (self.edited or self._has_shed) and version in run.program.constants:
+            if self.edited and version in run.program.constants:
                 # Kept for a skipped reader.
                 continue
             if number in self.live and self.live[number].size > 1024 and not failing:
@@ -209,7 +202,7 @@ class Checker:
         names = self._run.program.names
         again = {names[ticket] for unit in units for _, ticket in unit.revived}
         unchecked = [names[v] for unit in units for _, versions in unit.redone for v in versions]
-        for version in unchecked if self.edited or self._has_shed else ():
+        for version in unchecked if self.edited else ():
             self._truth.pop(version, None)
             for call in self._following(self._readers[version] - again):
                 self._unproven.add(call)
@@ -285,8 +278,7 @@ class Checker:
                 continue
             version = program.versions.get(name)
             assert version, "a result that another edit may want is freed while there is room"
-            wanted = set() if self._has_shed else run.synced
-            assert version in run.dropped - wanted, "the script can still name a freed version"
+            assert version in run.dropped - run.synced, "the script can still name a freed version"
             for ticket, call in program.calls.items():
                 is_done = program.names[ticket] in self._done
                 assert version not in call.inputs or is_done, "a reader still needs it"

@@ -74,6 +74,14 @@ def hoard(script, random):
     return [script.call(0) for _ in range(60)]
 
 
+def stream(script, random):
+    """The script syncs each value and lets it go. A resumed one would need them all."""
+    for _ in range(60):
+        version = script.call(0)
+        script.steps += [("sync", [version]), ("drop", version)]
+    return [script.call(0)]
+
+
 def simulate_cramped(seed, shapes=(pile, pile, tables, tree)):
     """Return the world once its job has finished or stopped. In half, one node is slow."""
     with scaled_down(), tempfile.TemporaryDirectory(prefix="tessel-simulator-") as folder:

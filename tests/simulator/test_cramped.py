@@ -5,7 +5,7 @@ import re
 import pytest
 
 from tessel.core.overdrafts import Overdrafts
-from tests.simulator.cramped import hoard, latecomers, simulate_cramped, swelling
+from tests.simulator.cramped import hoard, latecomers, simulate_cramped, stream, swelling
 
 
 # Third copies fill the reserves in 16, 22 and 287. In 872 two nodes fill, and packs must move.
@@ -26,6 +26,10 @@ def test_outputs_that_are_larger_than_expected_do_not_take_the_reserves(shape, f
 def test_they_do_if_they_are_done_at_once(monkeypatch):
     monkeypatch.setattr(Overdrafts, "on_ran", lambda *_: None)
     assert not all(simulate_cramped(seed, [latecomers]).run.finished for seed in range(100))
+
+
+def test_synced_values_that_fill_the_disks_stop_the_job_and_are_not_freed():
+    assert "if the script has synced it" in str(simulate_cramped(0, [stream]).run.error)
 
 
 def test_a_job_that_needs_more_than_the_disks_hold_is_told_which_line_took_the_room():

@@ -16,7 +16,6 @@ from tessel.core.graph import Graph
 from tessel.core.hosts import Halt
 from tessel.core.lineage import Lineage
 from tessel.core.step import Outbox
-from tessel.core.synced import Synced
 from tessel.core.tables import DONE, FAILED
 from tessel.core.undeclared.order import Order
 from tessel.store.shelf import Shelf
@@ -61,7 +60,6 @@ class Deliveries:
         self._graph, self._copies, self._lineage = graph, copies, lineage
         self._shelf, self._transfers = shelf, transfers
         self._order, self._dispatcher, self._outbox = order, dispatcher, outbox
-        self.synced = Synced(graph, lineage, dispatcher.space, outbox)
         self.requests: list[_Request] = []
         self._now = 0.0
         self._pulling: dict[int, float] = {}  # By extent: when it may be tried again.
@@ -73,8 +71,10 @@ class Deliveries:
 
     def fetch(self, fetch: Fetch) -> None:
         self._lineage.may_revoke &= not fetch.optional
-        if not fetch.passing:
-            self.synced.on_asked(fetch.versions)
+        references = self._graph.versions.references
+        for version in () if fetch.passing else fetch.versions:
+            if version > 0:
+                references[version] += 1  # For good: a resumed script will ask for it again.
         self.requests.append(_Request(fetch))
 
     def release(self, request: int) -> None:
@@ -92,9 +92,6 @@ class Deliveries:
         finished = [request for request in self.requests if self._advance(request)]
         for request in finished:
             self.requests.remove(request)
-            fetch = request.fetch
-            if not fetch.passing and (not request.plain or fetch.most is not None):
-                self.synced.on_delivered(fetch.versions)
             if request.plain and request.fetch.request in self._borrowed:
                 self.release(request.fetch.request)
         return [request.fetch.request for request in finished]
@@ -174,7 +171,7 @@ class Deliveries:
                 return
             if self._order.withholds(versions.producer[version]):
                 return
-            versions.references[version] += 1  # For good: see `core/synced.py`.
+            versions.references[version] += 1  # For good, as in `fetch`.
             yield data[start : start + versions.size[version]]
 
     def _value(self, version: int, request: _Request) -> bytes | Region | Report | int | None:

@@ -280,7 +280,6 @@ class Master:
             self._say_cramped()
         if self.keeping:
             self.keeping.tick(self.now)
-        self.deliveries.synced.tick()
         fetched = (unit.fetched for unit in self.dispatcher.units.values())
         self.graph.blobs.review(fetched, has_tasks=any(self.graph.unfinished))
         self._spool.transfers.tick(self.now)
@@ -397,17 +396,12 @@ class Master:
         if self.keeping:
             self.keeping.make_room(self.now)
         self.dispatcher.overdrafts.make_room()
-        self.deliveries.synced.make_room()
-        if not self._is_stuck():
-            return
-        if self.deliveries.synced.shed():
-            self._setbacks = self.now, self.now, -1
-        else:
+        if self._is_stuck():
             raise Halt(
                 f"the nodes' disks are full ({detail}), and nothing that could free space can run."
                 f" The job's values take {describe_largest(self.graph) or 'no room'}. A value is"
-                " kept while it may be read. Make room or add nodes, then run the same command to"
-                " resume."
+                " kept while it may be read, or if the script has synced it. Make room or add"
+                " nodes, then run the same command to resume."
             )
 
     def _is_stuck(self) -> bool:
