@@ -22,11 +22,11 @@ from tessel.core.laggards import Laggards
 from tessel.core.ledger import Ledger, read_batches
 from tessel.core.lineage import Lineage
 from tessel.core.placement import Placement
-from tessel.core.races import Races
 from tessel.core.reach import Reach
 from tessel.core.resume import Resume, load_packs
 from tessel.core.resume.keeping import Keeping
 from tessel.core.roster import Roster
+from tessel.core.setbacks import Setbacks
 from tessel.core.space import Space, describe_largest
 from tessel.core.step import Outbox, Step
 from tessel.core.tables import RAN
@@ -45,7 +45,6 @@ from tessel.wire.heads import JobRecord
 from tessel.wire.offers import Lapsed
 from tessel.wire.work import Define
 
-STUCK_SECONDS = 60.0
 _LAZY_SECONDS = 0.02  # Between appends, and between progress reports, that nobody waits for.
 _LAZIEST_SECONDS, _HORIZON_OVER_PAUSE = 0.25, 20
 _PLENTY_SECONDS = 5.0  # With this much work in the window, a blocked script costs nothing.
@@ -113,8 +112,7 @@ class Master:
             job.epoch, self.graph, self.dispatcher, self.commits, self.lineage, forwarding, outbox
         )
         self.roster = Roster(job, self.graph, self.copies, self.dispatcher, outbox, now)
-        laggards = Laggards(self.graph, self.dispatcher, self.roster, self.writers)
-        self.races = Races(self.graph, self.dispatcher, self.commits, laggards, outbox)
+        self._laggards = Laggards(self.graph, self.dispatcher, self.roster, self.writers)
         self._reach = Reach(self.copies.hosts, outbox)
         self.deliveries = Deliveries(
             self.graph,
@@ -139,7 +137,7 @@ class Master:
         self._taken = 0  # Bytes of the window.
         self._progress = script.Progress(1, [], 0)
         self._appended_at = self._reported_at = self._ticked_at = self._cramped_at = now
-        self._setbacks = now, now, -1  # The first and the latest, and the tasks done by then.
+        self._setbacks = Setbacks()
 
     def on_script(self, message: script.ToMaster) -> None:
         graph = self.graph
@@ -196,7 +194,7 @@ class Master:
         self.dispatcher.abandon(host)
         self.dispatcher.backlog.leave(host)
         self.adoptions.on_lost(host)
-        self.races.laggards.leave(host)
+        self._laggards.leave(host)
         for pack in self.writers.leave(host):
             self.commits.on_writer_lost(pack)
         self.roster.leave(host, self.now)
@@ -207,10 +205,8 @@ class Master:
         match message:
             case nodes.Ran():
                 self.dispatcher.backlog.on_ran(host, message, self.now)
-                self.races.on_ran(host, message, self.now)
+                self._laggards.on_ran(host, message, self.now)
                 self.dispatcher.on_ran(host, message)
-            case nodes.Running():
-                self.races.on_running(message, self.now)
             case nodes.Split():
                 self.dispatcher.on_split(host, message)
             case nodes.Stored(pack, count, stored_bytes):
@@ -219,10 +215,11 @@ class Master:
                 self.dispatcher.backlog.on_stored(host, pack, count, self.now)
                 self.commits.on_stored(pack, count)
             case nodes.Returned():
-                self.races.on_returned(message)
+                unit = self.dispatcher.units.get(message.unit)
+                sent_at = unit.sent_at if unit else self.now
                 self.dispatcher.on_returned(host, message, self.now)
                 if message.cause is nodes.Cause.FULL:
-                    self._on_full_disk(f"{host.member.name}: {message.detail}")
+                    self._on_full_disk(f"{host.member.name}: {message.detail}", sent_at)
                 elif message.missing and message.missing.pack not in self.copies.packs:
                     self._on_blob_out_of_reach(host)
                 elif message.missing:
@@ -270,7 +267,7 @@ class Master:
         self._ticked_at = self.now
         self.roster.tick(self.now, waiting=any(self.graph.unfinished))
         self._reach.tick(self.now)
-        self.races.laggards.tick(self.now)
+        self._laggards.tick(self.now)
         self.writers.tick(self.now)
         self.copies.tick(self.now)
         self.commits.review_packs()
@@ -311,7 +308,6 @@ class Master:
             self.adoptions.advance(now)
         if not self._retiring.stops_dispatch:
             dispatcher.dispatch(now, urgent=urgent)
-            self.races.advance(now)
         urgent |= not dispatcher.units and not self.graph.ready_count
         ledger.batch.freed += self.graph.extents.take_dead()
         may_append = ledger.pending and not ledger.busy and roster.trusts_ledger
@@ -364,7 +360,7 @@ class Master:
             self._reach.suspect(host, self.now)
             self.roster.refresh(host, self.now)
         if any(other.low_on_space for other in self.copies.hosts.values()):
-            self._on_full_disk("no node has room for a second copy")
+            self._on_full_disk("no node has room for a second copy", self.now)
 
     def _on_probed(self, host: Host, reached: bool) -> None:
         was_cut_off = host.cut_off
@@ -376,7 +372,7 @@ class Master:
                 self.copies.changed(pack)
 
     def _on_blob_out_of_reach(self, host: Host) -> None:
-        if self._is_stuck():
+        if self._is_stuck(self.now):
             address = "{}:{}".format(*self._spool.address)
             raise Halt(
                 f"node {host.member.name} cannot fetch the script's values from {address}. Nodes"
@@ -389,14 +385,14 @@ class Master:
             self._cramped_at = self.now
             self.outbox.tell(script.Cramped())
 
-    def _on_full_disk(self, detail: str) -> None:
+    def _on_full_disk(self, detail: str, sent_at: float) -> None:
         self._say_cramped()
         self.dispatcher.space.make_room()
         self.resume.shed()
         if self.keeping:
             self.keeping.make_room(self.now)
         self.dispatcher.overdrafts.make_room()
-        if self._is_stuck():
+        if self._is_stuck(sent_at):
             raise Halt(
                 f"the nodes' disks are full ({detail}), and nothing that could free space can run."
                 f" The job's values take {describe_largest(self.graph) or 'no room'}. A value is"
@@ -404,12 +400,7 @@ class Master:
                 " nodes, then run the same command to resume."
             )
 
-    def _is_stuck(self) -> bool:
+    def _is_stuck(self, sent_at: float) -> bool:
         """Note a setback. Return whether they keep coming, with nothing done or under way."""
-        now, executed = self.now, self.commits.executed
-        first, last, executed_then = self._setbacks
-        if executed != executed_then or now - last > STUCK_SECONDS / 2:
-            first = now
-        self._setbacks = first, now, executed
-        units = self.dispatcher.units.values()
-        return now - first > STUCK_SECONDS and all(unit.sent_at > first for unit in units)
+        self._setbacks.note(self.now, sent_at, self.commits.executed)
+        return self._setbacks.are_hopeless(self.dispatcher.units.values())

@@ -262,7 +262,6 @@ class MasterProcess:
                 peak_memory(),
                 master.dispatcher.space.stored_peak_bytes,
                 is_kept,
-                master.races.raced,
                 self._staging.streamed_bytes + self._loans.carried_bytes,
             )
         )

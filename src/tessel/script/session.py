@@ -367,7 +367,6 @@ class Session(engine.Engine):
             "executed": summary.executed - (helpers_done - helpers_skipped),
             "skipped": summary.skipped - helpers_skipped,
             "helper_tasks": helpers,
-            "raced": summary.raced,
             "seconds": time.perf_counter() - self._started,
             "submit_seconds": max(0.0, caller.last_call - caller.first_call) if caller else 0.0,
             "task_seconds": summary.task_seconds,

@@ -260,7 +260,6 @@ class Summary(Message):
     master_peak_bytes: int
     stored_peak_bytes: int
     is_kept: bool = False
-    raced: int = 0
     file_bytes: int = 0  #: Of the user's files, that have passed through the master.
 
 
