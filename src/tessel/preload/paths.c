@@ -1,7 +1,7 @@
 /* Resolving a path as the kernel would, if the view were a file system. */
 #include "view.h"
 
-enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT };
+enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED };
 typedef enum { DONE, FAILED, AGAIN } Outcome;
 
 pid_t subject;

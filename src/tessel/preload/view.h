@@ -54,6 +54,7 @@ enum {
     FOUND = 1 << 17,  /* The entry has the disk's status. */
     GIVEN = 1 << 18,  /* The worker has put a private file there, which stands for the disk's. */
     SHARED = 1 << 19, /* The private file may be a link to the store's, and must not change. */
+    GUARDED = 1 << 25, /* Here and below, not even root writes a file whose mode forbids it. */
     /* With FOLDER, all that the task has met on the disk. More than one means that it changed. */
     NOTHING = 1 << 20,
     NO_FOLDER = 1 << 21,

@@ -14,11 +14,12 @@ from tessel.script._calling import address
 from tessel.script.declared.updates import UNKNOWN, Reach, reach_of
 from tessel.script.files import Files
 from tessel.script.files.describe import UnusualPaths
+from tessel.script.files.operands import SETS_PERMISSIONS
 from tessel.script.files.undeclared import hints
 from tessel.script.files.uses import task_name
 from tessel.script.future import Future, pending_version, set_version
 from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape
+from tessel.script.modes import Mode, Shape, Use
 from tessel.script.path_containers import take_apart
 from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
@@ -70,16 +71,18 @@ Submitted = tuple[int, Any, bool]
 Submit = Callable[[tuple[Any, ...], dict[str, Any]], Submitted]
 
 
+def _path_mode(use: Use, shape: Shape) -> int:
+    mode = _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated)
+    return mode | SETS_PERMISSIONS if mode & tree.WRITE and use.key in shape.permitting else mode
+
+
 class Form:
     """A task, and one shape of call."""
 
     def __init__(self, packed: PackedTask, results: int, shape: Shape) -> None:
         self.packed, self.shape = packed, shape
         self.first_written = 1 + results  #: That version, counted from the ticket.
-        self.paths = [
-            (use.key, _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated))
-            for use in shape.paths
-        ]
+        self.paths = [(use.key, _path_mode(use, shape)) for use in shape.paths]
         self.slots = {use.key: Slot(index) for index, use in enumerate(shape.paths)}
         #: Whether it writes one object at most, and every argument with a mode is given as it is.
         self.sole = shape.objects[0] if shape.objects else None

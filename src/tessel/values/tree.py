@@ -30,6 +30,8 @@ DATED = 64
 LINKED = 128
 #: Above this many bits, a mode has the permissions of the file that it overwrites, if unusual.
 PERMISSIONS_SHIFT = 8
+#: Added if the script may not write one of the files. That holds for a task that runs as root too.
+PROTECTED = 1 << 29
 #: The type of a path argument.
 STR, PATH, BYTES, PURE_PATH = range(4)
 

@@ -318,6 +318,8 @@ def _inherit(shape: Shape, passings: list[_Passing], text: _Text) -> Shape:
             shape.add(one._replace(key=key, name=names.get(key, one.name)))
             if any(each.key in inner.dated for each, inner in zip(uses, inners, strict=True)):
                 shape.dated.add(key)
+            if any(each.key in inner.permitting for each, inner in zip(uses, inners, strict=True)):
+                shape.permitting.add(key)
     return shape
 
 

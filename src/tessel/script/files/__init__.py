@@ -23,7 +23,10 @@ rewrites   those changes, in the journal
 databases  the files beside an SQLite database
 firsts     what first happened to each path
 placing    a version's files, built and made durable
-merge      the same, for a path that cannot be swapped whole
+updates    the same, file by file, for a path that stays in its place
+merge      single files, and who else uses them
+programs   those of the script's that are still running
+rights     owners, groups and access lists
 journal    what was moved or overwritten, so that it can be put back
 log        the journal's file, and its tables
 sealing    the end of a journal

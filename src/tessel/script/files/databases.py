@@ -2,10 +2,63 @@
 
 from contextlib import closing, suppress
 
+from tessel.script.files.merge import is_held, open_paths
 from tessel.script.files.stashes import exists
 from tessel.script.files.tails import size_of
 
 SIDES = "-wal", "-shm", "-journal"
+HEADER = b"SQLite format 3\0"
+_HEADER_BYTES = 100
+
+
+def is_database(path: str) -> bool:
+    with open(path, "rb") as file:
+        return file.read(len(HEADER)) == HEADER
+
+
+def is_live(path: str) -> bool:
+    """Whether a file is a database with a log, and connections that would miss a write of bytes."""
+    return exists(path + "-wal") and (path in open_paths() or is_held(path)) and is_database(path)
+
+
+def catch_up(path: str) -> None:
+    """Have SQLite bring what has been committed into a database's file, which may stay open."""
+    import sqlite3
+
+    with suppress(sqlite3.Error), closing(sqlite3.connect(path, timeout=0)) as connection:
+        connection.execute("pragma schema_version")
+        _, logged, copied = connection.execute("pragma wal_checkpoint(truncate)").fetchone()
+        if logged == copied >= 0 or not has_log(path):
+            return
+    raise RuntimeError(
+        f"a task takes the database {path}, whose latest changes cannot be brought in from "
+        f"{path}-wal; end open transactions and queries before the call"
+    )
+
+
+def overwrite(source: str, target: str) -> None:
+    """Give a database another's content, in a way that its open connections notice."""
+    import sqlite3
+
+    def refuse_to_wait(status: int, *_: int) -> None:
+        if status in (sqlite3.SQLITE_BUSY, sqlite3.SQLITE_LOCKED):
+            raise sqlite3.OperationalError("database is locked")
+
+    try:
+        with closing(sqlite3.connect(source)) as new, closing(sqlite3.connect(target)) as old:
+            new.backup(old, progress=refuse_to_wait)
+            new.close()
+            old.execute("pragma busy_timeout = 0")
+            old.execute("pragma wal_checkpoint(truncate)")
+            old.execute("begin immediate")
+            if not has_log(target):  # The copy has counted itself as a change, in the header.
+                with open(source, "rb") as file, open(target, "rb+") as copy:
+                    copy.write(file.read(_HEADER_BYTES))
+    except sqlite3.Error as error:
+        raise RuntimeError(
+            f"a task's changes cannot be written to {target} ({error}); close the database before "
+            "the call"
+        ) from None
 
 
 def is_unsettled(path: str) -> bool:

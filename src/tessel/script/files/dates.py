@@ -8,7 +8,6 @@ seconds cannot show the order of tasks that ended together. If the user's code a
 task gets a second of its own there, even in the future, and the script's own files come after them.
 """
 
-import filecmp
 import os
 import threading
 from array import array
@@ -20,6 +19,7 @@ from os import lstat, utime  # By name, because the ones in `os` get wrapped.
 from stat import S_ISREG
 
 from tessel.ambient import variables
+from tessel.script.files.merge import are_same
 from tessel.script.files.stashes import exists
 from tessel.values import clocks
 from tessel.values.tree import FRESH, Tree
@@ -130,7 +130,11 @@ def times_in(content: Tree, span: range, staged: str, old: str) -> dict[str, int
         if not S_ISREG(mode):
             continue
         rank, given, is_fresh, _ = content.stamps.get(name, FRESH)
-        if not is_fresh and exists(old + name) and (not rank or _same(staged + name, old + name)):
+        if (
+            not is_fresh
+            and exists(old + name)
+            and (not rank or are_same(staged + name, old + name))
+        ):
             given = lstat(old + name).st_mtime_ns
         times[name] = span[-1] - len(span) * (last - rank) // last if given is None else given
     return times
@@ -139,8 +143,3 @@ def times_in(content: Tree, span: range, staged: str, old: str) -> dict[str, int
 def set_times(path: str, times: dict[str, int]) -> None:
     for name, when in times.items():
         os.utime(path + name, ns=(when, when))
-
-
-def _same(first: str, second: str) -> bool:
-    filecmp.clear_cache()
-    return S_ISREG(lstat(second).st_mode) and filecmp.cmp(first, second, shallow=False)

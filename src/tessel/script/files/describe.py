@@ -19,14 +19,24 @@ from stat import S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
 
 from tessel.script.containers import is_users_class
+from tessel.script.files import databases, rights
 from tessel.script.files.disk import Disk
 from tessel.script.files.grounds import Grounds
 from tessel.script.files.hidden import Hidden
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.merge import has_links, is_folder
+from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names, parents
-from tessel.script.files.operands import BY_SCRIPT, GONE, KNOWN, LINK, NEW, Operand
+from tessel.script.files.operands import (
+    BY_SCRIPT,
+    GONE,
+    KNOWN,
+    LINK,
+    MAY_REMOVE,
+    NEW,
+    SETS_PERMISSIONS,
+    Operand,
+)
 from tessel.script.files.patterns import matches
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
@@ -34,6 +44,7 @@ from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.looks import How, Looks
+from tessel.script.files.updates import Base
 from tessel.script.files.uses import TASK_READ, UPDATE, is_within
 from tessel.script.files.vigils import Vigils
 from tessel.script.link import Link
@@ -47,11 +58,13 @@ from tessel.values.tree import (
     NO_FOLDER,
     PATH,
     PERMISSIONS_SHIFT,
+    PROTECTED,
     PURE_PATH,
     READ,
     REPLACES,
     STR,
     WRITE,
+    item_of,
     walk,
 )
 from tessel.wire.work import REPLACING
@@ -66,6 +79,7 @@ _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 # A link to anything larger, or to a folder, is taken to lead into an archive, and is read in place.
 _MAX_LINKED_BYTES = 256 * 2**20
 _MAX_PLACED = 500_000
+_UPDATE = READ | WRITE
 
 
 class UnusualPaths(BaseException):
@@ -88,6 +102,27 @@ def _is_unusual(cls: type) -> bool:
 
 def _is_modest_file(path: str) -> bool:
     return exists(path) and S_ISREG((s := lstat(path)).st_mode) and s.st_size <= _MAX_LINKED_BYTES
+
+
+def _noting_removal(mode: int) -> int:
+    """Take a mode as it was declared."""
+    return mode | MAY_REMOVE if mode & (_UPDATE | BY_SCRIPT) == _UPDATE else mode
+
+
+def _after(entry: Entry, mode: int) -> int:
+    """Return the mode of a write at or under a pending path."""
+    mode |= REPLACES | entry.mode & (PROTECTED | SETS_PERMISSIONS)
+    is_unsure = entry.mode & SETS_PERMISSIONS or (mode & DIRECTORY and entry.mode & MAY_REMOVE)
+    return mode | READ if is_unsure else mode
+
+
+def _side(spelling: str, name: Name, side: str, mode: int) -> object:
+    """Describe a file beside a database that is in use, which the task must not find or remove.
+
+    A task that writes the database must not leave one either, since that would hold its changes.
+    """
+    route = name.route and (name.route[0] + side, *name.route[1:])
+    return READ if mode & WRITE else 0, STR, spelling + side, route, ()
 
 
 def _calling_line() -> str:
@@ -124,9 +159,13 @@ class Describer:
         self._directory = ""
         self.task = ""  #: The name of the one whose call is being described.
         self._linked: list[str] = []
+        self._sides: list[object] = []
         self._placed: set[str] = set()  # Where the script's operations may have set permissions.
         self._matched: list[tuple[str, int]] = []  # What the call's patterns need, with modes.
         self._writes: list[tuple[Name, int]] = []
+        self._bases: dict[
+            str, Base
+        ] = {}  # What it has read from the disk, at paths that it writes.
         #: In the order to enter them: how far before the call's end its version is, name and mode.
         self.writes: list[Write] = []
         #: Whether the last description came only from its paths' entries and known snapshots.
@@ -135,7 +174,8 @@ class Describer:
 
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
-        arguments, self._matched, self.is_repeatable = [], [], True
+        arguments, self._matched, self._sides, self.is_repeatable = [], [], [], True
+        self._names.is_current()
         if self._grounds.bare:
             self._grounds.clear()
         for key, mode in paths:
@@ -147,6 +187,7 @@ class Describer:
         if self._linked:
             arguments += self._linked_files()
             self.is_repeatable = False
+        arguments += self._sides
         count = len(self._writes)
         self.writes = (
             [(count - at, *write) for at, write in enumerate(self._writes)] if count else []
@@ -166,6 +207,7 @@ class Describer:
         """Enter a write of a path that is not pending."""
         path, entries = name.real, self._entries
         entry = Entry(version, ticket, mode, entries.keys().isdisjoint(name.parents))
+        base = self._bases.pop(path, None)
         if snapshot := self._snapshots.known.get(path):
             entry.links = snapshot.links
             self._snapshots.forget(path)
@@ -174,7 +216,7 @@ class Describer:
             entry.guarded = False
             self._publisher.overwriting[path] = ticket, _calling_line()
             with unwatched:
-                entry.guarded = self._disk.guard(path, is_linked=bool(mode & LINKED))
+                entry.guarded = self._disk.guard(path, base, is_linked=bool(mode & LINKED))
         if entry.guarded and (path in self._publisher.overwriting or self._disk.has_leftovers):
             with unwatched:
                 self._disk.offer_old(path, version)
@@ -184,10 +226,10 @@ class Describer:
         if id(iterator) not in self.drawn:
             # A generator may call tasks, and those are described in the meantime.
             state = self._inputs, self._writes, self._linked, self._directory, self.drawn
-            matched, self.drawn = self._matched, {}
+            extra, self.drawn = (self._matched, self._sides), {}
             items = list(iterator)
             self._grounds.clear()
-            self._matched = matched
+            self._matched, self._sides = extra
             self._inputs, self._writes, self._linked, self._directory, self.drawn = state
             self.drawn[id(iterator)] = iterator, items
         return self.drawn[id(iterator)][1]
@@ -201,19 +243,30 @@ class Describer:
             if self._table.covers(name.real) or _is_modest_file(name.real)
         ]
 
-    def clear_inside(self, folder: str, ticket: int) -> None:
+    def clear_inside(self, folder: str, ticket: int) -> dict[str, int]:
+        """Remove the entries inside a folder. Return what its own is to have as `absorbed`."""
+        firsts: dict[str, int] = {}
         with self._disk.lock, unwatched:
             paths = list(self._table.inside(folder))
             # What was only shown must not be taken for an earlier run's, and come back at the end.
-            shown = filter(self._publisher.is_placed, paths)
-            for trace in {each for path in shown for each in (path, *parents(path))}:
+            placed = set(filter(self._publisher.is_placed, paths))
+            for trace in {each for path in placed for each in (path, *parents(path))}:
                 if is_within(trace, folder) and trace in self._hidden:
                     self._disk.journal.record("written", trace)
             for path in paths:
-                self._history.add(ticket, path, version := self._table.remove(path).version)
+                entry = self._table.remove(path)
+                firsts |= {path: entry.first, **entry.absorbed}
+                self._history.add(ticket, path, version := entry.version)
                 self._publisher.forget(path)
                 self._publisher.staging.drop([version])
-                self._disk.unguard(path)
+                is_placed = path in placed or self._disk.old_content(path) != path
+                inner = self._disk.unguard(path)
+                if base := self._bases.get(folder):
+                    if inner or is_placed:
+                        base.include(path[len(folder) :], inner or Base.now(path))
+                    for above in [f for f in parents(path) if is_within(f, folder) and exists(f)]:
+                        base.items.setdefault(above[len(folder) :], item_of("", lstat(above)))
+        return firsts
 
     def _argument(self, mode: int, value: Any) -> object:
         kind = type(value)
@@ -229,7 +282,7 @@ class Describer:
             if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
             self._writes.append((Name(text, None), mode))  # The first use of its folder.
-            return mode, PATH, text, None, ()
+            return mode & ~SETS_PERMISSIONS, PATH, text, None, ()
         if value is None:
             return None
         if kind is Operand:
@@ -288,7 +341,7 @@ class Describer:
             if entry.links and mode & READ:
                 self._linked += entry.links
             if mode & WRITE:
-                mode |= REPLACES | entry.mode & _PERMISSIONS
+                mode = _after(entry, _noting_removal(mode)) | entry.mode & _PERMISSIONS
                 mode |= entry.mode & _MERGING and _MERGING | READ
                 mode = self._note_write(name, mode)
                 if not mode & READ:
@@ -299,7 +352,7 @@ class Describer:
     def _note_write(self, name: Name, mode: int) -> int:
         """Return the mode to describe. A task that writes all of a file can't tell REPLACES."""
         self._writes.append((name, mode))
-        mode &= ~(BY_SCRIPT | KNOWN)
+        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE)
         is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
         return mode & ~REPLACES if is_plain and self._spares_replaces else mode
 
@@ -323,7 +376,7 @@ class Describer:
 
     def _general_path(self, mode: int, form: int, spelling: str, name: Name) -> object:
         path, table, entries = name.real, self._table, self._entries
-        self.is_repeatable, declared = False, mode
+        self.is_repeatable, declared, mode = False, mode, _noting_removal(mode)
         if caught := self._publisher.caught:
             related = [*table.above(path), *table.inside(path)]
             with unwatched:
@@ -367,7 +420,7 @@ class Describer:
             is_orphan = top != path and name.parents[0] not in self._below
             mode |= READ | (NO_FOLDER if is_orphan else 0)
         elif mode & WRITE:
-            mode |= REPLACES | entries[top].mode & _MERGING
+            mode = _after(entries[top], mode) | entries[top].mode & _MERGING
             is_placed = not self._placed.isdisjoint((path, *name.parents))
             if (is_placed or entries[top].mode & BY_SCRIPT) and not is_scripts:
                 # A file may have permissions of its own, for as long as it is overwritten.
@@ -382,6 +435,16 @@ class Describer:
         if is_scripts and mode & _PERMISSIONS:  # The operation itself decides what becomes of them.
             mode = mode & ~_PERMISSIONS | READ
         sources = self._sources(path, top) if mode & READ else ()
+        if mode & WRITE and top is None:
+            self._bases.pop(path, None)
+            if mode & READ and sources[:1] == _WHOLE:
+                self._bases[path] = self._snapshots.known[path].base()
+            elif mode & READ and path not in self._disk.made_earlier:
+                self._bases[path] = Base()
+        if top is None and sources[:1] == _WHOLE and self._snapshots.known[path].is_database:
+            with unwatched:
+                if databases.is_live(path):
+                    self._sides += [_side(spelling, name, side, mode) for side in databases.SIDES]
         if waits_again:
             self._snapshots.distrust(path)
         if mode & WRITE:
@@ -445,11 +508,16 @@ class Describer:
                 with unwatched:
                     mode |= READ | (_MERGING if self._hidden.has_others(path) else 0)
             with unwatched:  # Only a task that finds such a file can show if it replaces it.
-                mode |= (
-                    READ | LINKED
-                    if has_links(path, self._hidden) or self._disk.usage.is_followed(path)
-                    else 0
-                )
+                found = walk(path, self._hidden)
+                files = [(path + name, s) for name, s in found if S_ISREG(s.st_mode)]
+                if self._disk.usage.is_followed(path) or any(
+                    s.st_nlink > 1 or rights.is_forbidden(file, s) for file, s in files
+                ):
+                    mode |= READ | LINKED
+                if path not in made_earlier and any(rights.is_protected(*each) for each in files):
+                    mode |= PROTECTED
+                if S_ISREG(kind) and databases.is_live(path):
+                    mode |= READ
         return mode
 
     def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:

@@ -1,35 +1,42 @@
 """Every change that Tessel makes to the user's files.
 
 A version is built under a temporary name beside its path and renamed into place, so it appears
-whole or not at all. That happens only while the run holds its leases, so a run that was paused
-cannot overwrite its successor's files.
+whole or not at all. A folder that is there already stays in its place, and its files are updated:
+see `tessel.script.files.updates`. That happens only while the run holds its leases, so a run that
+was paused cannot overwrite its successor's files.
 """
 
 import os
+import threading
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
-from os import access, lstat  # By name, because the ones in `os` get wrapped.
-from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
+from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISREG
 
+from tessel.script.files import rights
 from tessel.script.files.homes import locked
 from tessel.script.files.journal import Journal
 from tessel.script.files.merge import (
     changed_meanwhile,
     is_folder,
+    is_held,
     is_in_use,
+    open_paths,
 )
 from tessel.script.files.names import parents
 from tessel.script.files.originals import Originals
-from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, merge_in
+from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, prepare_update
+from tessel.script.files.programs import Programs
 from tessel.script.files.stashes import (
-    copy_tree,
     exists,
     is_placeholder,
     sync_tree,
     sync_trees,
 )
+from tessel.script.files.updates import Base
 from tessel.script.files.usage import Usage
+from tessel.script.files.uses import is_within
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
@@ -37,6 +44,10 @@ from tessel.wire.durable import sync_path
 def _nearest(path: str) -> str:
     """Return the nearest folder above a path that is there."""
     return next(filter(exists, parents(path)), "/")
+
+
+def _set_folder_mode(folder: str, mode: int, umask: int) -> None:
+    os.chmod(folder, rights.mode_in(os.path.dirname(folder), mode, umask) | S_IRWXU)
 
 
 class Disk:
@@ -58,10 +69,16 @@ class Disk:
         #: Those that the script has made in this run, by hash. An ensemble may have one for each
         #: task, so they get no sync of their own.
         self.new_folders: set[int] = set()
-        #: Told of a task's write to a file that the script holds open, and may write next.
+        self.programs = Programs()
+        #: Told of a task's write to what the script holds open, or its programs may read.
         self.on_open_file: Callable[[str], None] = lambda path: None
-        self._unguarded: dict[str, tree.Signature] = {}  # As they were when they became pending.
+        self._bases: dict[str, Base] = {}  # Of pending paths that have or had something on disk.
+        self._unguarded: set[str] = set()  # Those of them that stay in their places.
         self._unsynced = Unsynced()
+        # Tasks' folders: the modes of those not yet on disk, and hashes of those made without one.
+        self._folder_modes: dict[str, int] = {}
+        self._made_plain: set[int] = set()
+        self._making = threading.Lock()
         self._prepared: dict[str, str] = {}  # Where paths' versions wait, with their states synced.
         #: Folders that earlier runs published, and the tickets of the tasks that they came from.
         self.awaited: dict[str, set[int]] = {}
@@ -73,6 +90,10 @@ class Disk:
     @property
     def has_leftovers(self) -> bool:
         return self.originals.replay is not None
+
+    def has_stashes_in_sight(self) -> bool:
+        stashes = self.journal.stashes if self.originals.has_journal else ()
+        return any(os.path.dirname(stash) != self.originals.home for stash in stashes)
 
     def saw_folder_made(self, path: str) -> None:
         self.made_ahead.discard(path)
@@ -115,29 +136,56 @@ class Disk:
             if not self.loans.has(old):
                 self.loans.offer(old, version, is_guess=True)
 
-    def guard(self, path: str, *, is_linked: bool) -> bool:
-        """See that nothing can read the old content of `path`. Return False if that cannot be."""
+    def guard(self, path: str, base: Base | None = None, *, is_linked: bool = False) -> bool:
+        """A path becomes pending. Return whether its old content is now out of others' reach.
+
+        `base` is what the call has read there. A folder stays in its place, and so does a file
+        that is not just this run's to replace.
+        """
         status = lstat(path)
-        if self.usage.is_open_to_write(path):
-            self._unguarded[path] = tree.signature(path)
-            self.on_open_file(path)
-            return False
+        base = base or self._bases.get(path)
         if S_ISDIR(status.st_mode):
-            movable = not is_linked and not is_in_use(path, self.originals.home)
+            is_open = any(is_within(each, path) for each in open_paths(to_write=True))
+            is_movable = False
         else:
-            movable = status.st_nlink == 1 and not is_linked
-        if movable:
+            is_open = self.usage.is_open_to_write(path)
+            is_movable = status.st_nlink == 1 and not is_linked and rights.can_pass_for(status)
+            is_movable = is_movable and (not base or base.is_still("", path, status))
+        if is_movable and not is_open and not is_held(path):
             with self.moving_aside(), self.loans.moving(path, partial(self.old_content, path)):
-                if self.journal.set_aside(path, is_new=hash(path) in self.new_folders):
+                if self.journal.set_aside(path):
+                    if base:
+                        self._bases[path] = base
                     return True
-        self._unguarded[path] = tree.signature(path)
+        self._bases[path] = base = base or Base.now(path)
+        base.is_linked = is_linked
+        self._unguarded.add(path)
+        if is_open or self.programs.are_running():
+            self.on_open_file(path)
         return False
 
-    def unguard(self, path: str) -> None:
-        self._unguarded.pop(path, None)
+    def may_show_in_place(self, path: str) -> bool:
+        """Whether it is a pending folder that can be updated while the script does other things."""
+        is_plain = (base := self._bases.get(path)) and not base.is_linked and is_folder(path)
+        return bool(is_plain) and not (self.loans.has(path) or is_in_use(path, self.originals.home))
+
+    def written_in(self, path: str) -> list[tuple[str, int, int]]:
+        """Return the name, size and time of each file that tasks wrote, at a path just `put`."""
+        base = self._bases.get(path) or Base.now(path)
+        items = (item for name, item in base.items.items() if name not in base.digests)
+        return [(name, size, when) for name, mode, size, when, _, _ in items if S_ISREG(mode)]
+
+    def release(self, path: str) -> Base | None:
+        """A path is no longer pending. Return its base."""
+        self._unguarded.discard(path)
+        return self._bases.pop(path, None)
+
+    def unguard(self, path: str) -> Base | None:
+        """The same, for one that has not been published."""
         if (old := self.old_content(path)) != path:
             with self.lock, locked(self.originals.home), self.loans.moving(old, lambda: path):
                 self.journal.put_back(path)
+        return self.release(path)
 
     def old_content(self, path: str) -> str:
         """Return where the content is that `path` had before it became pending."""
@@ -146,7 +194,10 @@ class Disk:
     def unusual_permissions(self, path: str) -> int:
         """Return the permissions of a file that has not got those of a new one, or else 0."""
         mode = lstat(path).st_mode if exists(path) else 0
-        return S_IMODE(mode) if S_ISREG(mode) and S_IMODE(mode) != 0o666 & ~self.umask else 0
+        if not S_ISREG(mode) or S_IMODE(mode) == 0o666 & ~self.umask:
+            return 0
+        usual = 0o666 & rights.usual_mode(rights.default_list(os.path.dirname(path)), self.umask)
+        return S_IMODE(mode) if S_IMODE(mode) != usual else 0
 
     @contextmanager
     def publishing(self, paths: Sequence[str] = (), *, has_asked: bool = False) -> Iterator[None]:
@@ -166,10 +217,9 @@ class Disk:
                 if self._has_state(folder)
             } - self.journal.created
             # These change in several steps, so the run may die before their new state is noted.
-            for path in {*above, *(self._unguarded.keys() & paths)} - self.journal.touched:
+            for path in {*above, *(self._unguarded.intersection(paths))} - self.journal.touched:
                 self.journal.record("touched", path)
-            new = [path for path in paths if hash(path) in self.new_folders and path in originals]
-            self.journal.expect_change([*above, *new])
+            self.journal.expect_change(above)
             for path in one_a_folder:
                 self.journal.temporary(os.path.dirname(path))
             self.journal.sync()
@@ -185,6 +235,7 @@ class Disk:
 
     def publish(self, path: str, layers: list[Layer], guarded: bool) -> None:
         self.put(path, layers, guarded)
+        self.release(path)
         self.saw_published(path)
 
     @contextmanager
@@ -202,7 +253,7 @@ class Disk:
             journal.sync()
             for path, staged in needy.items():
                 self.make_folders(path.rpartition("/")[0])
-                build(staged, versions[path], self.old_content(path))
+                self._stage(staged, path, versions[path], guarded=True)
             sync_trees(list(needy.values()))
             for path, staged in needy.items():
                 self._note_if_made(path, staged)
@@ -221,9 +272,10 @@ class Disk:
         old, first = self.journal.aside.get(path, path), layers[0]
         is_new = guarded and old == path
         is_plain = is_new and bool(first.content.items) and not self._is_told_by_state(path, layers)
-        if is_plain and first.spare and adopt(first, path):
+        has_list = bool(first.spare and rights.default_list(os.path.dirname(path)))
+        if is_plain and first.spare and not has_list and adopt(first, path):
             self._note_replaced(path)
-        elif guarded and (exists(path) if is_new else not is_placeholder(path)):
+        elif guarded and (exists(path) if is_new else not self._is_as_set_aside(path, old)):
             raise changed_meanwhile(path)
         elif not first.content.items and len(layers) == 1 and not exists(path):
             return
@@ -232,6 +284,23 @@ class Disk:
         self.reach(path, first.ticket)
         self.originals.drop_remade(path)
         self._unsynced.add(path, layers)
+
+    def _is_as_set_aside(self, path: str, old: str) -> bool:
+        """A program may have written the file as it was moved, or another job may have taken it."""
+        if not is_placeholder(path) or not readlink(path).startswith(os.path.dirname(old) + "/"):
+            return False
+        base = self._bases.get(path)
+        return not base or (exists(old) and base.is_still("", old, lstat(old)))
+
+    def _stage(self, staged: str, path: str, layers: list[Layer], *, guarded: bool) -> None:
+        build(staged, layers, old := self.old_content(path))
+        if (mode := self._folder_modes.pop(path, 0)) and guarded and is_folder(staged):
+            os.chmod(staged, lstat(staged).st_mode & (S_IMODE(mode) | ~0o777))
+        if guarded and exists(staged):
+            if old != path and S_ISREG(lstat(old).st_mode) and S_ISREG(lstat(staged).st_mode):
+                rights.take_from_file(staged, old, path, self.umask)
+            elif rights.is_special(folder := os.path.dirname(path)):
+                rights.take_from_folder(staged, folder, self.umask)
 
     def _build(
         self, path: str, layers: list[Layer], old: str, *, guarded: bool, is_plain: bool
@@ -245,7 +314,7 @@ class Disk:
         )
         try:
             if path not in self._prepared:
-                build(staged, layers, old)
+                self._stage(staged, path, layers, guarded=guarded)
             if is_plain:  # Most outputs are plain new files, and cost few system calls.
                 self._note_replaced(path)
                 create(staged, path)
@@ -274,7 +343,20 @@ class Disk:
         if folder and not exists(folder):
             self.make_folders(folder.rpartition("/")[0])
             self.expect_folders([folder])
-            self._make_folder(folder, 0)
+            with self._making:
+                self._make_folder(folder, mode := self._folder_modes.pop(folder, 0))
+                if not mode:
+                    self._made_plain.add(hash(folder))
+
+    def set_folder_mode(self, folder: str, mode: int) -> None:
+        """A task made its output's folder with this mode. The output may be on disk already."""
+        with self._making:
+            if hash(folder) in self._made_plain:
+                self._made_plain.remove(hash(folder))
+                with suppress(OSError):
+                    _set_folder_mode(folder, mode, self.umask)
+            elif not exists(folder):
+                self._folder_modes[folder] = mode
 
     def make_folder(self, folder: str, mode: int = 0) -> None:
         self.make_folders(folder.rpartition("/")[0])
@@ -284,7 +366,7 @@ class Disk:
     def _make_folder(self, folder: str, mode: int) -> None:
         os.mkdir(folder)
         if mode:
-            os.chmod(folder, S_IMODE(mode) | S_IRWXU | lstat(folder).st_mode & S_ISGID)
+            _set_folder_mode(folder, mode, self.umask)
         self._unsynced.add(folder, [])
         if folder in self.journal.originals:
             self.journal.note_state(folder)
@@ -325,47 +407,54 @@ class Disk:
             self._note_if_made(path, staged)
         # A folder that an earlier run made, and that no task has seen, may have more than this has.
         is_unseen = self.usage.firsts.is_untouched(path)
-        left = ""
-        if is_unseen and is_folder(old) and path not in journal.leftovers:
-            if old != path:
-                left = journal.expect_leftover(path, is_doubtful=False, near=old)
-                journal.sync()
-            elif not self.originals.is_recovering:
+        if is_unseen and is_folder(path) and path not in journal.leftovers:  # noqa: SIM102
+            if not guarded and not self.originals.is_recovering:
                 journal.expect_leftover(path, is_doubtful=False)
                 journal.displace(path)
+                if not exists(path):
+                    self._bases[path] = Base()
         self._note_replaced(path)
-        if not is_prepared and (
-            any(map(self._has_state, parents(path)))
-            or self._has_state(path)
-            or path in journal.made
-        ):
+        is_told = path in journal.originals or path in journal.made
+        is_recognised = is_told or any(map(self._has_state, (path, *parents(path))))
+        if not guarded:
+            self._update(path, staged, layers, is_told=is_told, is_recognised=is_recognised)
+            return
+        if is_recognised and not is_prepared:
             # After a power cut, the next run must be able to tell this content from a user's edit.
             sync_tree(staged)
-        if not is_prepared and (path in journal.originals or path in journal.made):
-            is_expected = path in journal.changing and hash(path) in self.new_folders
-            journal.note_state(path, staged)
-            if not is_expected:
+            if is_told:
+                journal.note_state(path, staged)
                 journal.sync()
-        if guarded and old == path and exists(staged):
+        self._bases.pop(path, None)
+        if is_folder(staged):
+            self._bases[path] = Base.now(staged)
+        if old == path and exists(staged):
             create(staged, path)
-        elif guarded:
-            if old != path and (is_folder(staged) or not exists(staged)):
+        elif old != path:
+            if is_folder(staged) or not exists(staged):
                 os.unlink(path)
             if exists(staged):
                 os.rename(staged, path)
-        else:
-            merge_in(path, staged, layers, self._unguarded.get(path))
-            self._unguarded.pop(path, None)
-        if old != path:
-            is_original = journal.originals.get(path) == old
-            if left and not is_original:
-                tree.move(old, left)
-            elif left:
-                copy_tree(old, left)
             journal.record("settled", path)
-            if not is_original:
+            if journal.originals.get(path) != old:
                 journal.delete(old, path)
-        if self._has_state(path) and not guarded:
+
+    def _update(
+        self, path: str, staged: str, layers: list[Layer], *, is_told: bool, is_recognised: bool
+    ) -> None:
+        journal = self.journal
+        base = self._bases.get(path) or Base.now(path, is_linked=True)
+        update = prepare_update(path, staged, layers, base, self.umask)
+        if is_recognised:
+            sync_tree(staged)
+        if is_told and (is_folder(path) or is_folder(staged)):
+            journal.expect_change([path])
+        elif is_told:
+            journal.note_state(path, staged)
+        journal.sync()
+        self._bases[path] = update.apply()
+        if is_told or self._has_state(path):
+            sync_tree(path)
             journal.note_state(path)
 
     def _was_seen(self, path: str) -> bool:

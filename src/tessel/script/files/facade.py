@@ -5,7 +5,6 @@ import marshal
 import os
 import sys
 import threading
-from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
@@ -46,7 +45,7 @@ from tessel.wire.script import Report
 from tessel.wire.work import SCRATCH_MARK
 
 _SCRATCH = SCRATCH_MARK.decode()
-_MAX_LISTINGS = 100_000
+_MAX_LISTINGS = 100_000  # Between two prunings.
 # A pending path takes about 400 bytes. Past this many, the script waits for the oldest.
 _MAX_PENDING = 500_000
 
@@ -84,7 +83,9 @@ class Files:
         self._stopped_at = 0
         self._fault: str | None = None
         self._checked = False
-        self._listings: OrderedDict[str, bytes] = OrderedDict()  # Hashes of the names in folders.
+        self._listings: dict[str, bytes] = {}  # Hashes of the names in folders.
+        self._idle_listings: tuple[int, dict[str, bytes]] = 0, {}
+        self._prune_at = _MAX_LISTINGS
         self._unlisted: dict[int, str] = {}  # Scratch folders that tasks write, by version.
         discard = self._unneeded.append
         self._table = table = Table()
@@ -99,7 +100,7 @@ class Files:
         self._history = history = History(link, table, disk, hints := Hints(sites))
         past, written = Past(link, table, disk, history, sites), Written()
         self._publisher = publisher = Publisher(
-            link, table, names, snapshots, disk, staging, past, history.caught, fail
+            link, table, names, snapshots, disk, staging, past, history, fail
         )
         self._shower = Shower(
             link, table, disk, staging, publisher, lambda: cleared() * (not self._fault)
@@ -123,6 +124,7 @@ class Files:
         )
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
+        hooks.has_stashes_in_sight = disk.has_stashes_in_sight
         self._doubting: dict[str, hooks.Handler]
         self._doubting = dict.fromkeys((*hooks.SPAWNS, "os.link"), self._doubt_watches)
         hooks.listen(self._doubting)
@@ -152,8 +154,8 @@ class Files:
                     self._guards.saw_output(ticket, name.real, is_update=bool(mode & tree.READ))
                 if mode & tree.DIRECTORY and _SCRATCH in name.real:
                     self._unlisted[end - back] = name.real
-                if (path := name.real) in table.below:
-                    describer.clear_inside(path, ticket)
+                path = name.real
+                absorbed = describer.clear_inside(path, ticket) if path in table.below else None
                 if (entry := table.entries.get(path)) is None:
                     self.has_pending = True
                     describer.enter(name, end - back, ticket, mode)
@@ -168,6 +170,8 @@ class Files:
                     if entry.is_noticed:
                         with unwatched:
                             self._shower.replaced(path, entry, old)
+                if absorbed and (entry := table.entries.get(path)):
+                    entry.absorbed = {**absorbed, **entry.absorbed}
             if self._linked:
                 self._publish_linked(ticket)
             if len(table.entries) > self._publish_at:
@@ -235,6 +239,9 @@ class Files:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
                     self._scratch.name(subject)
+                    continue
+                if kind == "folder":
+                    self._disk.set_folder_mode(*subject)
                     continue
                 if kind == "incomplete":
                     fault = self._publisher.incomplete(ticket, *subject)
@@ -338,6 +345,7 @@ class Files:
             self._run.close(finished)
 
     def _doubt_watches(self, _: tuple[Any, ...]) -> None:
+        self._disk.programs.saw_start()
         if self._describer.vigils:
             with self._lock:
                 self._describer.vigils.doubt()
@@ -388,8 +396,8 @@ class Files:
         if isinstance(folder, int) and not (folder := self._unlisted.pop(ticket + folder, "")):
             return None
         earlier = self._listings.pop(folder, b"")
-        if len(self._listings) >= _MAX_LISTINGS:
-            self._listings.popitem(last=False)
+        if len(self._listings) >= self._prune_at:
+            self._prune_listings(ticket)
         self._listings[folder] = earlier + names if are_more else names
         if not overlaid or earlier == names:
             return None
@@ -399,6 +407,17 @@ class Files:
             f"a task left part of its WriteDir {folder} unwritten: an earlier task put other files "
             "there. Declare it as ReadWriteDir to keep them, or remove the folder in the task first"
         )
+
+    def _prune_listings(self, ticket: int) -> None:
+        """Forget folders that are not pending, once all calls until then have been noted."""
+        entries, (since, idle) = self._table.entries, self._idle_listings
+        if ticket >= since:
+            for folder, names in idle.items():
+                if self._listings.get(folder) is names and folder not in entries:
+                    del self._listings[folder]
+            idle = {each: names for each, names in self._listings.items() if each not in entries}
+            self._idle_listings = self._link.next_ticket, idle
+        self._prune_at = len(self._listings) + _MAX_LISTINGS
 
     def _catch_up(self) -> None:
         """Do what other threads and finalizers have left for this one."""

@@ -10,6 +10,7 @@ from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
+from tessel.script.files.updates import OWN_NAMES
 
 
 class Hidden:
@@ -20,8 +21,7 @@ class Hidden:
 
     def __contains__(self, path: object) -> bool:
         assert isinstance(path, str)
-        is_own = path.startswith(".tessel-", path.rfind("/") + 1)
-        return is_own or path in self._table.entries or self._is_only_implied(path)
+        return path in OWN_NAMES or path in self._table.entries or self._is_only_implied(path)
 
     def exists(self, path: str) -> bool:
         """Whether a path that is not pending would be there if nothing had been shown."""

@@ -118,9 +118,7 @@ class History:
         table = self._table
         for ticket, version, path in zip(self._tickets, self._versions, self._paths, strict=True):
             # Otherwise a sync has put something newer on disk since.
-            if failure <= ticket and any(
-                table.entries[p].first <= ticket for p in table.above(path)
-            ):
+            if failure <= ticket and table.was_pending(path, ticket):
                 yield version, path
 
     def _arrives(self, versions: list[int]) -> bool:

@@ -1,13 +1,16 @@
-"""Updating a path that cannot be swapped whole: the working directory, say, or a hard link."""
+"""Changing files one at a time, and telling who else uses them."""
 
+import errno
 import fcntl
 import filecmp
 import os
 import shutil
+import signal
 from collections.abc import Container
 from contextlib import suppress
+from functools import cache
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
-from stat import S_ISDIR, S_ISREG
+from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.script.files.stashes import exists
 from tessel.values import tree
@@ -42,25 +45,66 @@ def _is_writable(descriptor: int) -> bool:
     return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE)
 
 
-def changed_meanwhile(path: str) -> RuntimeError:
+def is_held(path: str) -> bool:
+    """Whether a process on this machine has a file open for writing, as far as can be told."""
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    except OSError:
+        return False
+    try:
+        # Whoever opens it during the lease causes a signal, and this one is ignored.
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except OSError as error:
+        return error.errno == errno.EAGAIN and not _refuses_leases(os.fstat(descriptor).st_dev)
+    finally:
+        os.close(descriptor)
+    return False
+
+
+@cache
+def _refuses_leases(device: int) -> bool:
+    """Network file systems answer as if every file were held."""
+    with open("/proc/self/mountinfo", "rb") as mounts:
+        number = b"%d:%d" % (os.major(device), os.minor(device))
+        kinds = [line.partition(b" - ")[2] for line in mounts if line.split()[2] == number]
+    return any(kind.startswith((b"nfs", b"cifs", b"smb")) for kind in kinds)
+
+
+def changed_meanwhile(path: str, how: str = "a task's write to it was pending") -> RuntimeError:
     return RuntimeError(
-        f"{path} was changed by compiled code or another program while a task's write to it was "
-        "pending; call tessel.sync on the path before it is used"
+        f"{path} was changed by compiled code or another program while {how}; call tessel.sync on "
+        "the path before it is used"
     )
 
 
-def outside_changes(source: str, target: str, before: tree.Signature) -> set[str]:
-    """Return the paths under `target` that others have added, or that this process is writing.
+def are_same(one: str, other: str) -> bool:
+    """Whether two files, or two links, have the same content."""
+    kind = S_IFMT(lstat(one).st_mode)
+    if kind != S_IFMT(lstat(other).st_mode):
+        return False
+    if S_ISLNK(kind):
+        return readlink(one) == readlink(other)
+    filecmp.clear_cache()  # It goes by sizes and times, and staged names recur.
+    return S_ISREG(kind) and filecmp.cmp(one, other, shallow=False)
 
-    Raise if anything else has changed since `before`, because a merge would undo that.
-    """
-    known, busy = {item[:4] for item in before}, open_paths()
-    names = {item[0] for item in before}
-    changed = [item[0] for item in tree.signature(target) if item[:4] not in known]
-    for name in changed:
-        if target + name not in busy and (name in names or exists(source + name)):
-            raise changed_meanwhile(target + name)
-    return {target + name for name in changed}
+
+def replace(source: str, target: str) -> None:
+    """Move a file or link over another in one step, also from another file system."""
+    try:
+        os.rename(source, target)
+    except OSError as error:
+        if error.errno != errno.EXDEV:
+            raise
+        draft = f"{os.path.dirname(target)}/.tessel-copy"
+        try:
+            tree.remove(draft)
+            shutil.copy2(source, draft, follow_symlinks=False)
+            os.rename(draft, target)
+        finally:
+            tree.remove(draft)
+        os.unlink(source)
 
 
 def merge(source: str, target: str, spared: set[str], written: set[str], new: set[str]) -> None:
@@ -74,11 +118,9 @@ def merge(source: str, target: str, spared: set[str], written: set[str], new: se
                 merge(f"{source}/{name}", f"{target}/{name}", spared, written, new)
         shutil.copymode(source, target)
     elif all(exists(path) and S_ISREG(lstat(path).st_mode) for path in (source, target)):
-        filecmp.clear_cache()  # It goes by sizes and times, and `source` is a name that recurs.
         if target in new:
-            os.unlink(target)  # A move from another file system would write through it.
-            shutil.move(source, target)
-        elif filecmp.cmp(source, target, shallow=False):
+            replace(source, target)
+        elif are_same(source, target):
             shutil.copymode(source, target)
         elif (
             target in written
@@ -87,7 +129,9 @@ def merge(source: str, target: str, spared: set[str], written: set[str], new: se
         ):
             shutil.copy(source, target)
         else:
-            shutil.move(source, target)
+            replace(source, target)
+    elif exists(source) and not is_folder(source) and not is_folder(target):
+        replace(source, target)
     else:
         tree.remove(target)
         if exists(source):

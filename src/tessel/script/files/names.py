@@ -3,6 +3,7 @@
 import errno
 import os
 from collections.abc import Callable
+from contextlib import suppress
 from functools import lru_cache
 from os import access, readlink  # By name, because the ones in `os` get wrapped.
 
@@ -67,6 +68,15 @@ class Names:
         self._folders.clear()
         self._directory = None
 
+    def is_current(self) -> bool:
+        """Forget all if the directory has changed, as compiled code can do with no event."""
+        if (directory := self._directory) is not None:
+            with suppress(FileNotFoundError):
+                if os.getcwd().rstrip("/") == directory:
+                    return True
+            self.forget()
+        return directory is None
+
     def directory(self) -> str:
         """Return the working directory, as "" if it is the top."""
         if (directory := self._directory) is None:
@@ -74,7 +84,7 @@ class Names:
         return directory
 
     def resolve(self, spelling: str) -> Name:
-        if known := self.cache.get(spelling):
+        if self.is_current() and (known := self.cache.get(spelling)):
             return known
         start = "" if spelling.startswith("/") else self.directory()
         folder, slash, last = spelling.rpartition("/")

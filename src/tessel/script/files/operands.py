@@ -14,6 +14,9 @@ GONE, FILE, LINK, FOLDER, NEW = (BY_SCRIPT << shift for shift in range(1, 6))
 #: For a path that is GONE: its folder is there, though only the task that wrote the path made it.
 LEAVES_FOLDER = NEW << 1
 KNOWN = GONE | FILE | LINK | FOLDER | NEW | LEAVES_FOLDER
+#: What a task's version may differ in from what a task that only writes the path would assume. Such
+#: a task is then given it. No worker sees these either.
+SETS_PERMISSIONS, MAY_REMOVE = LEAVES_FOLDER << 1, LEAVES_FOLDER << 2
 
 
 @dataclass(frozen=True, slots=True)

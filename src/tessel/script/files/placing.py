@@ -1,14 +1,13 @@
 """Putting a version's files on the disk, and making them durable."""
 
 import os
-from contextlib import suppress
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
-from stat import S_IMODE, S_ISREG
 from typing import NamedTuple
 
 from tessel.script.files.dates import set_times, times_in
-from tessel.script.files.merge import changed_meanwhile, merge, open_paths, outside_changes
+from tessel.script.files.merge import changed_meanwhile
 from tessel.script.files.stashes import MAX_SEPARATE_SYNCS, exists, sync_file_system
+from tessel.script.files.updates import Base, Update
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
@@ -48,27 +47,14 @@ class Unsynced:
                 sync_path(path)
 
 
-def merge_in(path: str, staged: str, layers: list[Layer], before: tree.Signature | None) -> None:
-    """Update a path that was never set aside, and was like `before` when it became pending."""
-    spared = outside_changes(staged, path, before) if before else set()
-    stamps = {path + name: stamp for name, stamp in layers[0].content.stamps.items()}
-    stamps = stamps if len(layers) == 1 else {}
-    # A file that no task wrote may be another name of one that they did.
-    for file, stamp in stamps.items():
-        if not stamp.rank and exists(file) and lstat(file).st_nlink > 1:
-            os.chmod(file, S_IMODE(lstat(staged + file[len(path) :]).st_mode))
-            spared.add(file)
-    times = {name: s.st_mtime_ns for name, s in tree.walk(staged) if S_ISREG(s.st_mode)}
-    replaced = {file for file, stamp in stamps.items() if stamp.is_replaced}
-    merge(staged, path, spared, open_paths(), replaced)
-    for name, first in layers[0].content.twins.items() if len(layers) == 1 else ():
-        if not os.path.samefile(path + first, path + name):
-            os.unlink(path + name)
-            os.link(path + first, path + name)
-    for name, when in times.items():
-        with suppress(PermissionError):  # Only a file's owner can set its time.
-            if path + name not in spared and lstat(path + name).st_mtime_ns != when:
-                set_times(path, {name: when})
+def prepare_update(path: str, staged: str, layers: list[Layer], base: Base, umask: int) -> Update:
+    replaced = {
+        layer.place + name
+        for layer in layers
+        for name, stamp in layer.content.stamps.items()
+        if stamp.is_replaced
+    }
+    return Update(path, staged, base, replaced, umask)
 
 
 def build(path: str, layers: list[Layer], old: str) -> None:

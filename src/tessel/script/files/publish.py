@@ -8,22 +8,23 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import nullcontext
 from functools import partial
 from os import lstat  # By name, because the one in `os` gets wrapped.
-from stat import S_ISDIR, S_ISREG
+from stat import S_ISDIR
 from typing import NamedTuple
 
 from tessel.script.files.dates import Dates, last_rank
 from tessel.script.files.disk import Disk
+from tessel.script.files.history import History
 from tessel.script.files.merge import changed_meanwhile
 from tessel.script.files.names import Names, parents
-from tessel.script.files.operands import BY_SCRIPT, LEAVES_FOLDER
+from tessel.script.files.operands import BY_SCRIPT, KNOWN, LEAVES_FOLDER
 from tessel.script.files.placing import Layer
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.staging import StagedTree, Staging, checksum_of
 from tessel.script.files.stashes import exists
-from tessel.script.files.table import Table
+from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.past import Past
 from tessel.script.link import Link, Value
-from tessel.values.tree import READ, REPLACES, Tree, tail_of, walk
+from tessel.values.tree import READ, REPLACES, WRITE, Tree, tail_of, walk
 from tessel.wire.durable import sync_path
 from tessel.wire.files import STAGED_BYTES
 from tessel.wire.script import TOO_LARGE, Report
@@ -63,13 +64,15 @@ class Publisher:
         disk: Disk,
         staging: Staging,
         past: Past,
-        caught: set[int],
+        history: History,
         fail: Callable[[Report], None],
     ) -> None:
         self._link, self._table, self._names = link, table, names
         self._snapshots, self._disk, self._fail = snapshots, disk, fail
         self._past, self.staging = past, staging
-        self.caught = caught  #: Failed tasks whose exception the script has seen.
+        self._history = history
+        self._recalled: set[int] = set()  # Versions that the script has given up already.
+        self.caught = history.caught  #: Failed tasks whose exception the script has seen.
         self.spoiled: dict[str, str] = {}  #: Paths that must not be published, and why.
         #: For a path that had a file on disk, the ticket and line of the first task to write it.
         self.overwriting: dict[str, tuple[int, str]] = {}
@@ -112,7 +115,7 @@ class Publisher:
         return path in self._shown
 
     def showable(self, top: str, cleared: int) -> Group | None:
-        """Return an outermost entry's group, if its turn has come and it can simply be renamed."""
+        """Return an outermost entry's group, if its turn has come and nothing is in the way."""
         entries = self._table.entries
         found = [(path, entries.get(path)) for path in (top, *self._table.inside(top))]
         group = [
@@ -121,8 +124,10 @@ class Publisher:
             if entry and entry.is_noticed and entry.version < cleared
         ]
         is_busy = self.is_placed(top) or top in self._claimed or top in self.spoiled
-        is_plain = (entry := found[0][1]) and entry.guarded and self._table.above(top) == [top]
-        return group if is_plain and len(group) == len(found) and not is_busy else None
+        if is_busy or len(group) < len(found) or self._table.above(top) != [top]:
+            return None
+        is_guarded = (entry := found[0][1]) and entry.guarded
+        return group if is_guarded or self._disk.may_show_in_place(top) else None
 
     def show(self, ready: list[tuple[Group, list[Tree]]], cleared: int) -> None:
         """Put on disk those groups that are as they were. Hold the disk's lock."""
@@ -156,7 +161,7 @@ class Publisher:
         for path in self._table.inside(top):
             self.forget(path)
         entry = self._table.entries[top]
-        entry.guarded = not exists(top) or self._disk.guard(top, is_linked=False)
+        entry.guarded = not exists(top) or self._disk.guard(top)
         return True
 
     def forget(self, path: str) -> bool:
@@ -178,6 +183,10 @@ class Publisher:
             for group in tops
         ]
         values = self._await([each for group in groups for each in group])
+        unwritten = [path for path, value in values.items() if value is None]
+        if [path for path in unwritten if self._fall_back(path)]:
+            self.publish(group[0] for group in tops)
+            return
         undone = [group for group in groups if values[group[0].path] is None]
         groups = [group for group in groups if values[group[0].path] is not None]
         with self._disk.lock:
@@ -226,7 +235,45 @@ class Publisher:
             left = self._link.fetch([entry.version], partial=True)[0]
             if not isinstance(left, Report) and (entry.mode & READ or Tree(left).items):
                 return left
-        return value if entry.mode & REPLACES else None
+        is_first = entry.ticket <= entry.first
+        return None if is_first or self._before(path, entry) else value
+
+    def _before(self, path: str, entry: Entry) -> int:
+        """Return the version that a path had before its entry's, or 0 if none is known."""
+        with self._disk.lock:
+            replaced = self._history.replaced_after(entry.first, [path])
+        return max((version for version, _ in replaced if version < entry.version), default=0)
+
+    def _fall_back(self, path: str) -> bool:
+        """A failure has left a path unwritten. Enter what it held before, if that was pending.
+
+        Those versions have been given up, so the master may have to make them again.
+        """
+        table, entry = self._table, self._table.entries[path]
+        with self._disk.lock:
+            replaced = self._history.replaced_after(entry.ticket, entry.absorbed)
+        later = set(table.inside(path))
+        inside = {
+            each: version
+            for version, each in replaced
+            if version < entry.ticket and later.isdisjoint((each, *parents(each)))
+        }
+        for each, version in inside.items():
+            table.add(each, Entry(version, entry.ticket, READ | WRITE, guarded=False))
+        if before := self._before(path, entry):
+            self._discard(entry.version)
+            (value,) = self._link.fetch([before], most=0)
+            has_failed = isinstance(value, Report)
+            entry.version = before
+            entry.ticket = value.ticket if isinstance(value, Report) else entry.first
+            entry.mode &= ~(BY_SCRIPT | KNOWN | READ)
+            entry.mode |= 0 if has_failed else READ
+        self._recalled.update(inside.values(), [before])
+        return bool(inside or before)
+
+    def _discard(self, version: int) -> None:
+        if version not in self._recalled:
+            self._snapshots.discard(version)
 
     def _bring(self, groups: list[Group], values: dict[str, Value | None]) -> None:
         """Put groups on disk. Any that could not be staged pass through TMPDIR, one at a time."""
@@ -337,13 +384,10 @@ class Publisher:
         for each in group:
             if each.mode & LEAVES_FOLDER:
                 disk.make_folders(each.path.rpartition("/")[0])
-        files = (
-            (name, status.st_size, status.st_mtime_ns)
-            for name, status in (walk(top) if is_ahead else ())
-            if S_ISREG(status.st_mode)
-        )
+        files = disk.written_in(top) if is_ahead else []
         for each, layer in zip(group, layers, strict=True):
             self._shown[each.path] = _Shown(checksum_of(layer.content), tuple(files))
+            files = []
 
     def _tickets(self) -> Iterator[int]:
         for entry in list(self._table.entries.values()):
@@ -361,16 +405,18 @@ class Publisher:
                 raise RuntimeError(fault)
             for each in group:
                 table.remove(each.path)
+            self._disk.release(top.path)
         self._disk.saw_published(top.path, leaves_folder=bool(top.mode & LEAVES_FOLDER))
         for each in group:
-            if each is top and shown and top.ticket not in self.caught:
+            is_whole = top.ticket not in self.caught and top.version not in self._recalled
+            if each is top and shown and is_whole:
                 self._snapshots.remember(top.path, top.version, shown.checksum)
             else:
-                self._snapshots.discard(each.version)
+                self._discard(each.version)
         self._names.forget()  # There may be new links.
 
     def _abandon(self, path: str) -> None:
-        self._snapshots.discard(version := self._table.remove(path).version)
+        self._discard(version := self._table.remove(path).version)
         self.staging.drop([version])
         self._disk.unguard(path)
 

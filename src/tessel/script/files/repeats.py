@@ -69,6 +69,8 @@ class Repeats:
         guard, table, snapshots = Guard(), self._table, self._snapshots
         by_version: dict[int, Any] = {}
         self._expect_calm(guard)
+        if not all(spelling.startswith("/") for spelling in spellings):
+            guard.expect_equal(self._names.is_current, True)
         for spelling in spellings:
             if (name := self._names.cache.get(spelling)) is None:
                 return None

@@ -9,14 +9,15 @@ import time
 from collections import OrderedDict
 from collections.abc import Callable, Container
 from os import lstat
-from stat import S_ISLNK
+from stat import S_ISLNK, S_ISREG
 
-from tessel.script.files import hooks
+from tessel.script.files import databases, hooks
 from tessel.script.files.disk import Disk
 from tessel.script.files.loans import may_lend
 from tessel.script.files.sealing import put_back_if_abandoned
-from tessel.script.files.stashes import is_placeholder, refuse_placeholder
+from tessel.script.files.stashes import exists, is_placeholder, refuse_placeholder
 from tessel.script.files.table import Table
+from tessel.script.files.updates import Base, digests_of
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
@@ -32,6 +33,8 @@ _FINE_TICK_NS, _COARSE_TICK_NS = 50 * 10**6, 2 * 10**9
 class _Snapshot:
     __slots__ = (
         "checksum",
+        "digests",
+        "is_database",
         "links",
         "reused_at",
         "settles_at",
@@ -47,6 +50,11 @@ class _Snapshot:
         self.settles_at = 0  #: at this time of `time.monotonic_ns`.
         self.reused_at = 0  #: The ticket of the last call to take it as `unchanged_file`.
         self.links: tuple[str, ...] = ()  #: Where the links in it lead, if out of it.
+        self.digests: dict[str, int] = {}  #: Of its items, by name.
+        self.is_database = False
+
+    def base(self) -> Base:
+        return Base({item[0]: item for item in self.untrusted}, self.digests.copy())
 
 
 def _outward_links(path: str, packed: tree.Packed) -> tuple[str, ...]:
@@ -77,6 +85,8 @@ class Snapshots:
         """Return the version of a lone file that is known not to have changed. One system call."""
         if (snapshot := self.known.get(path)) is None:
             return None
+        if snapshot.is_database and exists(path + "-wal"):
+            return None
         if snapshot.signature:
             snapshot.reused_at = self._link.next_ticket
         try:
@@ -99,6 +109,10 @@ class Snapshots:
             signature = tree.signature(path, skip)
         if not signature:
             return None
+        if S_ISREG(signature[0][1]) and databases.has_log(path) and databases.is_live(path):
+            self.reclaim(path)
+            databases.catch_up(path)
+            signature, is_volatile = tree.signature(path, skip), True
         snapshot = self.known.get(path)
         mapped = bool(self.mapped) and not self.mapped.isdisjoint(item[5] for item in signature)
         if snapshot and snapshot.signature == signature and not mapped:
@@ -110,6 +124,9 @@ class Snapshots:
         if not snapshot or snapshot.checksum != checksum or not snapshot.version:
             is_hot = snapshot is not None and snapshot.checksum == checksum
             snapshot = self._supply(path, packed, checksum, not (mapped or is_volatile), is_hot)
+        if not snapshot.digests:
+            snapshot.digests = digests_of(packed, checksum)
+        snapshot.is_database = packed[0][: len(databases.HEADER)] == databases.HEADER
         snapshot.links = _outward_links(path, packed)
         if snapshot.untrusted != signature:
             is_fine = all(item[4] % 10**9 for item in signature if item[4])

@@ -13,12 +13,14 @@ from tessel.script.files.names import parents
 from tessel.script.files.operands import GONE, LEAVES_FOLDER
 
 T = TypeVar("T")
+_NONE: Mapping[str, int] = {}
 
 
 class Entry:
     """A pending path."""
 
     __slots__ = (
+        "absorbed",
         "first",
         "guarded",
         "is_noticed",
@@ -35,6 +37,8 @@ class Entry:
         #: The disk has nothing at the path, or only a placeholder, and must stay that way.
         self.guarded = guarded
         self.first = ticket  #: Of the first write since the path was on disk.
+        #: The same, for the entries inside it that it has replaced.
+        self.absorbed: Mapping[str, int] = _NONE
         self.links: tuple[str, ...] = ()  #: Those of the folder on disk that it descends from.
         #: See `tessel.script.files.showing`. It waits for `patience` seconds before it notices it.
         self.is_noticed, self.patience = False, 0.0
@@ -91,6 +95,11 @@ class PathTable(Generic[T]):
 
 
 class Table(PathTable[Entry]):
+    def was_pending(self, path: str, ticket: int) -> bool:
+        """Whether a path has not been put on disk since a call wrote it."""
+        entries = (self.entries[each] for each in self.above(path))
+        return any(min(e.first, e.absorbed.get(path, e.first)) <= ticket for e in entries)
+
     def is_last_trace(self, path: str) -> bool:
         """Whether only the removal of this path shows that a task has made its folder."""
         entries = self.entries

@@ -47,6 +47,11 @@ _OPENING = words("open File Dataset ZipFile netcdf_file")  # They read, unless g
 LISTING = words("listdir scandir iterdir glob iglob rglob walk")
 _READ_MODES = words("r rb rt")
 _KEEPING_MODES = _READ_MODES | words("a ab at a+ ab+ a+b r+ rb+ r+b")
+_EXCLUSIVE_MODES = words("x xb xt x+ xb+ x+b w-")
+_OVERWRITING = words("clobber overwrite")
+_NO_CLOBBER = re.compile(r"\b(cp|mv)( +-\w+)* +-[a-zA-Z]*n|--no-clobber|\bset +-C|noclobber")
+_PERMITTING, _MAKING = words("chmod lchmod copymode"), words("mkdir makedirs touch")
+_PRIVATE_MAKING = words("umask fchmod")
 _TIMES = words("getmtime st_mtime st_mtime_ns")
 #: Shell commands that go by files' times.
 _BY_TIME = re.compile(
@@ -207,7 +212,45 @@ def wants_old_content(code: CodeType, parameter: str) -> bool:
             verb(node.func) in _ASKING or (is_untouched and _reads(node, names))
         ):
             return True
+        if found and _spares_old_file(node, names):
+            return True
         is_untouched &= not found or verb(node.func) in _HARMLESS
+    return False
+
+
+def _spares_old_file(call: ast.Call, names: Names) -> bool:
+    """Say whether a call writes a path only if nothing is there."""
+    parts = [part for each in operands(call) for part in ast.walk(each)]
+    given = {each.arg: getattr(each.value, "value", None) for each in call.keywords}
+    return (
+        any(getattr(mode, "value", None) in _EXCLUSIVE_MODES for mode in modes_of(call, names))
+        or any(given.get(name) is False for name in _OVERWRITING)
+        or any(isinstance(part, ast.expr) and verb(part) == "O_EXCL" for part in parts)
+        or bool(_NO_CLOBBER.search(" ".join(_texts(parts))))
+    )
+
+
+def _texts(nodes: list[ast.AST]) -> list[str]:
+    values = (node.value for node in nodes if isinstance(node, ast.Constant))
+    return [value for value in values if isinstance(value, str)]
+
+
+def sets_permissions(code: CodeType, parameter: str) -> bool:
+    """Say whether a function may give its path other permissions than the usual ones."""
+    for node, names in _nodes(code, parameter):
+        if not isinstance(node, ast.Call):
+            continue
+        name, parts = verb(node.func), operands(node)
+        if name in _PRIVATE_MAKING:
+            return True
+        others = [each for each in node.args if not holds(each, names)]
+        others += [each.value for each in node.keywords if each.arg == "mode"]
+        has_mode = name in _MAKING and bool(others) and isinstance(others[0], ast.Constant)
+        texts = _texts([each for part in parts for each in ast.walk(part)])
+        if any(holds(part, names) for part in parts) and (
+            name in _PERMITTING or has_mode or any("chmod" in text for text in texts)
+        ):
+            return True
     return False
 
 

@@ -2,7 +2,7 @@
 
 import os
 from contextlib import suppress
-from stat import S_ISDIR
+from stat import S_IRUSR, S_IRWXU, S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any
 
 from tessel.store.parts import checksum, checksum_all
@@ -20,6 +20,20 @@ from tessel.worker.files.shelf import Shelf
 from tessel.worker.storage import Inputs, Outputs
 
 Notes = list[tuple[str, Any]]  #: What the script's file table has to know about a call.
+
+
+def _make_packable(path: str) -> None:
+    """Remove pipes, sockets and devices, and let all else be read."""
+    with suppress(FileNotFoundError):
+        mode = os.lstat(path).st_mode
+        if S_ISDIR(mode):
+            os.chmod(path, mode | S_IRWXU)
+            for name in os.listdir(path):
+                _make_packable(f"{path}/{name}")
+        elif S_ISREG(mode):
+            os.chmod(path, mode | S_IRUSR)
+        elif not S_ISLNK(mode):
+            os.unlink(path)
 
 
 class Collector:
@@ -50,6 +64,11 @@ class Collector:
         stock = next((use.catalog.stock for use in written if use.catalog.stock), None)
         for use in written:
             use.catalog.stock = use.catalog.stock or stock
+        for folder in layout.missing:
+            with suppress(OSError):
+                mode = os.lstat(self._root + folder).st_mode
+                if S_ISDIR(mode) and mode & 0o666 != layout.usual_mode & 0o666:
+                    self._notes.append(("folder", (folder, mode)))
         faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
         handles.shelved.clear()
         for use in layout.uses:
@@ -155,9 +174,9 @@ class Collector:
             if (is_stored or fault) and not (is_sound and self._patch(version, path, catalog)):
                 packed = catalog.pack(path, appended=is_appended)
         except (ValueError, PermissionError) as error:
-            tree.remove(path)
+            _make_packable(path)  # The script may catch this, and then gets the other files.
             catalog = use.catalog = Catalog(catalog.time_ns)
-            packed, fault = Packed(""), str(error).replace(self._root, "")
+            packed, fault = Packed(path), str(error).replace(self._root, "")
         if failed or fault:
             self._unstored.discard(version)
         needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open

@@ -26,6 +26,7 @@ from tessel.values.tree import (
     LINKED,
     NO_FOLDER,
     PERMISSIONS_SHIFT,
+    PROTECTED,
     READ,
     REPLACES,
     WRITE,
@@ -38,7 +39,7 @@ from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.mentions import SCRATCH
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.stamps import Pins, Stamper
-from tessel.worker.files.table import SHARED
+from tessel.worker.files.table import GUARDED, SHARED
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -142,6 +143,7 @@ class Layout:
         self.uses: list[Use] = []
         self.links: dict[str, str] = {}  #: Those that the spellings go through, with their targets.
         self._passed: set[str] = set()  # Folders that a spelling goes through.
+        self._protected: list[str] = []
         versions = iter(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
@@ -168,6 +170,10 @@ class Layout:
         if missing:
             missing -= {use.real.rpartition("/")[0] for use in uses if use.sources}
         self._view.declare(paths, folders, missing)
+        for path in self._protected:
+            self._view.table.mark(path, GUARDED)
+        #: The folders that the task has to make for its outputs.
+        self.missing = missing
         for use in sorted(uses, key=lambda use: use.real) if self.is_nested else uses:
             self._fill(use, root + use.real)
         for link, target in self.links.items():
@@ -182,7 +188,8 @@ class Layout:
         catalog, census = use.catalog, use.catalog.census
         if use.mode & DATED and use.sources:
             self._date(use, path)
-        use.is_checked = not use.mode & WRITE and not (self.is_nested and self.is_output(path))
+        is_read = use.mode & (READ | WRITE) == READ
+        use.is_checked = is_read and not (self.is_nested and self.is_output(path))
         if use.is_checked and self.is_nested:
             census = catalog.census = Census(self.written)
         is_opened = not self.is_nested and len(use.sources) == 1 and not use.mode & DATED
@@ -221,7 +228,9 @@ class Layout:
                 self._passed.update(_absolute(start, folder) for folder in route[2])
             else:
                 real = spelling if spelling[0] == "/" else f"{self._directory}/{spelling}"
-            use = Use(mode, spelling, real, Catalog(self._now_ns - _AGE_NS))
+            if mode & PROTECTED:
+                self._protected.append(real)
+            use = Use(mode & ~PROTECTED, spelling, real, Catalog(self._now_ns - _AGE_NS))
             use.sources = [(next(versions), part, place) for part, place in sources]
             if times:
                 use.times = times[0]

@@ -4,7 +4,8 @@ Its folders are kept between calls, because making and removing one costs far mo
 """
 
 import os
-from stat import S_IRWXU, S_ISDIR
+from contextlib import suppress
+from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID
 
 from tessel.values import sights, tree
 from tessel.worker.files.exempt import with_parents
@@ -22,6 +23,10 @@ class Mirror:
         self.usual: frozenset[str] = frozenset()
         self._spare: list[str] = []
         self.clear()
+        for each in folder, self.root:  # Tasks' files must take no rights from the node's folder.
+            with suppress(OSError):
+                os.removexattr(each, "system.posix_acl_default")
+            os.chmod(each, S_IMODE(os.stat(each).st_mode) & ~S_ISGID)
 
     def arrange(self, folders: set[str], without: set[str]) -> None:
         """Hold just `folders` and their parents, less those in `without`."""

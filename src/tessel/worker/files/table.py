@@ -17,6 +17,7 @@ from tessel.launch.preload import LIBRARY
 WRITTEN, COPIED, DECLARED, REMOVED, ABSENT = (1 << bit for bit in range(7, 12))
 EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in range(12, 19))
 SHARED, NOTHING, NO_FOLDER = (1 << bit for bit in range(19, 22))
+GUARDED = 1 << 25
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 

@@ -1,0 +1,46 @@
+"""Programs that the script has started, and that are still running.
+
+The script's hooks do not see what they read, so nothing pending may be left stale in their sight.
+"""
+
+import re
+from contextlib import suppress
+
+import psutil
+
+from tessel.script.files.hooks import unwatched
+
+_TESSELS = re.compile(r"-m tessel\.|tessel\.script\.files\.sealing|^/bin/sh -c read line; printf")
+_HELPERS = re.compile(r"multiprocessing\.(resource_tracker|forkserver)|loky\.backend\.resource_t")
+
+
+class Programs:
+    def __init__(self) -> None:
+        self._may_run = True
+
+    def saw_start(self) -> None:
+        self._may_run = True
+
+    def are_running(self) -> bool:
+        if self._may_run:
+            with unwatched:
+                commands = [(child, _command(child)) for child in psutil.Process().children()]
+                users = [(child, text) for child, text in commands if not _TESSELS.search(text)]
+                if any(_is_working(child, text) for child, text in users):
+                    return True
+            # A fork server starts workers with no event here.
+            self._may_run = any("forkserver" in text for _, text in users)
+        return False
+
+
+def _command(process: psutil.Process) -> str:
+    """Return "" for one that has ended."""
+    with suppress(psutil.Error):
+        return " ".join(process.cmdline())
+    return ""
+
+
+def _is_working(process: psutil.Process, command: str) -> bool:
+    with suppress(psutil.Error):
+        return bool(process.children() if _HELPERS.search(command) else command)
+    return False
