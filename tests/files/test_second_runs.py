@@ -274,7 +274,7 @@ shell.wait()
 """
     if what == "folder":
         study.run(lines % ("printf mine > notes", 'model("m")'))
-        assert study.saved() == ["notes=mine"]
+        assert (Path(study.work, "m/notes").read_text(), study.saved()) == ("mine", [])
     else:
         replace = "printf new > ../new; mv ../new ../balance"
         study.run(lines % (replace, 'write("balance")'), status=1)

@@ -286,7 +286,7 @@ add("."); pause()
         (work / "../hold").unlink()
         outcome = running.finish()
     assert outcome.files[name][1] == b"mine"
-    assert "made" in outcome.files if name == "new" else "another program" in outcome.stderr
+    assert outcome.status == 0 and "made" in outcome.files, str(outcome)
 
 
 def test_overtaken_run_publishes_nothing(cluster, work):
