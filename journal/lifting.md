@@ -1,5 +1,7 @@
 # Operations on pending values
 
+Most of this was taken out before it was released; see [why](bugs/operations-on-pending-values.md).
+
 **Problem.** Any use of a pending value was a sync. So one `print(f(x))`, `total += f(x)` or
 `a, b = f(x)` ran an ensemble's members one by one, at 6% of ideal on 16 slots. Of 29 loops over
 independent members, each with one everyday idiom, 27 ran serially.

@@ -6,17 +6,30 @@ Build the model first, in the folder that you run this in: gfortran -O2 -o model
 import argparse
 import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import numpy as np
 
-from tessel import ReadFile, ReadWriteDir, task
+from tessel import ReadFile, WriteFile, task
 
 
 @task
-def run_model(model: ReadFile, run: ReadWriteDir) -> None:
-    with open(run / "model.log", "w") as log:
-        subprocess.run([model.resolve()], cwd=run, stdout=log, stderr=log, check=True)
+def run_year(
+    model: ReadFile,
+    settings: str,
+    previous: ReadFile | None,
+    restart: WriteFile,
+    history: WriteFile,
+    log: WriteFile,
+) -> None:
+    with tempfile.TemporaryDirectory() as run, open(log, "w") as output:
+        Path(run, "model.nml").write_text(settings)
+        if previous:
+            shutil.copy(previous, Path(run, "restart_in.bin"))
+        subprocess.run([model.resolve()], cwd=run, stdout=output, stderr=output, check=True)
+        shutil.copy(Path(run, "restart_out.bin"), restart)
+        shutil.copy(Path(run, "history.txt"), history)
 
 
 @task
@@ -33,24 +46,19 @@ parser.add_argument("--members", type=int, default=8)
 parser.add_argument("--years", type=int, default=20)
 options = parser.parse_args()
 
+results = []
 for member in range(options.members):
     random = np.random.default_rng(member)
     physics = {"feedback": random.uniform(0.8, 1.8), "mixing": random.uniform(0.5, 0.9)}
     archive = Path(f"archive/m{member:03}")
     archive.mkdir(parents=True, exist_ok=True)
+    restart = archive / "restart.bin"
     for year in range(options.years):
-        run = Path(f"run/m{member:03}-{year:03}")
-        run.mkdir(parents=True)
         settings = namelist(year=year, cold_start=year == 0, co2=280 * 1.01**year, **physics)
-        (run / "model.nml").write_text(settings)
-        if year > 0:
-            shutil.copy(archive / "restart.bin", run / "restart_in.bin")
+        history, log = archive / f"{year:03}.txt", archive / f"{year:03}.log"
+        run_year(Path("model"), settings, restart if year else None, restart, history, log)
+        warming = annual_mean(history)
+    results.append((physics["feedback"], warming))
 
-        run_model(Path("model"), run)
-        warming = annual_mean(run / "history.txt")
-
-        shutil.copy(run / "restart_out.bin", archive / "restart.bin")
-        shutil.copy(run / "history.txt", archive / f"{year:03}.txt")
-        shutil.copy(run / "model.log", archive / f"{year:03}.log")
-        shutil.rmtree(run)
-    print(f"Member {member}: feedback {physics['feedback']:.2f} W/m2/K, warming {warming:.12f} K")
+for member, (feedback, warming) in enumerate(results):
+    print(f"Member {member}: feedback {feedback:.2f} W/m2/K, warming {warming:.12f} K")

@@ -23,10 +23,6 @@ def field(m): return work(m)
 @task
 def score(m): return float(work(m).mean())
 @task
-def record(m): return {"tas": work(m)}
-@task
-def step(state: ReadWrite[np.ndarray]): state += 1
-@task
 def write(m, path: WriteFile): np.save(path, work(m))
 def submitted(): Path(GATE).touch()
 if len(MEMBERS) > 3 or not hasattr(tessel, "__path__"): submitted()
@@ -82,22 +78,6 @@ WAITS = {
         for m in MEMBERS: out.append(relax(score(m)))
         """,
     ),
-    "try-around-all": (
-        "the `try` at line",
-        """
-        try:
-            for m in MEMBERS: print(2 * score(m))  # here
-        except Exception:
-            sys.exit("failed")
-        """,
-        """
-        try:
-            for m in MEMBERS: print(2 * score(m))
-        except Exception:
-            print("failed")
-            raise
-        """,
-    ),
     "try-around-call": (
         "catch it inside the task, and return it",
         """
@@ -115,23 +95,8 @@ WAITS = {
         for m in MEMBERS: out.append(attempt(m))
         """,
     ),
-    "tied-part": (
-        "Take a copy of the part",
-        """
-        for m in MEMBERS:
-            out.append(whole := record(m))
-            part = whole["tas"]
-            step(part)  # here
-        """,
-        """
-        for m in MEMBERS:
-            out.append(whole := record(m))
-            out.append(part := copy.deepcopy(whole["tas"]))
-            step(part)
-        """,
-    ),
     "listing": (
-        "lists or reads files",
+        "uses files",
         """
         for m in MEMBERS:
             os.mkdir(f"m{m}")
@@ -147,20 +112,17 @@ WAITS = {
             out.append(listing(f"m{m}"))
         """,
     ),
-    "replacement": (
-        "cannot be undone",
+    "renaming": (
+        "uses files",
         """
         for m in MEMBERS:
-            Path(f"note{m}").touch(), Path(f"new{m}").touch()
-            print(score(m))
-            os.replace(f"new{m}", f"note{m}")  # here
+            write(m, "out.npy")
+            os.rename("out.npy", f"m{m}.npy")  # here
         """,
         """
-        for m in MEMBERS:
-            Path(f"note{m}").touch(), Path(f"new{m}").touch()
-            print(score(m))
+        for m in MEMBERS: write(m, f"m{m}.tmp.npy")
         submitted()
-        for m in MEMBERS: os.replace(f"new{m}", f"note{m}")
+        for m in MEMBERS: os.rename(f"m{m}.tmp.npy", f"m{m}.npy")
         """,
     ),
     "called-by-a-library": (

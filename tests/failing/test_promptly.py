@@ -86,7 +86,7 @@ except ValueError as error: print(error)
 
 
 @pytest.mark.parametrize("line", ["print(score(m))", "assert score(m + 4) < 0", "t += score(m)"])
-def test_endless_loop_stops_once_a_lifted_line_has_failed(line, cluster, tmp_path):
+def test_endless_loop_stops_at_a_use_that_fails(line, cluster, tmp_path):
     script = f"""
 @task
 def score(m): return 1 / (m - 3)

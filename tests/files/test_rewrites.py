@@ -1,7 +1,5 @@
 """What the script itself does to a file is done once, however often its job is resumed."""
 
-import time
-
 import pytest
 
 from tests.files.test_second_runs import Study
@@ -130,14 +128,14 @@ def held():
     return "ours"
 
 with open("balance", "a") as file:
-    print(held(), file=file)
-    Path("../written").touch()
+    row = held()
+    Path(untracked("../written")).touch()
+    print(row, file=file)
 """
     path = study.work / "balance"
     early = path.open("a") if is_open else None
     with study.start(lines) as running:
         running.wait_for((study.work / "../written").exists, "the row")
-        time.sleep(1)  # Nothing shows that the script has come to the close.
         with early or path.open("a") as file:
             file.write("theirs\n")
         (study.work / "../go").touch()

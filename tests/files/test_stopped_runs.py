@@ -76,8 +76,8 @@ def finish(cluster, work, **how):
 def kill_with_watcher(running):
     """As a power cut would: nothing is left to tidy up."""
     children = psutil.Process(running.pid).children()
-    (watcher,) = [child for child in children if child.cmdline()[:1] == ["/bin/sh"]]
-    watcher.kill()
+    for watcher in (child for child in children if child.cmdline()[:1] == ["/bin/sh"]):
+        watcher.kill()  # There is one once a path has been pending.
     running.kill()
     running.wait()
 

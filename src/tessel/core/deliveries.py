@@ -237,9 +237,8 @@ class Deliveries:
                     data = self._shelf.disk.read(extent, start, _MESSAGE_REPORT_BYTES)
         failed, crash = tasks.state[task] == FAILED, graph.crashes.get(task, "")
         uses, floor = size if tag_of(size) else 0, -1 if tasks.record[task] else tasks.floor[task]
-        cause = tasks.ticket[tasks.cause[task]] if failed and tasks.cause[task] != task else 0
         kind, site = tasks.kind[task], tasks.site[task]
-        return Report(ticket, kind, site, failed and not cause, data, crash, uses, floor, cause)
+        return Report(ticket, kind, site, failed, data, crash, uses, floor)
 
     @staticmethod
     def _is_sent_whole(size: int) -> bool:

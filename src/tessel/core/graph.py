@@ -38,7 +38,7 @@ from tessel.core.tables import (
 )
 from tessel.wire import ground
 from tessel.wire.script import window_cost
-from tessel.wire.work import HELPER_PREFIX, Kind
+from tessel.wire.work import Kind
 
 _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 
@@ -282,11 +282,8 @@ class Graph:
         self.leave_window(sorted(failing))
 
     def reports_failure(self, task: int) -> bool:
-        """Whether the script is told: a task of Tessel's own may stand for one of its lines."""
-        tasks = self.tasks
-        return tasks.state[task] == FAILED and (
-            tasks.cause[task] == task or self.kinds[tasks.kind[task]].name.startswith(HELPER_PREFIX)
-        )
+        """Whether the script is told: it is not of those that a failure kept from running."""
+        return self.tasks.state[task] == FAILED and self.tasks.cause[task] == task
 
     def cost(self, first: int, end: int) -> int:
         """Return what a run of tasks takes of the window."""

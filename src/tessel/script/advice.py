@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import NamedTuple
 
-from tessel.script.catchers import catching_line
 from tessel.script.gating import sources
 
 
@@ -41,16 +40,8 @@ _BRANCH = Advice(
     f"Keep the results in a list, and test them in {_SECOND_LOOP}. Or move the test, with what"
     " depends on it, into a task.",
 )
-_TIED = Advice(
-    "this line changes an object, and an unfinished result may be a part of it, or hold it",
-    "Take a copy of the part, with copy.deepcopy or np.copy. Or have a task return it.",
-)
-_OWED = Advice(
-    "this line cannot be undone, so it waits until the lines before it are known not to fail",
-    f"Move it to {_SECOND_LOOP}.",
-)
 _FILES = Advice(
-    "this line lists or reads files that tasks are still writing, or starts a program that might",
+    "this line uses files that tasks are still writing, or starts a program that might",
     f"Move it to {_SECOND_LOOP}. Or make it a task, with a ReadFile or ReadDir parameter.",
 )
 _USE = Advice(
@@ -62,8 +53,7 @@ _BY_FUNCTION = {
     "waits.Waiter.wait_for_call": _CALL,
     "mapper.Mapper.wait": _MAP,
     "api.": None,  # The script asked to wait.
-    "lifting.parts.": _TIED,
-    "lifting.debt.": _OWED,
+    "lifting.": _FILES,
     "files.": _FILES,
     "printing.output.Output._before_child": _FILES,
 }
@@ -97,18 +87,7 @@ def diagnose(frame: FrameType) -> Advice | None:
             return _LIBRARY if is_librarys else advice
     if any(name.startswith("tessel.script.gating.gate.returned") for name in names):
         return _LIBRARY
-    if _is_in_test(frame):
-        return _BRANCH
-    for each in _outwards(frame):
-        file = each.f_code.co_filename
-        if sources.is_users(file) and (line := catching_line(file, each.f_lineno)):
-            place = f"line {line}" + f" of {file}" * (file != frame.f_code.co_filename)
-            return Advice(
-                f"{_USE.problem}. Even arithmetic and printing do, since the `try` at {place} could"
-                " catch their exceptions",
-                f"{_USE.remedy} For those two, it is enough to end each handler with `raise`.",
-            )
-    return _USE
+    return _BRANCH if _is_in_test(frame) else _USE
 
 
 def _outwards(frame: FrameType | None) -> Iterator[FrameType]:

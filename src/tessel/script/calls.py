@@ -128,7 +128,6 @@ class Caller:
         waiter: "Waiter",
         sites: Sites,
         open_files: OpenFiles,
-        doomed: list[int],
         lock: threading.RLock,
     ) -> None:
         self.first_call = self.last_call = 0.0
@@ -138,8 +137,7 @@ class Caller:
         self._nothing = Form(self._packer.task(builtin.nothing), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files = Labels(link), open_files
-        self._helpers, self._tied = 0, waiter.parts.entries
-        self._doomed, self._has_noticed = doomed, False
+        self._helpers, self._has_noticed = 0, False
 
     @property
     def helper_tasks(self) -> int:
@@ -154,8 +152,6 @@ class Caller:
         caller: FrameType,
         is_helper: bool = False,
     ) -> Any:
-        if self._doomed and self._waiter.lifter.places.is_clear(caller):
-            self._waiter.lifter.debt.raise_if_doomed()
         with self._lock:
             key = (len(args), *kwargs) if kwargs else len(args)
             line = task.lines.get(place_of(caller))
@@ -168,8 +164,6 @@ class Caller:
                 return line.home.run(task, args, kwargs, caller, library)
             if not untouched():
                 self._waiter.ambient.look()
-            if self._tied and line.shape.objects:
-                self._reunite_written(line.shape, args, kwargs)
             submit, site = line.submit, line.site
             ticket, written, must_wait = submit(args, kwargs)
             if line.is_usual:
@@ -227,11 +221,6 @@ class Caller:
         if must_wait:
             self._waiter.release([part])
         return True
-
-    def _reunite_written(self, shape: Shape, args: Any, kwargs: Any) -> None:
-        given, search = shape.spread(args, kwargs), Search(paths=False)
-        search.add([given[use.key] for use in shape.objects])
-        self._waiter.parts.reunite([*search.futures, *search.trapped])
 
     def _finish(self, line: Line, ticket: int, args: Any, kwargs: Any) -> Any:
         """Return the result of a call that needs more than one new future."""

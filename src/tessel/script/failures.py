@@ -1,8 +1,7 @@
 """Tasks' exceptions, on their way to the script.
 
 A failure is *seen* once it has been raised in the script. The earliest one that has not comes out
-of the next barrier, or ends the run. A lifted operation that a failure kept from running has failed
-too, with the same exception. Nothing can catch that, so the script need go no further.
+of the next barrier, or ends the run.
 """
 
 import threading
@@ -38,7 +37,6 @@ class Failures:
     ) -> None:
         """`is_held` is whether no more tasks can settle until the script has survived a failure."""
         self.raised: list[int] = []  #: Tickets that the script may or may not have caught.
-        self.doomed: list[int] = []  #: The first unseen failure of a lifted operation, if any.
         self._link, self._sites, self._on_raise = link, sites, on_raise
         self._is_held = is_held
         self._reports: dict[int, Report] = {}
@@ -51,19 +49,14 @@ class Failures:
 
     def add(self, report: Report) -> bool:
         """Take in a report, in program order. Return whether it is of a new failure."""
-        is_lifted = self._is_lifted(report)
         with self._lock:
-            if not (report.failed or (is_lifted and not self.doomed)):
-                return False
             self._reports[report.ticket] = report
-            if report.failed and (split := self._sites.of_parts.get(report.ticket)):
+            if split := self._sites.of_parts.get(report.ticket):
                 split.failures.append(report.ticket)
                 if len(split.failures) > 1:  # The first stands for them all.
                     return False
             if report.ticket not in self._errors and report.ticket not in self._dismissed:
                 self._unseen[report.ticket] = report
-                if is_lifted and not self.doomed:
-                    self.doomed.append(report.ticket)
         return True
 
     def dismiss(self, tickets: Iterable[int]) -> None:
@@ -97,14 +90,12 @@ class Failures:
             with self._lock:
                 self._errors[ticket] = error
                 self._unseen.pop(ticket, None)
-                if ticket in self.doomed:
-                    self.doomed.clear()
             self._on_raise(ticket)
             if split := self._sites.of_parts.get(ticket):
                 self.dismiss(later for later in split.logs if later > ticket)
             # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
             is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
-            if is_stray or complaint or isinstance(error, TaskMisuse) or self._is_lifted(report):
+            if is_stray or complaint or isinstance(error, TaskMisuse):
                 self._fatal.add(ticket)
             else:
                 self.raised.append(ticket)
@@ -147,22 +138,12 @@ class Failures:
         ]
         if (report := self.earliest_unseen()) is not None:
             error = self._rebuild(report)
-            if not isinstance(error, TaskMisuse | TaskCrashed) and not self._is_lifted(report):
+            if not isinstance(error, TaskMisuse | TaskCrashed):
                 _add_note(error, _ADVICE)
             found.append((report.ticket, error))
         return min(found, key=lambda pair: pair[0], default=None)
 
-    def _is_lifted(self, report: Report) -> bool:
-        """An operation is lifted only where nothing would have caught its exception."""
-        return self._sites.by_number[report.site].is_lifted
-
     def _rebuild(self, report: Report) -> BaseException:
-        if report.cause:
-            skipped = self._rebuild(self._reports[report.cause])
-            _add_note(
-                skipped, f"This line needed its result:\n{self._sites.by_number[report.site]}"
-            )
-            return skipped
         if split := self._sites.of_parts.get(report.ticket):
             report = self._earliest_of_parts(split, report)
         error, log = _error_and_log(report)
@@ -170,9 +151,6 @@ class Failures:
             self._sites.of_replays.get(report.ticket, [report.site] * (log + 1))[log]
         ]
         error = error if error is not None else TaskCrashed(f"task {site.name}: {report.crash}")
-        if site.is_lifted:
-            notes = vars(error).get("__notes__", ())
-            vars(error)["__notes__"] = [note for note in notes if not note.startswith("Raised in")]
         _add_note(error, site.note())
         return error
 

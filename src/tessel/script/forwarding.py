@@ -5,36 +5,10 @@ import math
 import operator
 import os
 from collections.abc import Callable
-from types import FrameType
 from typing import Any
 
-from tessel.script._calling import calling_frame
-
-ARITHMETIC = "add sub mul matmul truediv floordiv mod pow lshift rshift and xor or".split()  # noqa: SIM905
-COMPARISONS, UNARY = ("lt", "le", "eq", "ne", "gt", "ge"), ("neg", "pos", "invert")
-_LIFTED = {*COMPARISONS, *UNARY, "getitem", "setitem", "setattr", "iter"}
-_LIFTED |= {side + name for name in ARITHMETIC for side in ("", "r", "i")}
-#: What a `Lift` returns if the operation needs the value.
-WAIT: Any = object()
-#: Tries to make a task of a special method: its short name, object, arguments and caller.
-Lift = Callable[[str, Any, tuple[Any, ...], FrameType], Any]
-
-
-class Done:
-    """The right operand of an operator such as `+=`, in place of one that a task has taken.
-
-    The interpreter still applies the operator, and so gets the result from here.
-    """
-
-    def __init__(self, result: Any) -> None:
-        self.result = result
-
-    def __array_ufunc__(self, *_: Any, out: Any = None, **__: Any) -> Any:
-        return self.result if out is None else out[0]
-
-
-for _name in ARITHMETIC:
-    setattr(Done, f"__r{_name}__", lambda self, _: self.result)
+_ARITHMETIC = "add sub mul matmul truediv floordiv mod pow lshift rshift and xor or".split()  # noqa: SIM905
+_COMPARISONS, _UNARY = ("lt", "le", "eq", "ne", "gt", "ge"), ("neg", "pos", "invert")
 
 
 def _method(name: str) -> Callable[..., Any]:
@@ -50,9 +24,9 @@ def _operations() -> dict[str, Callable[..., Any]]:
     plain += [int, iter, len, next, pow, repr, reversed, round, str, setattr, delattr]
     plain += [math.ceil, math.floor, math.trunc, os.fspath, copy.copy, copy.deepcopy]
     found = {f"__{function.__name__}__": function for function in plain}
-    for name in *COMPARISONS, *UNARY, "index", "contains", "getitem", "setitem", "delitem":
+    for name in *_COMPARISONS, *_UNARY, "index", "contains", "getitem", "setitem", "delitem":
         found[f"__{name}__"] = getattr(operator, name)
-    for name in ARITHMETIC:
+    for name in _ARITHMETIC:
         found.setdefault(f"__{name}__", getattr(operator, f"__{name}__"))
         found[f"__r{name}__"] = _swapped(getattr(operator, f"__{name}__"))
         found[f"__i{name}__"] = getattr(operator, f"__i{name}__")
@@ -70,18 +44,10 @@ UNIVERSAL = frozenset(
 )
 
 
-def special_methods(unwrap: Callable[[Any], Any], lift: Lift) -> dict[str, Callable[..., Any]]:
+def special_methods(unwrap: Callable[[Any], Any]) -> dict[str, Callable[..., Any]]:
     """Return methods that act on `unwrap(self)`. It must leave ordinary values alone."""
 
-    def forward(name: str, operation: Callable[..., Any]) -> Callable[..., Any]:
-        def lifting(self: object, /, *args: Any) -> Any:
-            if args and type(args[0]) is Done:
-                return args[0].result
-            result = lift(name, self, args, calling_frame())
-            return operation(unwrap(self), *args) if result is WAIT else result
-
-        if name in _LIFTED:
-            return lifting
+    def forward(operation: Callable[..., Any]) -> Callable[..., Any]:
         return lambda self, /, *args, **kwargs: operation(unwrap(self), *args, **kwargs)
 
     def nested(value: Any) -> Any:
@@ -101,6 +67,6 @@ def special_methods(unwrap: Callable[[Any], Any], lift: Lift) -> dict[str, Calla
     def array_function(self: object, function: Any, _: Any, args: Any, kwargs: Any) -> Any:
         return function(*nested(args), **nested(kwargs))
 
-    methods = {name: forward(name.strip("_"), operation) for name, operation in _OPERATIONS.items()}
+    methods = {name: forward(operation) for name, operation in _OPERATIONS.items()}
     methods.update(__array__=array, __array_ufunc__=array_ufunc, __array_function__=array_function)
     return methods

@@ -2,13 +2,10 @@
 
 import operator
 from collections.abc import Callable
-from types import FrameType
 from typing import Any
 
-from tessel.script._calling import calling_frame
-from tessel.script._fields import real_types
 from tessel.script._future import PENDING, Fields, on_drop, pending_version, set_value, set_version
-from tessel.script.forwarding import WAIT, Lift, special_methods
+from tessel.script.forwarding import special_methods
 
 __all__ = ["PENDING", "Future", "on_drop", "pending_version", "set_value", "set_version"]
 
@@ -17,7 +14,6 @@ class Hooks:
     """What the running session lends to futures."""
 
     resolve: Callable[[list["Future"]], None]
-    lift: Lift
 
 
 class Future(Fields):
@@ -33,8 +29,7 @@ class Future(Fields):
     __slots__ = ("__weakref__",)
 
     def __getattr__(self, name: str) -> Any:
-        found = _lift("getattr", self, (name,), calling_frame())
-        return getattr(value_of(self), name) if found is WAIT else found
+        return getattr(value_of(self), name)
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -59,10 +54,5 @@ def value_of(item: Any) -> Any:
     return item
 
 
-def _lift(name: str, future: Future, args: tuple[Any, ...], caller: FrameType) -> Any:
-    is_plain = is_settled(future) and type(future._tessel_value) not in real_types
-    return WAIT if is_plain else Hooks.lift(name, future, args, caller)
-
-
-for _name, _method in special_methods(value_of, _lift).items():
+for _name, _method in special_methods(value_of).items():
     setattr(Future, _name, _method)

@@ -95,7 +95,6 @@ class Link(Batch):
         """
         super().__init__(_FIXED_COST, INPUT_BYTES, _OUTPUT_COST, MAX_ARGUMENT_BYTES)
         self.settled = 1  #: Every task with a lower ticket has been through `on_progress`.
-        self.owed = 0  #: The last ticket that the script may think that it has waited for.
         self._on_progress, self._before_blocking = on_progress, before_blocking
         self._before_waiting, self._layers_of = before_waiting, layers_of
         self.is_reusable = keep > 0

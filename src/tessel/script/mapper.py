@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
+from tessel.script.catchers import Stacks
 from tessel.script.failures import Failures
 from tessel.script.gating import loader, sources
 from tessel.script.link import Link
@@ -24,11 +25,12 @@ class Mapper:
     ) -> None:
         self._link, self._waiter, self._sites = link, waiter, sites
         self._failures, self._output = failures, output
+        self.is_uncaught = Stacks().is_uncaught
 
     def map(self, callee: Callee, calls: Iterator[tuple[Any, ...]], caller: FrameType) -> list[Any]:
         """Only a task's calls, where the script could have made them itself, give futures."""
         is_plain = callee.is_marked and not loader.is_ungated(caller)
-        is_plain = is_plain and self._waiter.lifter.places.is_clear(caller)
+        is_plain = is_plain and self.is_uncaught(caller)
         line, tickets, results = _users_frame(caller), list[int](), list[Any]()
         try:
             for args in calls:

@@ -315,7 +315,7 @@ class Session(engine.Engine):
     def _take_progress(self, settled: int, reports: list[Report]) -> None:
         printed, notes, failed, reviews = [], [], [], {}
         for report in reports:
-            if (report.failed or report.cause) and self._failures.add(report):
+            if report.failed and self._failures.add(report):
                 failed.append(report.ticket)
             if report.data:
                 content = read_report(report.data)

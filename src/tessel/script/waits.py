@@ -24,9 +24,7 @@ from tessel.script.future import (
     set_version,
     value_of,
 )
-from tessel.script.lifting.debt import Debt
-from tessel.script.lifting.lifter import Lifter
-from tessel.script.lifting.parts import Parts
+from tessel.script.lifting.paths import PathLifter
 from tessel.script.link import Link, Value
 from tessel.script.mapper import Mapper
 from tessel.script.printing.output import Output
@@ -63,12 +61,9 @@ class Waiter:
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
-        self.parts = Parts(self.objects, self._sync_tied, link.drop)
-        self.caller = Caller(link, self, sites, files.open_files, failures.doomed, lock)
+        self.caller = Caller(link, self, sites, files.open_files, lock)
         self.mapper = Mapper(link, self, sites, failures, output)
-        self.lifter = Lifter(
-            link, self.caller, self.objects, self.parts, Debt(link, failures, output, files.spares)
-        )
+        self.paths = PathLifter(link, self, files)
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
@@ -107,12 +102,6 @@ class Waiter:
                 items[:] = map(get_value, futures)
         return is_same
 
-    def _sync_tied(self, item: Any) -> None:
-        """See `script.lifting.parts`. A failure is left for the item's own use to raise."""
-        self._fetch_futures([item] if type(item) is Future else [], [])
-        with self._lock:
-            self._update_cells(self.objects.cells_behind([item]), partial=False)
-
     def resolve(self, futures: list[Future]) -> None:
         self.update(futures, [])
 
@@ -133,8 +122,6 @@ class Waiter:
         cannot go on with old contents. With `partial`, it gets what the task left in it.
         Return the futures that `search` could not finish with while later ones were awaited.
         """
-        if self.parts.entries:
-            self.parts.reunite([*futures, *trapped])
         failed: list[Report] = []
         unfinished: list[Future] = []
         for start in range(0, len(futures), _FETCH_AT_ONCE):
@@ -164,8 +151,6 @@ class Waiter:
         if failure is None:
             self._link.wait()
         self.aliases.sweep()
-        if self.parts.entries:
-            self.parts.reunite([held.instance for held in self.objects.held.values()])
         known = None if failure is None else [failure]
         self._update_cells(self.objects.all_cells(), partial=True, known=known)
 

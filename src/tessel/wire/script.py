@@ -197,7 +197,6 @@ class Report(Record, tag=True):
     #: If it used undeclared files, the size of its ticket. `data` is then empty if that is large.
     uses: int = 0
     floor: int = 0  #: All before this ticket had been retired when it was sent. -1 if skipped.
-    cause: int = 0  #: For a task of Tessel's own that could not run: the failure's ticket.
 
 
 class Region(Record, tag=True):

@@ -14,8 +14,6 @@ import numpy as np
 from tessel.script import native
 from tessel.script.checking.findings import Findings
 from tessel.script.containers import Search
-from tessel.script.forwarding import WAIT
-from tessel.script.future import Hooks
 from tessel.script.gating import sources
 from tessel.script.renaming.escapes import has_attributes
 from tessel.script.renaming.trap import Traps, disarm
@@ -37,7 +35,6 @@ class Unsynced:
         self._objects: dict[int, tuple[object, str]] = {}  # With the task that wrote each.
         self._users_profiler = sys.getprofile()
         self._lifted_for: object = None
-        Hooks.lift = lambda *_: WAIT
 
     def add(self, item: object, writer: str) -> None:
         # An object reads its `__dict__` without asking, so that must keep its type.

@@ -78,15 +78,7 @@ static PyObject *take_right(PyObject *hook) {
 
 static PyObject *beside(Hook *hook, PyObject *both) {
     PySliceObject *all = (PySliceObject *)both;
-    return right_operand(all->start, all->stop, all->step);
-}
-
-static PyObject *tokens; /* The pending pieces of unfinished f-strings. */
-
-static PyObject *always(Hook *hook, PyObject *item) { return ask(hook->name, item); }
-
-static PyObject *joined(Hook *hook, PyObject *text) {
-    return PyDict_GET_SIZE(tokens) ? ask(hook->name, text) : Py_NewRef(text);
+    return right_operand(all->start, all->stop);
 }
 
 static PyObject *target(Hook *hook, PyObject *container) {
@@ -133,12 +125,6 @@ static Hook hooks[] = {
     HOOK("yielded", unless_leaving, STAND_IN, ENTERED),
     HOOK("pair", pair, JOINS),
     HOOK("compared", pair, 0),
-    HOOK("piece", unless_holding, STAND_IN, CONTAINER),
-    HOOK("joined", joined),
-    HOOK("asserted", unless_holding, FUTURE, 0),
-    HOOK("denied", unless_holding, FUTURE, 0),
-    HOOK("has_set_aside", always),
-    HOOK("check_later", always),
     HOOK("beside", beside),
     HOOK("target", target),
     HOOK("updated", updated),
@@ -179,8 +165,7 @@ PyMODINIT_FUNC PyInit__hooks(void) {
     int failed = module == NULL || PyModule_AddType(module, &HookType) < 0 || ADD(FUTURE) ||
                  ADD(TRAP) || ADD(TEXT) || ADD(CONTAINER) || ADD(OBJECT) || ADD(ITERATOR) ||
                  ADD(DEFINITION) || ADD(OTHER) || ADD(KEEPS_FUTURES) || ADD(SEQUENCE) ||
-                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS) ||
-                 PyModule_AddObjectRef(module, "tokens", tokens = PyDict_New()) < 0;
+                 ADD(JOINS) || ADD(ALWAYS) || ADD(EXHAUSTS);
     for (size_t at = 0; !failed && at < Py_ARRAY_LENGTH(hooks); at++) {
         failed = PyModule_AddObjectRef(module, hooks[at].name, (PyObject *)&hooks[at]) < 0;
     }

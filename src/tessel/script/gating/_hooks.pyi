@@ -4,7 +4,6 @@ class Hook:
     def __getitem__(self, item: Any, /) -> Any: ...
 
 callee: Hook
-tokens: dict[str, tuple[Any, str, str]]
 
 FUTURE: int
 TRAP: int

@@ -32,10 +32,10 @@ static inline int operands_need_gate(PyObject *left, PyObject *right, int joins)
     return 0;
 }
 
-static PyObject *right_operand(PyObject *left, PyObject *right, PyObject *operator) {
+static PyObject *right_operand(PyObject *left, PyObject *right) {
     int needs = operands_need_gate(left, right, JOINS);
     return needs < 0 ? NULL
-           : needs   ? ask_gate("beside", (PyObject *[]){left, right, operator}, 3)
+           : needs   ? ask_gate("beside", (PyObject *[]){left, right}, 2)
                      : Py_NewRef(right);
 }
 
@@ -87,13 +87,10 @@ static int store_attribute(Target *self, PyObject *name, PyObject *item) {
     return store(self, name, item, PyObject_SetAttr, "store_attribute");
 }
 
-static PyObject *update(Target *self, PyObject *right, binaryfunc operation, const char *name) {
+static PyObject *update(Target *self, PyObject *right, binaryfunc operation) {
     PyObject *left = self->item;
     self->item = NULL;
-    int needs = operands_need_gate(left, right, JOINS);
-    PyObject *operator = needs > 0 ? PyUnicode_FromString(name) : NULL;
-    right = !needs ? Py_NewRef(right) : operator ? right_operand(left, right, operator) : NULL;
-    Py_XDECREF(operator);
+    right = right_operand(left, right);
     PyObject *result = right ? operation(left, right) : NULL;
     Py_XDECREF(right);
     Py_DECREF(left);
@@ -105,20 +102,19 @@ static PyObject *in_place_power(PyObject *left, PyObject *right) {
 }
 
 #define IN_PLACE(X) \
-    X(add, Add, add) X(subtract, Subtract, sub) X(multiply, Multiply, mul) \
-    X(remainder, Remainder, mod) X(lshift, Lshift, lshift) X(rshift, Rshift, rshift) \
-    X(and, And, and) X(xor, Xor, xor) X(or, Or, or) X(floor_divide, FloorDivide, floordiv) \
-    X(true_divide, TrueDivide, truediv) X(matrix_multiply, MatrixMultiply, matmul)
-#define DEFINE(slot, Name, name) \
+    X(add, Add) X(subtract, Subtract) X(multiply, Multiply) X(remainder, Remainder) \
+    X(lshift, Lshift) X(rshift, Rshift) X(and, And) X(xor, Xor) X(or, Or) \
+    X(floor_divide, FloorDivide) X(true_divide, TrueDivide) X(matrix_multiply, MatrixMultiply)
+#define DEFINE(slot, Name) \
     static PyObject *update_##slot(PyObject *self, PyObject *right) { \
-        return update((Target *)self, right, PyNumber_InPlace##Name, "i" #name); \
+        return update((Target *)self, right, PyNumber_InPlace##Name); \
     }
-#define SLOT(slot, Name, name) .nb_inplace_##slot = update_##slot,
+#define SLOT(slot, Name) .nb_inplace_##slot = update_##slot,
 
 IN_PLACE(DEFINE)
 
 static PyObject *update_power(PyObject *self, PyObject *right, PyObject *modulus) {
-    return update((Target *)self, right, in_place_power, "ipow");
+    return update((Target *)self, right, in_place_power);
 }
 
 static PyTypeObject TargetType = {

@@ -9,25 +9,22 @@ import contextlib
 import functools
 import gc
 import itertools
-import operator
 import sys
 import tempfile
 import types
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
 
-from tessel.script import engine, native
-from tessel.script.forwarding import ARITHMETIC, COMPARISONS, WAIT, Done
-from tessel.script.future import Future, Hooks, is_settled
+from tessel.script import applying, engine, native
+from tessel.script.future import Future, is_settled
 from tessel.script.future import value_of as known
 from tessel.script.gating import _hooks, kinds, loader, notices, originals, text
 from tessel.script.gating._hooks import holds_stand_ins
 from tessel.script.gating.syntax import NAME
-from tessel.script.lifting import applying
 from tessel.script.lifting.path_table import ROWS
-from tessel.script.lifting.paths import PathLifter
+from tessel.script.lifting.paths import WAIT
 
 if TYPE_CHECKING:
     from tessel.script.files import Files
@@ -36,7 +33,6 @@ if TYPE_CHECKING:
 __tessel__ = None  # What the user's generators yield to this module need not be synced.
 _waiter: "Waiter | None" = None
 _files: "Files | None" = None
-_paths: PathLifter | None = None
 
 #: These give their other arguments to their first.
 _APPLIERS = frozenset(map(id, (map, itertools.starmap, functools.reduce, functools.partial)))
@@ -63,10 +59,8 @@ def watch(files: "Files") -> None:
 
 
 def open_for(waiter: "Waiter") -> None:
-    global _waiter, _paths
-    assert _files is not None
-    _paths = PathLifter(waiter.lifter, _files)
-    _waiter, Hooks.lift = waiter, waiter.lifter.special
+    global _waiter
+    _waiter = waiter
 
 
 def value(item: Any) -> Any:
@@ -92,21 +86,7 @@ def _is_sequence(item: Any) -> bool:
 
 
 def pair(left: Any, right: Any) -> tuple[Any, Any]:
-    """Return the operands of an operator."""
-    return (_Operand(left), right) if _may_lift(left, right) else _values(left, right)
-
-
-def compared(left: Any, right: Any) -> tuple[Any, Any]:
-    """The same for `==` or `<`, which look inside lists."""
-    return (_Operand(left), right) if _may_lift(left, right) else _whole_values(left, right)
-
-
-def _may_lift(*operands: Any) -> bool:
-    return _waiter is not None and _waiter.lifter.are_fit(operands)
-
-
-def _values(left: Any, right: Any) -> tuple[Any, Any]:
-    """A list keeps its futures if they are only moved about."""
+    """Return the operands of an operator. A list keeps its futures if they are only moved about."""
     left, right = value(left), value(right)
     return _beside(left, right), _beside(right, left)
 
@@ -116,73 +96,27 @@ def _beside(item: Any, other: Any) -> Any:
     return deep(item) if is_used else item
 
 
-def _whole_values(left: Any, right: Any) -> tuple[Any, Any]:
-    left, right = (deep(item) if _is_sequence(item) else item for item in _values(left, right))
+def compared(left: Any, right: Any) -> tuple[Any, Any]:
+    """The same for `==` or `<`, which look inside lists."""
+    left, right = (deep(item) if _is_sequence(item) else item for item in pair(left, right))
     return left, right
 
 
-class _Operand:
-    """Takes a left operand's place, so that the operator comes here and not to a library."""
-
-    def __init__(self, left: Any) -> None:
-        self.left = left
-
-
-def _operator(name: str) -> Callable[[_Operand, Any], Any]:
-    operation = getattr(operator, f"__{name}__")
-    values = _whole_values if name in COMPARISONS else _values
-
-    def operate(self: _Operand, right: Any) -> Any:
-        assert _waiter is not None
-        result = _waiter.lifter.operate(name, (self.left, right), sys._getframe(1))
-        return operation(*values(self.left, right)) if result is WAIT else result
-
-    return operate
-
-
-for _name in *ARITHMETIC, *COMPARISONS:
-    setattr(_Operand, f"__{_name}__", _operator(_name))
-
-
-def beside(left: Any, right: Any, name: str) -> Any:
-    """Return the right operand of an operator such as `+=`, whose name is then "iadd"."""
-    done = _waiter.lifter.update(name, left, right, sys._getframe(1)) if _waiter else WAIT
-    return _values(left, right)[1] if done is WAIT else Done(done)
+def beside(left: Any, right: Any) -> Any:
+    """Return the right operand of an operator such as `+=`."""
+    return pair(left, right)[1]
 
 
 def store_item(container: Any, key: Any, item: Any) -> None:
     """Assign to an item of a library's object, or of a future."""
-    if not _waiter or _waiter.lifter.store("setitem", container, key, item, sys._getframe(1)):
-        container[key] = deep(item)
+    is_pending = type(item) is Future and not is_settled(item)
+    if is_pending and _waiter and _waiter.caller.assign(container, key, item, sys._getframe(1)):
+        return
+    container[key] = deep(item)
 
 
 def store_attribute(owner: Any, name: str, item: Any) -> None:
-    if not _waiter or _waiter.lifter.store("setattr", owner, name, item, sys._getframe(1)):
-        setattr(owner, name, deep(item))
-
-
-def piece(item: Any) -> Any:
-    return _waiter.lifter.text.piece(item) if _waiter else item
-
-
-def joined(finished: str) -> Any:
-    return _waiter.lifter.text.join(finished, sys._getframe(1)) if _waiter else finished
-
-
-def asserted(test: Any) -> Any:
-    return _waiter.lifter.text.set_aside(test, True) if _waiter else test
-
-
-def denied(test: Any) -> Any:
-    return _waiter.lifter.text.set_aside(test, False) if _waiter else test
-
-
-def has_set_aside(_: None) -> bool:
-    return _waiter is not None and _waiter.lifter.text.has_set_aside()
-
-
-def check_later(message: Any) -> bool:
-    return _waiter is not None and _waiter.lifter.text.check_later(message, sys._getframe(1))
+    setattr(owner, name, deep(item))
 
 
 def returned(item: Any) -> Any:
@@ -221,14 +155,10 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
     """Return the call to make in place of this one. The last values are those of `names`."""
     caller = sys._getframe(1)
     count = len(values) - len(names or ())
-    if _waiter is not None and holds_stand_ins(values):
-        kwargs = dict(zip(names or (), values[count:], strict=True))
-        if (result := _waiter.lifter.call(function, values[:count], kwargs, caller)) is not WAIT:
-            return _same, (result,), {}
-    if _paths is not None and _files is not None and _files.has_pending:
+    if _waiter is not None and _files is not None and _files.has_pending:
         given = deep(values) if id(function) in ROWS else values
         kwargs = dict(zip(names or (), given[count:], strict=True))
-        if (result := _paths.call(function, given[:count], kwargs, caller)) is not WAIT:
+        if (result := _waiter.paths.call(function, given[:count], kwargs, caller)) is not WAIT:
             return _same, (result,), {}
     if type(function) is Future:
         function = _hooks.callee[known(function)]
@@ -238,8 +168,7 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
     if applying.is_of_a_task(function, args, kwargs):
         engine.get().sync(None)  # It may be the first call of the run.
         # A script that catches one call's exception must not find the later calls' writes.
-        is_clear = _waiter is not None and _waiter.lifter.places.is_clear(caller)
-        if _waiter is not None and is_clear and not engine.is_plain():
+        if _waiter is not None and _waiter.mapper.is_uncaught(caller) and not engine.is_plain():
             return _same, (applying.apply(_waiter.mapper, function, args, kwargs, caller),), {}
     if function is eval or function is exec:
         code = text.with_gate(function, args, caller) if args and not kwargs else None
@@ -260,7 +189,7 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
 
 
 def _remove_temporary(path: str, **options: Any) -> None:
-    if _paths is None or _paths.remove_temporary(path, options) is WAIT:
+    if _waiter is None or _waiter.paths.remove_temporary(path, options) is WAIT:
         tempfile.TemporaryDirectory._rmtree(path, **options)  # type: ignore[attr-defined]
 
 

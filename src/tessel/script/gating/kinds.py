@@ -18,7 +18,7 @@ import types
 import weakref
 from typing import Any
 
-from tessel.script import containers, native
+from tessel.script import applying, containers, native
 from tessel.script.future import Future
 from tessel.script.gating import _hooks
 from tessel.script.gating._hooks import (
@@ -36,7 +36,6 @@ from tessel.script.gating._hooks import (
     TEXT,
     TRAP,
 )
-from tessel.script.lifting import applying
 from tessel.script.lifting.path_table import ROWS, STARTERS
 
 _STAND_IN = FUTURE | TRAP

@@ -4,15 +4,13 @@ Each change passes a value through a hook of `_hooks`:
 
     f(a, b)            callee[f](a, b)
     a + b              pair[a:b] + -pair
-    a += b             a += beside[a:b:"iadd"]
+    a += b             a += beside[a:b]
     x[i] = a           target[x][i] = a
     x[i] += a          updated[x][i] += a
     a is b, x[b]       known[a] is known[b], x[known[b]]
     a == b             compared[a:b] == -compared
     a in b             known[a] in haystack[b]
     return a, yield a  return returned[a], yield yielded[a]
-    f"{a}"             joined[f"{piece[a]}"]
-    assert a, "b"      assert asserted[a] or has_set_aside[None] and check_later["b",], "b"
     match a:           match deep[a]:
 
 Plain code cannot tell. Each expression is still evaluated once and in its order, a hook gives a
@@ -25,7 +23,6 @@ from collections.abc import Callable, Collection
 from typing import Any
 
 from tessel.script.gating import numbers
-from tessel.script.gating.rewrite_text import rewrite_assertions, rewrite_f_strings
 from tessel.script.gating.syntax import Placeholder, hooked, nodes_of, placed, placeholder
 from tessel.script.lifting.path_table import CALLED_BARE
 
@@ -44,9 +41,6 @@ _NEVER_FUTURES = (
     | ast.Slice
     | ast.Starred
 )
-_OPERATORS = {name: name.lower() for name in ("Add", "Sub", "Mod", "Pow", "LShift", "RShift")}
-_OPERATORS |= {"Mult": "mul", "MatMult": "matmul", "Div": "truediv", "FloorDiv": "floordiv"}
-_OPERATORS |= {"BitAnd": "and", "BitOr": "or", "BitXor": "xor"}
 _ORDERINGS = ast.Eq | ast.NotEq | ast.Lt | ast.LtE | ast.Gt | ast.GtE
 #: Libraries' functions of these names get at more than their arguments.
 _INQUIRERS = {"query", "eval", "evaluate", "sort", "resize"}
@@ -61,13 +55,10 @@ def rewrite(tree: ast.AST, imported: Collection[str], module: ast.Module | None)
     `module` is all the code that shares its globals, if that is known.
     """
     rules = _Rules(imported, numbers.find(tree, module) if module else set())
-    rewrite_assertions(tree)
-    for node in (nodes := nodes_of(tree)):
+    for node in nodes_of(tree):
         rule: Callable[[Any], None] | None = getattr(rules, type(node).__name__, None)
         if rule is not None:
             rule(node)
-    if ast.JoinedStr in map(type, nodes):
-        rewrite_f_strings(tree)
 
 
 def _is_constant(node: ast.expr, depth: int = 3) -> bool:
@@ -162,8 +153,7 @@ class _Rules:
             return
         if isinstance(target, ast.Name):
             left = ast.copy_location(ast.Name(target.id, ast.Load()), target)
-            name = placed(ast.Constant("i" + _OPERATORS[type(node.op).__name__]), target)
-            node.value = hooked("beside", placed(ast.Slice(left, node.value, name), target))
+            node.value = hooked("beside", placed(ast.Slice(left, node.value), target))
         else:
             target.value = hooked("updated", target.value)
 

@@ -10,19 +10,14 @@ import weakref
 from types import FrameType, MethodType
 from typing import TYPE_CHECKING, Any
 
+from tessel.script import engine
 from tessel.script.files import Files, hooks
-from tessel.script.files.operands import (
-    FILE,
-    FOLDER,
-    GONE,
-    LINK,
-)
+from tessel.script.files.operands import FILE, FOLDER, GONE, LINK
 from tessel.script.files.uses import is_within
 from tessel.script.files.whereabouts import Place
-from tessel.script.forwarding import WAIT
-from tessel.script.lifting import guards, operations
+from tessel.script.future import value_of
+from tessel.script.lifting import operations
 from tessel.script.lifting.drafts import Draft, users_frame
-from tessel.script.lifting.operations import Condition
 from tessel.script.lifting.path_plans import (
     FROM_TASK,
     UPDATE,
@@ -33,15 +28,18 @@ from tessel.script.lifting.path_plans import (
     plain,
 )
 from tessel.script.lifting.path_table import ROWS, STARTERS, WITH_TARGET, Deed, Row
-from tessel.script.lifting.places import Operation
 from tessel.script.lifting.programs import plan_program
-from tessel.script.lifting.saves import lift_save
+from tessel.script.link import Link
+from tessel.script.tasks import Options, Task
+from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS
 from tessel.values.tree import READ, WRITE
 
 if TYPE_CHECKING:
-    from tessel.script.lifting.lifter import Lifter
+    from tessel.script.waits import Waiter
 
+#: What a method returns if its caller must sync the paths, and do the operation itself.
+WAIT: Any = object()
 #: What each test is true of.
 _TRUE_OF = {"exists": FILE | FOLDER, "lexists": FILE | FOLDER | LINK}
 _TRUE_OF |= {"isfile": FILE, "is_file": FILE, "isdir": FOLDER, "is_dir": FOLDER}
@@ -51,10 +49,11 @@ _TEXT_OPTIONS = "encoding", "errors", "newline"
 
 
 class PathLifter:
-    def __init__(self, lifter: "Lifter", files: Files) -> None:
+    def __init__(self, link: Link, waiter: "Waiter", files: Files) -> None:
+        self._link = link
         self.drafts: weakref.WeakSet[Draft] = weakref.WeakSet()  #: Open, and not on disk.
-        self._lifter, self._files, self._whereabouts = lifter, files, files.whereabouts
-        self._conditions: dict[int, Condition] = {}  # By the id of a frame, for its next call.
+        self._waiter, self._files, self._whereabouts = waiter, files, files.whereabouts
+        self._task = Task(operations.on_paths, Options())
         self._planner, self._is_listening = Planner(files.whereabouts), False
 
     def call(self, function: Any, args: Any, kwargs: dict[str, Any], frame: FrameType) -> Any:
@@ -62,44 +61,29 @@ class PathLifter:
         if type(function) is MethodType:
             function, args = function.__func__, (function.__self__, *args)
         if name := STARTERS.get(id(function)):
-            is_statement = self._lifter.places.operations(frame).get(Operation.CALL)
-            plan = plan_program(self._planner, name, args, kwargs) if is_statement else None
-            if plan is None or not self._files.active:
+            plan = plan_program(self._planner, name, args, kwargs) if self._files.active else None
+            if plan is None or not plan.uses:
                 return WAIT
-            if not plan.uses:
-                return None
-            given = args[0] if type(args[0]) is str else tuple(map(plain, args[0]))
-            return self.run(plan, name, (given,), kwargs, frame)
-        if (row := ROWS.get(id(function))) is None:
-            return lift_save(self._lifter, self._is_pending, function, args, kwargs, frame)
-        condition = self._conditions.pop(id(frame), None)
-        result = self._lift(row, args, kwargs, condition, frame)
-        return None if result is WAIT and not operations.holds(condition) else result
-
-    def _is_pending(self, path: Any) -> bool:
-        place = self._planner.find(path) if self._files.has_pending and self._files.active else None
-        return place is not None and place.is_covered and place.known != LINK
-
-    def run(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None) -> Any:
-        return self._submit(plan, None, name, args, kwargs, frame)
+            given = args[0] if type(args[0]) is str else type(args[0])(map(plain, args[0]))
+            return self._run(Plan(plan.uses, FROM_TASK), name, (given,), kwargs, frame)
+        row = ROWS.get(id(function))
+        return WAIT if row is None else self._lift(row, args, kwargs, frame)
 
     def append(self, path: str, content: bytes) -> bool:
         place = self._planner.find(path) if self._files.active else None
         if place is None or not place.is_covered:
             return False
         plan = Plan([Use(place, UPDATE, place.known & FILE)])
-        return self.run(plan, _PUT, (path, "ab", content), {}, users_frame()) is not WAIT
+        return self._run(plan, _PUT, (path, "ab", content), {}, users_frame()) is not WAIT
 
     def remove_temporary(self, path: str, options: dict[str, Any]) -> Any:
         place = self._planner.find(path) if self._files.active else None
         if place is None or not (place.is_covered or place.has_inside):
             return WAIT
         name = "tempfile:TemporaryDirectory._rmtree"
-        return self.run(Plan([Use(place, UPDATE, GONE)]), name, (path,), options, users_frame())
+        return self._run(Plan([Use(place, UPDATE, GONE)]), name, (path,), options, users_frame())
 
-    def _lift(
-        self, row: Row, args: Any, kwargs: Any, condition: Condition | None, frame: FrameType
-    ) -> Any:
+    def _lift(self, row: Row, args: Any, kwargs: Any, frame: FrameType) -> Any:
         if not self._files.has_pending or not self._files.active:
             return WAIT
         given = dict(zip(row.signature.parameters, args, strict=False)) | kwargs
@@ -115,37 +99,18 @@ class PathLifter:
         if row.deed is Deed.OPEN:
             return self._open(found[0], paths[0], row, given, frame)
         if row.deed in (Deed.TEST, Deed.MEASURE):
-            if (answer := self._test(row, found[0], paths[0], given, frame)) is not FROM_TASK:
+            if (answer := _test(row, found[0], given)) is not FROM_TASK:
                 return answer
             plan: Plan | None = Plan([Use(found[0], READ)], FROM_TASK)
         elif row.deed in WITH_TARGET:
             plan = self._planner.transfer(row, found[0], found[1], paths[1])
         else:
             plan = self._planner.change(row, found[0], paths[0], given)
-        if row.deed in (Deed.REMOVE, Deed.MAKE_FOLDER) and guards.is_tolerated(frame):
-            if found[0].known == GONE and found[0].is_covered and row.deed is Deed.REMOVE:
-                return None
-            if found[0].known != GONE:
-                condition = "os.path:lexists", plain(paths[0]), row.deed is Deed.REMOVE
         if plan is None:
             return WAIT
         if not plan.uses:
             return None
-        if condition is not None:
-            plan = Plan([_if_only(condition, row, use) for use in plan.uses])
-        return self._submit(plan, condition, row.name, args, kwargs, frame)
-
-    def _test(self, row: Row, place: Place, path: Any, options: Any, frame: FrameType) -> Any:
-        if (not place.is_covered and place.known) or place.is_linked or options:
-            return WAIT  # The disk can tell.
-        if row.deed is Deed.TEST:
-            if place.known and place.known != LINK:
-                return bool(place.known & _TRUE_OF[_short(row.name)])
-            if (expected := guards.expected_at(frame, path)) is not None:
-                self._conditions[id(frame)] = row.name, plain(path), expected
-                return expected
-        is_liftable = Operation.CALL in self._lifter.places.operations(frame)
-        return FROM_TASK if is_liftable and place.known != LINK else WAIT
+        return self._run(plan, row.name, args, kwargs, frame)
 
     def _open(self, place: Place, path: Any, row: Row, options: Any, frame: FrameType) -> Any:
         mode = options.pop("mode", "r")
@@ -157,7 +122,7 @@ class PathLifter:
             return WAIT
         use = overwriting(place) if "w" in mode else Use(place, UPDATE, place.known & FILE)
         binary = mode[0] + "b"
-        if self.run(Plan([use]), _PUT, (place.spelling, binary, b""), {}, frame) is WAIT:
+        if self._run(Plan([use]), _PUT, (place.spelling, binary, b""), {}, frame) is WAIT:
             return WAIT
         self.drafts.add(draft := Draft(self, place.spelling, place.real, binary))
         if not self._is_listening:
@@ -173,33 +138,42 @@ class PathLifter:
             for draft in [each for each in self.drafts if is_within(each.real, moved)]:
                 draft.on_disk()
 
-    def _submit(
-        self,
-        plan: Plan,
-        condition: Condition | None,
-        name: str,
-        args: Any,
-        kwargs: Any,
-        frame: FrameType | None,
-    ) -> Any:
+    def _run(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None) -> Any:
         written = [use for use in plan.uses if use.mode & WRITE]
         opened = [draft.real for draft in self.drafts] if name != _PUT else ()
         if any(is_within(path, use.place.real) for path in opened for use in written):
             return WAIT
-        if not frame or any(self._planner.lacks_folder(use.place) for use in written):
+        if not (frame and self._may_lift(frame)):
+            return WAIT
+        if any(self._planner.lacks_folder(use.place) for use in written):
             return WAIT
         with self._whereabouts.lock, hooks.unwatched:
             if not all(self._whereabouts.may_become_pending(use.place) for use in written):
                 return WAIT
             operands = self._planner.operands(plan.uses)
-        given = operands, condition, name, *map(plain, args)
+        given = operands, name, *map(plain, args)
         named = {key: plain(value) for key, value in kwargs.items()}
-        if (done := self._lifter.submit(operations.on_paths, frame, given, named)) is WAIT:
+        try:
+            done = self._waiter.caller.call_helper(self._task, given, named, frame)
+        except CannotTravel:
             return WAIT
         with self._whereabouts.lock, hooks.unwatched:
             for use in written:
                 self._whereabouts.saw_change(use.place, use.leaves, use.goal)
-        return done if plan.result is FROM_TASK else plan.result
+        result = value_of(done)  # Line by line, nothing after an operation that fails is done.
+        return result if plan.result is FROM_TASK else plan.result
+
+    def _may_lift(self, frame: FrameType) -> bool:
+        is_ordinary = not (engine.is_plain() or self._link.began_by_position)
+        return is_ordinary and self._waiter.mapper.is_uncaught(frame)
+
+
+def _test(row: Row, place: Place, options: Any) -> Any:
+    if (not place.is_covered and place.known) or place.is_linked or options or place.known == LINK:
+        return WAIT  # The disk can tell.
+    if row.deed is Deed.TEST and place.known:
+        return bool(place.known & _TRUE_OF[_short(row.name)])
+    return FROM_TASK
 
 
 @functools.cache
@@ -211,14 +185,6 @@ def _fits(name: str, count: int, *keywords: str) -> bool:
     except TypeError:
         return False
     return True
-
-
-def _if_only(condition: Condition, row: Row, use: Use) -> Use:
-    """Return the use of an operation that may not be done."""
-    test, path, expected = condition
-    is_tested = str(path) == use.place.spelling and _TRUE_OF[_short(test)] & use.place.declared
-    leaves = GONE if is_tested and expected and use.leaves == GONE else 0
-    return Use(use.place, use.mode | READ, leaves, use.goal)
 
 
 def _short(name: str) -> str:

@@ -17,7 +17,6 @@ _OPTIONS = {"check", "shell", "stderr", "stdout"}
 
 
 def plan_program(planner: Planner, starter: str, args: Any, kwargs: dict[str, Any]) -> Plan | None:
-    """The script makes no use of the call's result."""
     is_shell = starter == "os:system" or bool(kwargs.get("shell"))
     if len(args) != 1 or type(args[0]) not in ((str,) if is_shell else (list, tuple)):
         return None

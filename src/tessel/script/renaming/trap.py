@@ -13,9 +13,8 @@ from typing import Any, Protocol
 import numpy as np
 
 from tessel.script import native
-from tessel.script._calling import calling_frame
-from tessel.script.forwarding import UNIVERSAL, WAIT, special_methods
-from tessel.script.future import Hooks, value_of
+from tessel.script.forwarding import UNIVERSAL, special_methods
+from tessel.script.future import value_of
 from tessel.values import bytecode
 
 _LAYOUT = frozenset({"shape", "dtype", "ndim", "size", "itemsize", "nbytes", "strides"})
@@ -33,10 +32,6 @@ class Keeper(Protocol):
         """Say whether an array is trapped only to notice a change."""
 
 
-def _lift(name: str, instance: object, args: tuple[Any, ...], caller: types.FrameType) -> Any:
-    return Hooks.lift(name, instance, args, caller)
-
-
 def disarm(instance: object) -> None:
     native.set_type(instance, native.real_type(instance))
 
@@ -45,7 +40,7 @@ class Traps:
     def __init__(self, keeper: Keeper) -> None:
         self._keeper = keeper
         self._classes: dict[type, type] = {}
-        self._methods = special_methods(self._unwrap, _lift)
+        self._methods = special_methods(self._unwrap)
 
     def arm(self, instance: object) -> None:
         """The caller must keep the object alive until `disarm`."""
@@ -90,8 +85,7 @@ class Traps:
             if type(method) is types.FunctionType and _stays(method, name):
                 # A task, or a method of the user's that may only call tasks.
                 return self._keeper.peek(instance, name, lambda _: method.__get__(instance, real))
-            found = _lift("getattr", instance, (name,), calling_frame())
-            return getattr(self._unwrap(instance), name) if found is WAIT else found
+            return getattr(self._unwrap(instance), name)
 
         return get
 
@@ -100,7 +94,7 @@ class Traps:
 
         def get_item(array: Any, index: Any) -> Any:
             def look(real: Any) -> Any:
-                if gives_view(index, real.ndim) or (
+                if _gives_view(index, real.ndim) or (
                     _is_item(index)
                     and real.dtype.kind not in "VO"
                     and self._keeper.is_current(real)
@@ -109,9 +103,7 @@ class Traps:
                 return _ABSENT
 
             found = peek(array, "shape", look)
-            if found is _ABSENT:
-                found = _lift("getitem", array, (index,), calling_frame())
-            return self._unwrap(array)[index] if found is WAIT else found
+            return self._unwrap(array)[index] if found is _ABSENT else found
 
         def iterate(array: Any) -> Any:
             return (array[row] for row in range(len(array)))
@@ -144,7 +136,7 @@ def _is_item(index: Any) -> bool:
     return all(type(part) is int for part in (index if type(index) is tuple else (index,)))
 
 
-def gives_view(index: Any, dimensions: int) -> bool:
+def _gives_view(index: Any, dimensions: int) -> bool:
     """Say whether indexing an array so only describes part of it, and reads nothing."""
     parts = index if type(index) is tuple else (index,)
     picked = 0

@@ -440,11 +440,6 @@ class Aliases:
             f"{sites[0].name} returned or stored an object that {causes[0].parameter} also holds,"
             f" and {trouble}"
         )
-        if sites[0].is_lifted:
-            error = TaskMisuse(
-                "this line's result shares an object with its operand, and one of the two was"
-                " changed while the other was still in use. Call tessel.sync on the operand first"
-            )
         for site in dict.fromkeys(sites):
             error.add_note(site.note())
         raise error

@@ -93,7 +93,6 @@ class Looks:
         self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
         self._lines: dict[tuple[object, ...], _Line] = {}
         self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
-        self._owing: dict[tuple[object, ...], str] = {}  # By line, its last path with a wait owed.
         self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
@@ -114,10 +113,9 @@ class Looks:
         if line not in self._lines and self._hints.is_in_loop(look.code, look.number):
             self._lines[line] = _Line.EARLY
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
-        is_owed = may_wait and link.owed >= link.settled and self._is_owed(how, path, line)
-        if (is_wise or is_owed) and _may_wait():
+        if is_wise and _may_wait():
             since = link.settled
-            link.wait(None if is_wise else link.owed)
+            link.wait()
             self._lines[line] = _Line.WAITS if self._came(how, path, look, since) else _Line.GOES_ON
         look.ticket = link.next_ticket
         if link.settled < look.ticket and how is not How.AWAIT:
@@ -183,25 +181,6 @@ class Looks:
         if not is_new or self._written.ticket_of(path) > 0:
             return False
         return hints.start(path) or (hints.has_writers and is_own)
-
-    def _is_owed(self, how: How, path: str, line: tuple[object, ...]) -> bool:
-        """`print(run())` may be all that stands between a task and a use of its file."""
-        last, self._owing[line] = self._owing.get(line), path
-        status, has_writers = sights.status_of(path), self._hints.has_writers
-        if how in (How.WRITE, How.REMOVE) and status:
-            if path in self._snapshots.known and not self._hints.mention(path):
-                return False  # Calls declare it.
-            if status.st_size > SMALL_FILE_BYTES:
-                return True
-        if how is How.PASS or (how is How.DECLARE and status and not has_writers):
-            return False
-        minds = self._lines.get(line) is not _Line.LENIENT
-        if status is None and minds and how in (How.READ, How.LIST, How.REMOVE, How.DECLARE):
-            return "/." not in path[len(origin.directory) :]
-        if last is None:
-            return has_writers or (line not in self._lines and how is not How.WRITE)
-        is_changing = how is How.LIST or status is None or self._written.ticket_of(path) > 0
-        return has_writers and path == last and (is_changing or self._hints.name(path))
 
     def _may_come(self, how: How, path: str, is_new: bool) -> bool:
         """Whether the script seems to want a missing path that a task is making."""

@@ -1,4 +1,4 @@
-"""A loop with one everyday idiom reaches its end while none of its tasks can finish."""
+"""A loop with one everyday use of a pending value does what it does line by line."""
 
 import textwrap
 
@@ -10,12 +10,8 @@ from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
 PRELUDE = """
 import logging
 logging.basicConfig(stream=sys.stdout, level="INFO", format="%(lineno)d %(name)s %(message)s")
-GATE = tessel.untracked("../gate")
 def work(m):
-    deadline = time.monotonic() + 60
-    while not os.path.exists(GATE):
-        assert time.monotonic() < deadline, "the script has waited"
-        time.sleep(0.02)
+    time.sleep(0.02)
     return np.random.default_rng(m).normal(size=4)
 @dataclasses.dataclass
 class Model:
@@ -38,18 +34,13 @@ def step(state: ReadWrite[np.ndarray], m): state += work(m)
 def integrate(model: ReadWrite[Model]): model.tas = work(model.member) + model.year
 @task
 def use(value): return repr(value)
-if not hasattr(tessel, "__path__"):
-    Path(GATE).touch()
 out, total, best, grid = [], 0.0, -9.0, np.zeros((3, 4))
 sums = {"tas": np.zeros(4)}
 with open("rows", "w", newline="") as rows:
   for m in range(3):
 """
 ENDING = """
-Path(GATE).touch()
 print(sync(out), total, best, grid, sums)
-barrier()
-os.remove(GATE)
 """
 LOOPS = {
     "arithmetic": "out.append(use(-(score(m) * 2 + m) / (1 + abs(score(m)))))",
@@ -88,6 +79,6 @@ LOOPS = {
 
 
 @pytest.mark.parametrize("name", LOOPS)
-def test_loop_does_not_wait(name, cluster, tmp_path):
+def test_loop_matches_the_oracle(name, cluster, tmp_path):
     source = with_imports(PRELUDE + textwrap.indent(LOOPS[name], "    ") + ENDING)
     assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: source}))

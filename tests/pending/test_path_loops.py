@@ -1,4 +1,4 @@
-"""A loop that renames, removes or writes pending paths ends while none of its tasks can finish."""
+"""A loop that renames, removes or writes pending paths does what it does line by line."""
 
 import textwrap
 
@@ -8,12 +8,8 @@ from tests.support.cases import with_imports
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
 
 PRELUDE = """
-GATE = tessel.untracked("../gate")
 def work(text):
-    deadline = time.monotonic() + 15
-    while not os.path.exists(GATE):
-        assert time.monotonic() < deadline, "the script has waited"
-        time.sleep(0.02)
+    time.sleep(0.02)
     return f"<{text}>"
 @task
 def write(m, path: WriteFile): Path(path).write_text(work(m))
@@ -28,8 +24,6 @@ def read(path: ReadFile): return work(Path(path).read_text())
 def model(folder: ReadWriteDir):
     inputs = {p.name: p.read_text() for p in sorted(Path(folder).iterdir()) if p.is_file()}
     Path(folder, "restart.out").write_text(work(inputs))
-if not hasattr(tessel, "__path__"):
-    Path(GATE).touch()
 out = []
 os.mkdir("archive")
 for name in "template", "forcing0", "forcing1", "forcing2":
@@ -37,10 +31,7 @@ for name in "template", "forcing0", "forcing1", "forcing2":
 for m in range(3):
 """
 ENDING = """
-Path(GATE).touch()
 print(sync(out))
-barrier()
-os.remove(GATE)
 """
 LOOPS = {
     "rename": 'write(m, "a")\nos.rename("a", f"r{m}")\nout.append(read(f"r{m}"))',
@@ -114,6 +105,6 @@ for _ in range(2):
 
 
 @pytest.mark.parametrize("name", LOOPS)
-def test_loop_does_not_wait(name, cluster, tmp_path):
+def test_loop_matches_the_oracle(name, cluster, tmp_path):
     source = with_imports(PRELUDE + textwrap.indent(LOOPS[name], "    ") + ENDING)
     assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: source}))

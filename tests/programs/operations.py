@@ -1,4 +1,4 @@
-"""Random programs that mix the idioms which Tessel lifts, with second names and a late error."""
+"""Random programs that mix everyday uses of pending values, with second names and a late error."""
 
 import random
 
@@ -57,7 +57,7 @@ ERRORS = ['print(R["pr"])', "X, X = A", "assert X > 1e99, f'only {X}'", "A = A +
 ENDING = "print(a0, a1, a2, x0, x1, x2, r0, r1, r2, m0, m1, m2, grid, kept)\n"
 
 
-def lifted_program(seed, length=60, fails=False):
+def operating_program(seed, length=60, fails=False):
     draw = random.Random(seed)
     choices = STATEMENTS.strip().replace("\n", "|").split("|")
     lines = draw.choices(choices, k=length)

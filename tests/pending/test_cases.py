@@ -1,4 +1,4 @@
-"""Scripts whose operations on pending values are lifted do what they do line by line."""
+"""Scripts that operate on pending values and paths do what they do line by line."""
 
 from pathlib import Path
 

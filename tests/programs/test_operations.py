@@ -1,22 +1,22 @@
-"""Random programs full of lifted operations match the oracle. `test_programs` has the seeds."""
+"""Random programs full of uses of pending values match the oracle. See `test_programs`."""
 
 import pytest
 
-from tests.programs.lifted import lifted_program
+from tests.programs.operations import operating_program
 from tests.programs.test_programs import SEEDS
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, run_with_oracle, write_files
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_program_matches_the_oracle(seed, cluster, tmp_path):
-    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: lifted_program(seed)})
+    expected, actual = run_with_oracle(cluster.runner, tmp_path, {SCRIPT: operating_program(seed)})
     assert expected.status == 0, f"Broken program: {expected}"
     assert_same(expected, actual)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
 def test_output_ends_at_the_error(seed, cluster, tmp_path):
-    files = {SCRIPT: lifted_program(seed, fails=True)}
+    files = {SCRIPT: operating_program(seed, fails=True)}
     expected, actual = run_with_oracle(cluster.runner, tmp_path, files)
     assert (actual.status, actual.stdout) == (1, expected.stdout), actual.stderr
     assert expected.stderr.splitlines()[-1] in actual.stderr
@@ -24,7 +24,7 @@ def test_output_ends_at_the_error(seed, cluster, tmp_path):
 
 @pytest.mark.parametrize("seed", SEEDS[::2])
 def test_killed_program_resumes(seed, cluster, tmp_path):
-    source = lifted_program(seed, length=120).replace("print(", "print('#', ", 1)
+    source = operating_program(seed, length=120).replace("print(", "print('#', ", 1)
     folder, slow = tmp_path / "work", {"PAUSE": "0.02"}
     for each in folder, tmp_path / "expected":
         write_files(each, {SCRIPT: source + "while os.path.exists('../hold'): time.sleep(0.05)\n"})
