@@ -7,4 +7,3 @@
   time that it sees pass, less the worker's waits for a core. A worker that stays stopped is replaced.
 - **Test.** `tests/runtime/test_own_limits.py`.
 - **Cost.** A timeout comes up to a tenth late, and later on a crowded machine. Each worker takes one more descriptor.
-  An accumulator's log still counts as the task's memory.

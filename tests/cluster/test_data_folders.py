@@ -37,3 +37,9 @@ def test_a_head_refuses_the_users_etcd_folder_every_time(tmp_path, files):
         with pytest.raises(ClusterError, match="which Tessel did not make"):
             run_head(Mock(), Mock(), tmp_path)
     assert all((tmp_path / name).exists() for name in files)
+
+
+def test_a_nodes_folders_are_private_in_one_that_is_not(tmp_path):
+    tmp_path.chmod(0o755)
+    DataDirectory(tmp_path, 0)
+    assert [(tmp_path / name).stat().st_mode & 0o77 for name in ("work", "packs-1")] == [0, 0]

@@ -33,3 +33,27 @@ def test_a_writer_whose_input_was_never_closed_is_named(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status == 1 and "sort, which it started, was still writing" in outcome.stderr
+
+
+def test_a_thread_that_was_not_joined_is_awaited(cluster, tmp_path):
+    body = """
+        import threading
+        from concurrent.futures import ThreadPoolExecutor
+
+        def save(path):
+            time.sleep(0.3)
+            with open(path, "w") as file:
+                file.write("whole")
+
+        @task
+        def by_thread(out: tessel.WriteFile):
+            threading.Thread(target=save, args=[out]).start()
+
+        @task
+        def by_pool(out: tessel.WriteFile):
+            ThreadPoolExecutor().submit(save, out)
+
+        by_thread("a"), by_pool("b")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert [outcome.files.get(name, "  ")[1] for name in "ab"] == [b"whole"] * 2, str(outcome)

@@ -3,7 +3,6 @@
 import os
 import signal
 
-import psutil
 import pytest
 
 from tessel.node.stopwatch import Sample, Stopwatch
@@ -60,26 +59,30 @@ def test_what_the_stopwatch_charges(step, state, ran, held, charged):
 
 
 HELD = """
+import signal
 from pathlib import Path
 
-@task(timeout=float(sys.argv[2]))
-def held(signals):
+@task(timeout=1 if sys.argv[2] == "stop" else None)
+def held(signals, stops):
     if not os.listdir(signals):
         Path(signals, str(os.getpid())).touch()
+        if stops:
+            os.kill(os.getpid(), signal.SIGSTOP)
         time.sleep(600)
     return "again"
 
-print(tessel.sync(held(tessel.untracked(sys.argv[1]))))
+print(tessel.sync(held(tessel.untracked(sys.argv[1]), sys.argv[2] == "stop")))
 """
 
 
-@pytest.mark.parametrize(("number", "timeout"), [(signal.SIGINT, 600), (signal.SIGSTOP, 6)])
-def test_a_signal_from_outside_is_not_the_tasks_error(cluster, tmp_path, number, timeout):
+@pytest.mark.parametrize("how", ["interrupt", "stop"])
+def test_a_signal_to_its_worker_is_not_the_tasks_error(cluster, tmp_path, how):
     (signals := tmp_path / "signals").mkdir()
     write_files(tmp_path / "work", {"script.py": HEADER + HELD})
-    with cluster.runner.start(tmp_path / "work", args=[signals, timeout]) as script:
+    with cluster.runner.start(tmp_path / "work", args=[signals, how]) as script:
         script.wait_for(lambda: os.listdir(signals), "the task")
-        psutil.Process(int(os.listdir(signals)[0])).send_signal(number)
+        if how == "interrupt":
+            os.kill(int(os.listdir(signals)[0]), signal.SIGINT)
         outcome = script.finish()
     assert outcome.stdout == "again\n", str(outcome)
 
@@ -99,3 +102,18 @@ def test_a_tasks_own_interrupt_is_an_exception(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "caught\n", str(outcome)
+
+
+def test_an_accumulators_log_is_not_the_tasks_memory(cluster, tmp_path):
+    body = """
+        @task(memory="40MB")
+        def add(total: Accumulate[np.ndarray]):
+            for number in range(50):
+                total += np.full(250_000, number)
+            time.sleep(0.5)
+
+        add(total := np.zeros(250_000, int))
+        print(tessel.sync(total)[0])
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "1225\n", str(outcome)

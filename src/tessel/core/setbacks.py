@@ -16,9 +16,6 @@ class Setbacks:
         self._longest = 0.0  # That an attempt lasted before it came back.
         self._executed = -1
 
-    def forget(self) -> None:
-        self._executed = -1
-
     def note(self, now: float, sent_at: float, executed: int) -> None:
         """An attempt that was sent then has come back. `executed` counts the tasks done."""
         if executed != self._executed or sent_at - self._last > STUCK_SECONDS / 2:

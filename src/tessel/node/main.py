@@ -60,9 +60,9 @@ class DataDirectory:
         except BlockingIOError:
             raise SystemExit(f"tessel: another node is using {path}") from None
         clear_work(path / "work", was_a_nodes=self._packs.exists())
-        self.work.mkdir(exist_ok=True)
+        self.work.mkdir(mode=0o700, exist_ok=True)
         if not self._packs.exists():
-            self._packs.mkdir()
+            self._packs.mkdir(mode=0o700)
             sync_path(path)
             sync_path(path.parent)
         self.ballast = Ballast(path)

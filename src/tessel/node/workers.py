@@ -303,7 +303,9 @@ class WorkerPool:
         if (reading := worker.read_gauge()).is_in_task:
             baseline = reading.baseline + helpers
             used = private_bytes(worker.pid, exact_above=baseline + limit) - baseline
-            if used > limit and worker.read_gauge().turns == reading.turns:
+            later = worker.read_gauge()
+            used -= later.baseline - reading.baseline
+            if used > limit and later.turns == reading.turns:
                 detail = f"ran out of memory: it used {used:,} bytes and asked for {limit:,}"
                 self._lose(worker, Cause.CRASHED, detail)
                 return

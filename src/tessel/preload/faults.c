@@ -116,11 +116,9 @@ int fclose(FILE *stream) {
 
 /* Network file systems report a failed write as late as this. */
 
-static __typeof__(close) *next_close(void) { return NEXT(close); }
-
 int close(int file) {
     bool is_ours = is_nodes_file(file);
-    int result = next_close()(file);
+    int result = KERNEL(close, file); /* An allocator may be starting, so nothing is looked up. */
     if (result < 0 && is_ours && is_disk_error(errno))
         note_fault(errno);
     return result;
@@ -136,6 +134,3 @@ int close(int file) {
 
 SYNCING(fsync)
 SYNCING(fdatasync)
-
-/* It may first be called in a signal handler, or after vfork. */
-__attribute__((constructor)) static void find_close(void) { next_close(); }

@@ -37,5 +37,8 @@ before_redirect: Callable[[], None] = lambda: None  # noqa: E731
 #: Told that the script is changing something in the state of its process.
 state_changed: Callable[[], None] = lambda: None  # noqa: E731
 
+#: Told of bytes that Tessel holds during a task, which do not count against its `memory`.
+set_aside: Callable[[int], None] = lambda size: None  # noqa: E731
+
 #: In a worker, returns a checksum of what has changed inside the user's compiled libraries.
 compiled_state: Callable[[], int] = int

@@ -23,7 +23,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import arrays, codec
+from tessel.values import arrays, codec, hooks
 from tessel.values.by_class import ByClass
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
@@ -129,6 +129,7 @@ class Recording:
         slots: list[int | None] = [None] * (len(group) - len(inside))
         slots += [self._slots.setdefault(id(item), len(self._slots)) for item in inside]
         data = b"".join(codec.encode(group))
+        hooks.set_aside(len(data) * (1 if id(value) in self._logged else 2))  # The operand stays.
         if inside:
             self._kept += inside
             self._logged[id(value)] = group, slots, data

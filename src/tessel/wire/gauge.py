@@ -17,7 +17,7 @@ _libc = ctypes.CDLL(None, use_errno=True)  # Conda's Python has no `os.memfd_cre
 
 class Reading(NamedTuple):
     turns: int  #: How often the worker has entered or left a task's code.
-    baseline: int  #: Its `own_bytes` as it last entered a task with a `memory`.
+    baseline: int  #: Its `own_bytes` as it last entered a task with a `memory`, and any set aside.
     signalled: int  #: The last turn in which it sent a signal.
 
     @property
@@ -58,6 +58,9 @@ class Gauge:
 
     def leave(self) -> None:
         self._cells[_TURNS] += 1
+
+    def set_aside(self, size: int) -> None:
+        self._cells[_BASELINE] += size
 
     def note_signal(self) -> None:
         self._cells[_SIGNALLED] = self._cells[_TURNS]

@@ -301,10 +301,6 @@ class Split(Message):
     pieces: int
 
 
-class Running(Message):
-    unit: int
-
-
 class Cause(Enum):
     RECALLED = 0
     NO_INPUT = 1  #: No source gave the input.
@@ -377,7 +373,6 @@ FromNode = (
     | Split
     | Ran
     | Returned
-    | Running
     | Stored
     | Stranded
     | Sealed

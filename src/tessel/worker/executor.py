@@ -59,7 +59,7 @@ def prepare(job: Setup) -> None:
 class Executor:
     def __init__(self, folder: Path, gauge: Gauge) -> None:
         hooks.in_worker = True
-        self._gauge = gauge
+        self._gauge, hooks.set_aside = gauge, gauge.set_aside
         self._folder, self._pid = str(folder), os.getpid()
         self._finder = Finder(self._folder)
         sys.meta_path.insert(0, self._finder)
@@ -264,12 +264,14 @@ class Executor:
         try:
             result = function(*args, **kwargs)
         except BaseException as error:
-            if program.has_finalizers:
-                traceback.clear_frames(error.__traceback__)  # They keep its variables alive.
+            traceback.clear_frames(error.__traceback__)  # They keep its files open.
             raise
         finally:
             self._seconds = _clock() - began
             self._gauge.leave()
+            if self._has_files:
+                with self._view.table:
+                    self._stragglers.await_threads()
             if program.has_finalizers:
                 finalizers.end_task()
             if self._seconds > MIN_SECONDS:

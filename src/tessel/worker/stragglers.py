@@ -1,4 +1,4 @@
-"""Programs that a task starts and does not wait for, as with `gzip out &`.
+"""Programs and threads that a task starts and does not wait for, as with `gzip out &`.
 
 What they write after the task's end would be lost, or pass for the next task's. So it is given
 a little longer. A *helper* is let off: a process that the worker still talks to, such as a pool's,
@@ -9,9 +9,11 @@ import os
 import resource
 import stat
 import sys
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from weakref import WeakSet
 
 from tessel.values import errors
 
@@ -24,6 +26,7 @@ class Stragglers:
     def __init__(self, private_root: str, is_declared_output: Callable[[str], bool]) -> None:
         self._root, self._is_declared_output = private_root, is_declared_output
         self._let_off: set[int] = set()
+        self._lasting: WeakSet[threading.Thread] = WeakSet()  # Threads that have been let off.
         self._faults = 0  # Of the children that have ended, so it grows with each.
 
     def await_all(self, task: str) -> None:
@@ -48,6 +51,20 @@ class Stragglers:
                     " lost, unless they are in tessel.untracked",
                     file=sys.stderr,
                 )
+
+    def await_threads(self) -> None:
+        """For a task with files: those threads that Python's exit would wait for."""
+        began = time.monotonic()
+        while late := set(filter(_is_at_work, threading.enumerate())) - set(self._lasting):
+            if (waited := time.monotonic() - began) > _GRACE_SECONDS:
+                self._lasting.update(late)
+                for path in filter(self._is_declared_output, self._written_by(os.getpid())):
+                    errors.misuse(
+                        f"the task ended while a thread that it started was still running, and"
+                        f" {path} was still open. Join that thread in the task"
+                    )
+                return
+            time.sleep(0.0002 + waited / 10)
 
     def _find(self) -> set[int]:
         """Orphans pass to the template. Most stay in this worker's process group."""
@@ -78,6 +95,18 @@ class Stragglers:
                     yield path
         for child in _children(pid):
             yield from self._written_by(child)
+
+
+def _is_at_work(thread: threading.Thread) -> bool:
+    """A pool's threads are not, between its jobs."""
+    is_manager = type(thread).__module__ == "concurrent.futures.process"
+    if thread.daemon or is_manager or thread is threading.main_thread():
+        return False
+    frame = sys._current_frames().get(thread.ident or 0)
+    if frame and frame.f_globals.get("__name__") == "concurrent.futures.thread":
+        jobs = frame.f_locals.get("work_queue")
+        return jobs is None or not jobs.empty() or frame.f_locals.get("work_item") is not None
+    return True
 
 
 def _has_children() -> bool:
