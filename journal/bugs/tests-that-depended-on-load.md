@@ -4,7 +4,7 @@
 
 | Test | Cause | Fix |
 | --- | --- | --- |
-| `test_collector.py` counted 41 runs of 40 tasks. `test_upgrade.py` and `test_back_pressure.py` count likewise. | A task that is 0.2 s late may get a second attempt, and standard error shows both, as `docs/slow-nodes.md` says. | Their scripts call `untracked`, which rules second attempts out. The counts stay exact. |
+| `test_collector.py` counted 41 runs of 40 tasks. `test_upgrade.py` and `test_back_pressure.py` count likewise. | A task that was 0.2 s late could get a second attempt. | No task gets one now; see [rival-attempts.md](rival-attempts.md). |
 | A notebook's cell had text on standard error. | It lasted 5 s, and showed its progress. Running the tests that compare standard error with that time near zero found no other. | Progress is off in that test. |
 | Hypothesis's tests | Outside CI each example had 200 ms, and examples were drawn anew. | The profile for CI is always used. |
 | A short script is quiet | It accepted any text if the run took 5 s. | The script's clock is stopped, and no text is accepted. |

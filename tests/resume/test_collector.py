@@ -22,7 +22,6 @@ SCRIPT = """
         cycle = [things]
         cycle.append(cycle)
 
-    tessel.untracked(os.devnull)  # Or a late task may get a second attempt.
     gc.set_threshold(int(sys.stdin.read()))
     states = []
     for member in range({members}):
@@ -63,7 +62,6 @@ PADDED = """
         os.write(2, b"<ran>")
         return np.sum(value)
 
-    tessel.untracked(os.devnull)  # Or a late task may get a second attempt.
     junk = int(sys.stdin.read())
     for cls in np.longdouble, np.clongdouble:
         small, large = np.ones(2, cls) / 3, np.ones(400, cls) / 3

@@ -23,8 +23,6 @@ VARIED = """
     import physics
     from tessel import *
 
-    if "untracked" in dir():  # Or, since 0.3, a late task may get a second attempt.
-        untracked(os.devnull)
     DAMPING, TABLE = 0.5, {"ocean": np.linspace(0, 1, 5), "names": ("a", "b")}
 
     def ran(name):

@@ -32,7 +32,6 @@ def test_every_line_of_standard_error_arrives_whole(cluster, tmp_path, monkeypat
             for step in range(2000):
                 print("line", member, step, "x" * 1000, file=sys.stderr)
 
-        tessel.untracked("/dev/null")  # Or a late task may get a second attempt.
         for member in range(100):
             chatter(member)
     """
