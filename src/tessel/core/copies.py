@@ -64,6 +64,7 @@ class Copies:
         self.machines: Counter[str] = Counter()  #: Of the hosts.
         self.packs: dict[int, Pack] = {}
         self.unseen: set[str] = set()  #: Nodes that earlier runs met, and this one has not.
+        self.awaited: dict[str, float] = {}  #: Since when a node that is away has been needed.
         self.live_bytes = 0  #: Of one copy.
         self.lent: dict[int, Loan] = {}  #: By extent. See `tessel.master.loans`.
         #: Those of them that nodes have been told to read, and that somebody could not get.
@@ -109,6 +110,7 @@ class Copies:
         """A node has connected. Packs that the ledger doesn't know were never committed."""
         self.hosts[host.member.name] = host
         self.unseen.discard(host.member.name)
+        self.awaited.pop(host.member.name, None)
         self.machines[host.member.machine] += 1
         if len(self.machines) == 2 and self.machines[host.member.machine] == 1:
             self._to_review.update(dict.fromkeys(self.packs.values()))  # All were on one machine.

@@ -164,7 +164,10 @@ class Lineage:
             self._outbox.notify(
                 f"waiting for nodes that may hold a needed value: {', '.join(sorted(away)[:8])}"
             )
-        return waited < ABSENCE_SECONDS and (bool(away) or not all_connected)
+        # A node is waited for once, however many values it had.
+        starts = [self._copies.awaited.setdefault(name, now) for name in away]
+        starts += [] if all_connected else [absence.since]
+        return waited < ABSENCE_SECONDS and any(now - start < ABSENCE_SECONDS for start in starts)
 
     def _lose(self, version: int) -> None:
         graph = self._graph
