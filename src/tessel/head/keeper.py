@@ -32,6 +32,7 @@ _ANSWER_SECONDS = 2.0
 _PATIENCE_SECONDS = 3.0  # Longer than an election.
 _ORDER_SECONDS = 60.0  # An operator's order is about the outage at hand, not a later one.
 _MOST_FAILED_STARTS = 2
+_SECOND_LOOK_SECONDS = 5.0
 
 log = logging.getLogger(__name__)
 
@@ -47,6 +48,7 @@ class Keeper:
         self._founded_mark = cluster.path / "founded"
         self._order: tuple[Recover, float] | None = None
         self._failed_starts = 0  # In a row: etcd exited before its data had been audited.
+        self._has_dropped_out = False
         self._store = EtcdStore(self._own, settings.id)
         self.records = CheckedStore(self._store)
         self._upkeep = Upkeep(self._own, self._store, settings.etcd_quota)
@@ -84,6 +86,7 @@ class Keeper:
                 await gateway.close()
 
     async def _start_when_safe(self) -> None:
+        looked_at = time.monotonic()
         while True:
             heads = await self._standings()
             for name in rules.sponsors(self._plan.name, heads):
@@ -93,11 +96,17 @@ class Keeper:
                 sound = self._failed_starts < _MOST_FAILED_STARTS
                 log_end = await self._member.read_log_end() if sound else None
                 self.standing = Standing("waiting", log_end, self._founded_mark.exists())
+                if self._has_dropped_out:  # The others must know if no copy is better than theirs.
+                    self.standing.data, self._has_dropped_out = "damaged", False
+                looked_at = time.monotonic()
                 continue
             decision = rules.decide(self._plan.name, heads, self._current_order())
             if not isinstance(decision, Wait):
                 return self._start(decision)
             self._note(decision.reason)
+            is_missed = decision.reason.startswith(rules.NO_DISK) and self.standing.log_end is None
+            if is_missed and time.monotonic() - looked_at > _SECOND_LOOK_SECONDS:
+                self.standing, self._failed_starts = Standing("busy"), 0  # It may have been full.
             await asyncio.sleep(_POLL_SECONDS)
 
     def _start(self, how: Start) -> None:
@@ -154,7 +163,7 @@ class Keeper:
             if await self._own.has_quorum(_ANSWER_SECONDS):
                 heads = await self._standings()
                 if rules.should_drop_out(self._plan.name, heads):
-                    self._failed_starts = _MOST_FAILED_STARTS
+                    self._failed_starts, self._has_dropped_out = _MOST_FAILED_STARTS, True
                     return
                 await self._serve(heads)
                 await asyncio.sleep(_SERVING_POLL_SECONDS)

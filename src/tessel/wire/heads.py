@@ -278,7 +278,7 @@ class Standing(Message):
     #: While waiting or electing: the term and index at which its log ends, if it has a sound one.
     log_end: tuple[int, int] | None = None
     founded: bool = False  #: This head knows that the cluster's etcd has run before.
-    #: While serving: what the audit of its data found. etcd itself accepts many kinds of damage.
+    #: What its audit found, while it serves or has dropped out. etcd itself accepts much damage.
     data: Literal["unchecked", "sound", "damaged"] = "unchecked"
 
 
