@@ -10,6 +10,7 @@ When arguments turn out to share memory or inner objects, the call is planned ag
 in one new cell, so that the task sees them alias as they do in the script.
 """
 
+import itertools
 import operator
 import types
 from collections.abc import Callable
@@ -19,10 +20,12 @@ import numpy as np
 
 from tessel.script import native
 from tessel.script.future import PENDING, Future, pending_version
+from tessel.script.layout import Layout
 from tessel.script.modes import Mode
 from tessel.script.renaming.cell import Cell, Held
 from tessel.script.renaming.memory import Region, assembled, is_array, layout_of
 from tessel.script.renaming.objects import Objects
+from tessel.script.renaming.passing import passing_views
 from tessel.script.renaming.trap import disarm
 from tessel.values import hooks
 from tessel.values.builtin import identity
@@ -181,6 +184,7 @@ class Plan:
     __slots__ = (
         "_claimed",
         "_objects",
+        "_passing",
         "_readers",
         "_records",
         "_regions",
@@ -196,6 +200,7 @@ class Plan:
         """`aliased` is None on the first try, and then the read objects that alias written ones."""
         self._together: list[object] | None = None if aliased is None else []
         self._readers = aliased
+        self._passing: set[Layout] = set()  # Of views that only a pickle of the arguments has.
         self.writes: list[Any] = []
         #: For each write: a future or cell that continues, a cell's logs, or a new cell's members.
         self.outputs: list[Future | Cell | tuple[Cell, list[object] | None]] = []
@@ -210,7 +215,9 @@ class Plan:
     def finish(self) -> bool:
         """Return whether the call's reads must go through `check_read`."""
         if self._together is not None:
-            self._write_together([*self._together, *(self._readers or ())])
+            self._passing = passing_views(self._together, self._is_pending)
+            readers = itertools.filterfalse(self._is_passing, self._readers or ())
+            self._write_together([*self._together, *readers])
             self.items += self._together
         return bool(self._regions or self._replaced)
 
@@ -275,9 +282,16 @@ class Plan:
         cell = id(held.cell) if held is not None else 0
         if id(item) in self._replaced or cell in self._replaced:
             raise Aliased(item)
-        if self._regions and cell not in self._claimed and is_array(item):  # noqa: SIM102
-            if id(item) not in self._claimed and any(map(Region(item).overlaps, self._regions)):
+        if self._regions and cell not in self._claimed and is_array(item):
+            is_other = id(item) not in self._claimed and not self._is_passing(item)
+            if is_other and any(map(Region(item).overlaps, self._regions)):
                 raise Aliased(item)
+
+    def _is_passing(self, item: object) -> bool:
+        return bool(self._passing) and is_array(item) and layout_of(item) in self._passing
+
+    def _is_pending(self, item: object) -> bool:
+        return type(item) is Future or id(item) in self._objects.held
 
     def _continue(self, cell: Cell, mode: Mode) -> object:
         if cell.logs:
@@ -340,12 +354,13 @@ class Plan:
         """Return the members of a new cell. Pending ones that it can take over are among them."""
         table = self._objects.held
         roots = list({id(root): root for root in roots}.values())
-        group = members(*roots, stop=lambda item: type(item) is Future or id(item) in table)
+        group = members(*roots, stop=self._is_pending)
         known = {id(item): unwrap(item) for item in group if unwrap(item) is not item}
         values = [value for value in known.values() if not any(value is root for root in roots)]
         if values:
             return self._members(roots + values)
         group = [item for item in group if id(item) not in known and not is_fixed(item)]
+        group = list(itertools.filterfalse(self._is_passing, group))
         pending = [table[id(item)] for item in group if id(item) in table]
         if stuck := [held for held in pending if not self._take_over(held)]:
             shared = any(held.index for held in stuck)
