@@ -23,7 +23,7 @@ from tests.support.scripts import write_files
 
 @pytest.fixture(scope="module")
 def plain(tmp_path_factory):
-    with Heads(tmp_path_factory.mktemp("plain"), 1) as heads:
+    with Heads(tmp_path_factory.mktemp("plain"), 1, "--no-tls") as heads:
         yield heads.start().wait_ready()
 
 

@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from tessel.cli import options
 from tessel.cli.options import command, number, option
 from tessel.cli.survey import ask_heads
-from tessel.launch.network import is_loopback
 from tessel.launch.plans import check_heads, site_etcd
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 from tessel.wire.heads import Survey
@@ -45,8 +44,7 @@ def init(
     with_etcd = len(heads) > 1 and site is None
     plans = [_plan_head(f"head{i}", text, with_etcd) for i, text in enumerate(heads)]
     _check_ports(plans)
-    if tls is None:
-        tls = not all(is_loopback(plan.host) for plan in plans)
+    tls = tls is not False  # Even on loopback, since accounts can share such a cluster.
     cluster.save(Settings(launcher="other", tls=tls, heads=plans, site_etcd=site, data=data))
     for plan in plans:
         print(f"On {plan.host}: tessel head --cluster {directory} --name {plan.name}")

@@ -121,7 +121,11 @@ FOUNDATION = (
         metavar="DIR",
         help="the folder, on each machine, for the members' data",
     ),
-    option("--tls", action=BooleanOptionalAction, help="mutual TLS (default: between machines)"),
+    option(
+        "--tls",
+        action=BooleanOptionalAction,
+        help="mutual TLS (default: on, but for `up` on this machine)",
+    ),
     option(
         "--etcd",
         action="extend",

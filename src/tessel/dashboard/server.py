@@ -7,11 +7,16 @@ no data, so only it and its two files are served without the token.
 
 import asyncio
 import contextlib
+import hashlib
 import hmac
 import os
 import re
 import secrets
 import signal
+import socket
+import ssl
+import sys
+import tempfile
 import time
 from collections.abc import Callable
 from importlib.resources import files
@@ -22,7 +27,10 @@ from aiohttp import web
 
 from tessel.dashboard import metrics
 from tessel.dashboard.view import History, View
-from tessel.wire.cluster import ClusterError
+from tessel.launch.network import is_loopback
+from tessel.wire.certificates import make_certificates
+from tessel.wire.cluster import LOOPBACK, ClusterError
+from tessel.wire.tls import CERTIFICATE, KEY
 
 _SURVEY_SECONDS = 2.0
 _MIN_TOKEN_CHARACTERS = 16
@@ -45,7 +53,8 @@ def serve(
     look: Callable[[], View], title: str, host: str, port: int, token_file: Path | None
 ) -> None:
     """Print the page's address, and serve until Ctrl-C or SIGTERM."""
-    asyncio.run(_Dashboard(look, title, _token(token_file)).run(host, port))
+    dashboard = _Dashboard(look, title, _token(token_file))
+    asyncio.run(dashboard.run(host, port, None if is_loopback(host) else _tls(host, token_file)))
 
 
 class _Dashboard:
@@ -54,7 +63,7 @@ class _Dashboard:
         self._view, self._history = View([], [], [], knows_jobs=False), History()
         self._trouble = ""
 
-    async def run(self, host: str, port: int) -> None:
+    async def run(self, host: str, port: int, tls: ssl.SSLContext | None) -> None:
         stop = asyncio.Event()
         for number in signal.SIGINT, signal.SIGTERM:
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
@@ -65,8 +74,9 @@ class _Dashboard:
         await runner.setup()
         try:
             await self._survey()
-            await web.TCPSite(runner, host, port).start()
-            address = f"http://{f'[{host}]' if ':' in host else host}:{runner.addresses[0][1]}"
+            await web.TCPSite(runner, host, port, ssl_context=tls).start()
+            address = f"{f'[{host}]' if ':' in host else host}:{runner.addresses[0][1]}"
+            address = f"{'https' if tls else 'http'}://{address}"
             print(f"Dashboard: {address}/#token={self._token}")
             print(f"Metrics:   {address}/metrics, with that as the bearer token", flush=True)
             while not stop.is_set():
@@ -118,6 +128,19 @@ async def _static(request: web.Request) -> web.Response:
 
 def _respond(body: bytes, kind: str) -> web.Response:
     return web.Response(body=body, headers={**_HEADERS, "Content-Type": f"{kind}; charset=utf-8"})
+
+
+def _tls(host: str, token_file: Path | None) -> ssl.SSLContext:
+    """Off this machine, the token needs TLS. The certificate lasts as long as the token does."""
+    with tempfile.TemporaryDirectory() as passing:
+        folder = Path(f"{token_file}.tls" if token_file else passing)
+        if not (folder / KEY).exists():
+            make_certificates(folder, [host or LOOPBACK, socket.gethostname()])
+        context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+        context.load_cert_chain(folder / CERTIFICATE, folder / KEY)
+        digest = hashlib.sha256(ssl.PEM_cert_to_DER_cert((folder / CERTIFICATE).read_text()))
+    print(f"tessel: the certificate's SHA-256 is {digest.hexdigest()}", file=sys.stderr)
+    return context
 
 
 def _token(file: Path | None) -> str:

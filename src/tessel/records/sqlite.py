@@ -30,14 +30,25 @@ _SETUP = """
 _GROW_LOG = "BEGIN; INSERT INTO records VALUES ('', zeroblob(6500000)); ROLLBACK"
 
 
+def _make_private(path: Path) -> None:
+    """The folder may be open to all. SQLite gives its log the database's permissions."""
+    if not path.exists():  # Closing it would drop the locks of this process, if it has any.
+        path.touch(mode=0o600)
+    for file in path.parent.glob(f"{path.name}*"):
+        if file.stat().st_mode & 0o077:
+            with contextlib.suppress(PermissionError):  # Some file systems have no permissions.
+                file.chmod(0o600)
+
+
 class SqliteStore:
     def __init__(self, path: Path) -> None:
         try:
+            _make_private(path)
             self._database = sqlite3.connect(
                 path, timeout=0, isolation_level=None, check_same_thread=False
             )
             self._database.executescript(_SETUP)
-        except sqlite3.Error as error:
+        except (sqlite3.Error, OSError) as error:
             raise ClusterError(f"the records in {path} cannot be opened: {error}") from None
         self._loop = asyncio.get_running_loop()
         self._requests: queue.SimpleQueue[_Request | None] = queue.SimpleQueue()

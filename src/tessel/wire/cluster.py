@@ -83,11 +83,17 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     allocation: str | None = None  #: The Slurm job in which the members were last started.
     addresses: list[str] = []  #: Of that job's machines, whose names need not resolve.
     data: str | None = None  #: The folder, on each machine, that holds the data directories.
+    directory: str | None = None  #: Where ssh put this one on other machines, however it is named.
 
     @property
     def members(self) -> dict[str, HeadPlan | NodePlan]:
         plans: list[HeadPlan | NodePlan] = [*self.heads, *self.nodes]
         return {plan.name: plan for plan in plans}
+
+    @property
+    def is_private(self) -> bool:
+        """It is on loopback with no fixed ports, so only its directory's owner can use it."""
+        return all(head.host == LOOPBACK and not head.port for head in self.heads)
 
     @property
     def runs_etcd(self) -> bool:
@@ -194,6 +200,7 @@ class Cluster:
         for name in AUTHORITY, CERTIFICATE, KEY:
             if not (self.tls_folder / name).exists():
                 raise ClusterError(f"TLS needs {self.tls_folder / name}, which is missing; {fix}")
+        self._check_secret(self.tls_folder / KEY)  # It alone opens the heads' etcd.
         try:
             client_context(self.tls_folder)
         except OSError as error:
@@ -205,11 +212,15 @@ class Cluster:
         if self._credentials is None:
             from tessel.wire.connection import Credentials
 
-            if self.settings().tls:
+            settings, key = self.settings(), self._key()
+            if settings.tls:
                 self.check_certificates()
-                self._credentials = Credentials(self._key(), self.tls_folder)
+                self._credentials = Credentials(key, self.tls_folder)
+            elif settings.is_private:
+                owners = {0, os.geteuid(), (self.path / "key").stat().st_uid}
+                self._credentials = Credentials(key, accounts=owners)
             else:
-                self._credentials = Credentials(self._key())
+                self._credentials = Credentials(key)
         return self._credentials
 
     def head_address(self, head: HeadPlan) -> Address | None:
@@ -241,12 +252,16 @@ class Cluster:
     def log_file(self, member: str) -> Path:
         return self.path / "logs" / f"{member}.log"
 
+    def _check_secret(self, file: Path) -> None:
+        is_in_reach = all(folder.stat().st_mode & 0o011 for folder in {self.path, file.parent})
+        if is_in_reach and file.stat().st_mode & 0o044:
+            raise ClusterError(f"other users can read {file}; run `chmod -R go= {self.path}`")
+
     def _key(self) -> bytes:
         file = self.path / "key"
         if not file.exists():
             raise ClusterError(f"the cluster's key, {file}, is missing; copy it with cluster.json")
-        if file.stat().st_mode & 0o044 and self.path.stat().st_mode & 0o011:
-            raise ClusterError(f"other users can read {file}; run `chmod -R go= {self.path}`")
+        self._check_secret(file)
         key = file.read_bytes().strip()
         if len(key) < 32:
             raise ClusterError(f"{file} is too short to be a cluster key")

@@ -5,6 +5,9 @@ cluster key. Nothing is decoded before that. After it, both ends send a keep-ali
 close the connection when the other has been silent too long, so an owner learns of a dead, paused
 or cut-off peer in one way: `on_close`. An end that cannot read a frame says why before it closes,
 so both owners then find a ProtocolError in `error`.
+
+The proof says nothing of who carries the bytes, so a stranger could pass it on and read what
+follows. TLS prevents that. A cluster on one machine instead asks the kernel who has connected.
 """
 
 import asyncio
@@ -18,10 +21,11 @@ import ssl
 import time
 import weakref
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 from typing import Any, ClassVar, cast
 
+from tessel.wire.accounts import peer_account
 from tessel.wire.background import spawn
 from tessel.wire.framing import Address, FrameReader, Message, ProtocolError, append_frame
 from tessel.wire.tls import client_context, server_context
@@ -33,6 +37,7 @@ CONNECT_SECONDS = 5.0
 KNOCK = b"\xb7"  #: The first byte from a carrier. Neither a greeting nor TLS starts with it.
 
 _MAGIC = b"TESSEL"
+_WRONG_ACCOUNT = b"Tessel refuses this account.\n"
 _NONCE_BYTES = 24
 _GREETING_BYTES = len(_MAGIC) + 2 + _NONCE_BYTES
 _HANDSHAKE_BYTES = _GREETING_BYTES + 32
@@ -47,8 +52,11 @@ log = logging.getLogger(__name__)
 class Credentials:
     """What a member needs to talk to the others. Without a folder, traffic is not encrypted."""
 
-    def __init__(self, key: bytes, tls_folder: Path | None = None) -> None:
-        self.key, self.tls_folder = key, tls_folder
+    def __init__(
+        self, key: bytes, tls_folder: Path | None = None, accounts: Collection[int] = ()
+    ) -> None:
+        """With `accounts`, only their processes on this machine may connect."""
+        self.key, self.tls_folder, self.accounts = key, tls_folder, accounts
         self.client_tls = client_context(tls_folder) if tls_folder else None
         self.server_tls = server_context(tls_folder) if tls_folder else None
 
@@ -201,6 +209,11 @@ class Connection(asyncio.Protocol):
         """Take in the peer's greeting and proof. Return what follows them."""
         greeted = len(received) >= _GREETING_BYTES
         received += data
+        if received.startswith(_WRONG_ACCOUNT):
+            raise ProtocolError(
+                "the cluster has no TLS, so it admits only the account that owns it; to share"
+                " one, make it with --tls"
+            )
         if not _MAGIC.startswith(received[: len(_MAGIC)]):
             raise ProtocolError("the peer is not a Tessel member, or only one of us uses TLS")
         if len(received) < _GREETING_BYTES:
@@ -297,6 +310,13 @@ async def listen(
     async def admit(sock: socket.socket, peer: Address) -> None:
         with sock, contextlib.suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if credentials.accounts and (account := peer_account(sock)) not in credentials.accounts:
+                if account is not None:
+                    _log_refusal(peer, f"account {account} does not own this cluster")
+                await _first_byte(sock)
+                sock.recv(_HANDSHAKE_BYTES)  # Closing with it unread could destroy our answer.
+                sock.send(_WRONG_ACCOUNT)
+                return
             if on_knock and await _first_byte(sock) == KNOCK:
                 on_knock(sock)
                 return
