@@ -1,11 +1,11 @@
 """Finding the job that a user means."""
 
-import getpass
 import os
 import re
 from collections.abc import Callable
 
 from tessel.cli.survey import SHORT_ID, JobState
+from tessel.wire.accounts import user_name
 from tessel.wire.cluster import ClusterError
 from tessel.wire.wording import harmless
 
@@ -35,7 +35,7 @@ def matching(text: str, jobs: list[JobState], *, loosely: bool = False) -> list[
     ]
     for test in tests if text or loosely else []:
         if found := list(filter(test, jobs)):
-            found = [job for job in found if job.user == getpass.getuser()] or found
+            found = [job for job in found if job.user == user_name()] or found
             return [job for job in found if job.folder == os.getcwd()] or found
     return []
 

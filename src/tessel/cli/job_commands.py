@@ -1,6 +1,5 @@
 """Commands about jobs. With no cluster named, they are about this user's embedded jobs."""
 
-import getpass
 import time
 from pathlib import Path
 
@@ -10,6 +9,7 @@ from tessel.cli.options import command, flag, number, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs, ask_any_head, ask_heads, survey
 from tessel.launch import embedded
 from tessel.launch.plans import launcher_of
+from tessel.wire.accounts import user_name
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.heads import CancelJob, Overview, Survey
 from tessel.wire.sizes import format_size
@@ -56,7 +56,7 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
     doubtful = [job for job in known if job.state == "stopped" and (job.id, job.epoch) in unheard]
     chosen = {job.id: job for job in (only_one(name, matching(name, known)) for name in names)}
     if every:
-        own = [job for job in known if job.user == getpass.getuser()]
+        own = [job for job in known if job.user == user_name()]
         chosen = {job.id: job for job in own if job.state != "running" and job not in doubtful}
         for job in filter(doubtful.__contains__, own):
             print(f"Left: {_may_be_alive(job)}")
@@ -97,7 +97,7 @@ def _may_be_alive(job: JobState) -> str:
 
 
 def _check_owner(job: JobState, any_user: bool) -> None:
-    if job.user != getpass.getuser() and not any_user:
+    if job.user != user_name() and not any_user:
         owner = repr(job.user) if job.user else "an unknown user"
         raise ClusterError(f"{job.id[:SHORT_ID]} belongs to {owner}; add --any-user if you mean it")
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import getpass
 import re
 from collections import Counter
 from pathlib import Path
@@ -12,6 +11,7 @@ import msgspec
 from tessel.head.return_rules import NO_DISK
 from tessel.launch import embedded, processes
 from tessel.wire import heads as wire
+from tessel.wire.accounts import user_name
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.framing import Address
 from tessel.wire.head_client import HeadClient
@@ -22,6 +22,7 @@ from tessel.wire.wording import harmless
 SHORT_ID = 8  #: How much of a job's id people see.
 _SHORT_NAME = 200
 _ANSWER_SECONDS = 3.0
+_SLOW_RECORDS_SECONDS = 20.0
 
 
 class MemberState(msgspec.Struct):
@@ -87,8 +88,11 @@ class ClusterState(msgspec.Struct):
 
 
 def survey(cluster: Cluster) -> ClusterState:
-    """Return what can be learned in a few seconds, whichever members are down."""
+    """Return what can be learned, whichever members are down."""
     answers = ask_heads(cluster, wire.Survey(nodes=True))
+    if not _lists_jobs(answers):  # They may only be slow. Those that are down fail at once.
+        patient = wire.Survey(nodes=True, seconds=_SLOW_RECORDS_SECONDS)
+        answers = ask_heads(cluster, patient, patient.seconds + _ANSWER_SECONDS)
     overviews = [answer for answer in answers.values() if isinstance(answer, wire.Overview)]
     heads = {name: _head(name, answer) for name, answer in answers.items()}
     nodes = {
@@ -120,7 +124,7 @@ def survey(cluster: Cluster) -> ClusterState:
         sorted(heads.values(), key=_in_counting_order),
         sorted(nodes.values(), key=_in_counting_order),
         _jobs(cluster, overviews, stored),
-        any(overview.jobs is not None for overview in overviews),
+        _lists_jobs(answers),
     )
 
 
@@ -144,12 +148,14 @@ def all_jobs(directory: Path | None) -> list[JobState]:
     return state.jobs
 
 
-def ask_heads(cluster: Cluster, question: wire.Question) -> dict[str, wire.Answer]:
+def ask_heads(
+    cluster: Cluster, question: wire.Question, seconds: float = _ANSWER_SECONDS
+) -> dict[str, wire.Answer]:
     """Ask each head once. Raises ConnectionError if they are of another key or version."""
 
     async def ask() -> dict[str, wire.Answer]:
         with contextlib.closing(HeadClient(cluster)) as client:
-            answers = await client.ask_all(question, _ANSWER_SECONDS)
+            answers = await client.ask_all(question, seconds)
             client.check_kinship()
             return answers
 
@@ -166,6 +172,10 @@ def ask_any_head(cluster: Cluster, question: wire.Question) -> None:
     asyncio.run(ask())
 
 
+def _lists_jobs(answers: dict[str, wire.Answer]) -> bool:
+    return any(isinstance(one, wire.Overview) and one.jobs is not None for one in answers.values())
+
+
 def _add_embedded(whole: ClusterState, cluster: Cluster) -> None:
     path = cluster.path
     if processes.is_running(cluster, embedded.HEAD):
@@ -176,7 +186,7 @@ def _add_embedded(whole: ClusterState, cluster: Cluster) -> None:
         whole.jobs += state.jobs
     else:
         job_id, name, opened, size, title, is_kept = embedded.describe(path)
-        user, condition = getpass.getuser(), "kept" if is_kept else "stopped"
+        user, condition = user_name(), "kept" if is_kept else "stopped"
         job = JobState(job_id, title, user, condition, 0, opened, str(path), size)
         job.folder, job.stored_name = _shown(embedded.working_folder(path)), name
         whole.jobs.append(job)

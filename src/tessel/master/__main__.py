@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import errno
 import gc
-import getpass
 import resource
 import signal
 import socket
@@ -23,6 +22,7 @@ from tessel.core.finding import locate
 from tessel.core.hosts import Halt, Host
 from tessel.core.master import Master, Spool
 from tessel.core.step import Step
+from tessel.launch.network import is_loopback, own_address
 from tessel.launch.resources import peak_memory
 from tessel.master import variables
 from tessel.master.dialer import Dialer
@@ -36,6 +36,7 @@ from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Transfers
 from tessel.wire import nodes, script
+from tessel.wire.accounts import user_name
 from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.connection import Connection, adopt, listen
@@ -158,7 +159,7 @@ class MasterProcess:
             self._event(Master.on_script, message)
 
     async def _start(self, start: script.Start) -> None:
-        cluster, user = Cluster(Path(start.cluster)), getpass.getuser()
+        cluster, user = Cluster(Path(start.cluster)), user_name()
         credentials, self._heads = cluster.credentials(), HeadClient(cluster)
         name, job = await self._heads.open_wanted(
             start.job, start.name, user, start.fresh, self._notify
@@ -187,6 +188,8 @@ class MasterProcess:
             connection.on_message = partial(serve, connection)
 
         host = await self._heads.local_host()
+        if is_loopback(host):  # A head's name may mean that on its own machine alone.
+            host = own_address([head.host for head in cluster.settings().heads if head.host])
         _, port = await listen((host, 0), credentials, nodes.Read | Find, opened, peers.give)
         spool = Spool((host, port), shelf, transfers)
         # On a thread, so that a long ledger doesn't make us seem dead to the heads.
