@@ -1,10 +1,12 @@
 """The cluster that a script gets when none is named: one head and two nodes on this machine."""
 
 import contextlib
+import functools
 import os
 import re
 import shutil
 import subprocess
+import threading
 from pathlib import Path
 from typing import NamedTuple
 
@@ -49,17 +51,34 @@ class Embedded:
             cluster.settings()  # Refuses another format.
         cluster.save(settings)
         cluster.withdraw_address(HEAD)
-        self._supervisor = subprocess.Popen(
+        self._start = functools.partial(
+            subprocess.Popen[bytes],
             members_command(cluster, "supervise", str(os.getpid())),
+            env=dict(os.environ),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.DEVNULL,
             process_group=0,  # Ctrl-C is for the script.
         )
+        self._supervisor = self._start()
+        self._is_stopping, self._changing = False, threading.Lock()
+        threading.Thread(target=self._revive, name="tessel-members", daemon=True).start()
+
+    def _revive(self) -> None:
+        """The members end with their supervisor, so one that is killed must start again."""
+        with contextlib.suppress(ChildProcessError):  # `stop`, or the script, has waited for it.
+            while True:
+                os.waitid(os.P_PID, self._supervisor.pid, os.WEXITED | os.WNOWAIT)
+                with self._changing:
+                    if self._is_stopping or self._supervisor.wait() > 0:
+                        return
+                    self._supervisor = self._start()
 
     def stop(self, *, discard: bool, keep: bool = False) -> None:
         """End the members. `discard` removes all that they stored, and `keep` marks it kept."""
         if keep:
             write_durably(self.path / "kept", b"%d" % describe(self.path).stored_bytes)
+        with self._changing:
+            self._is_stopping = True
         self._supervisor.terminate()
         if discard:  # A slow member must not leave a finished job listed.
             (self.path / "cluster.json").unlink()
