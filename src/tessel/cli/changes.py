@@ -1,17 +1,28 @@
 """Bringing a cluster up and down, and taking nodes out of it."""
 
+import asyncio
+import math
 import sys
 import time
 
 from msgspec.structs import replace
 
-from tessel.cli.survey import ClusterState, MemberState, NodeState, ask_heads, survey
+from tessel.cli.survey import (
+    SHORT_ID,
+    ClusterState,
+    MemberState,
+    NodeState,
+    all_jobs,
+    ask_heads,
+    survey,
+)
 from tessel.launch import processes
 from tessel.launch.launcher import Launcher, describe_failures
 from tessel.launch.plans import FEWEST_NODES, Wishes, launcher_of, plan
+from tessel.master.caretaker import repair
 from tessel.wire.cluster import STARTED_WITH, Cluster, ClusterError, DamagedSettings
 from tessel.wire.durable import write_durably
-from tessel.wire.heads import DrainNode
+from tessel.wire.heads import DrainNode, Overview, Survey
 from tessel.wire.sizes import format_size
 from tessel.wire.wording import TO_MEND, plural, some_of
 
@@ -20,6 +31,7 @@ _REFUSED_SECONDS = 3.0  # For a site's etcd, one of whose other members may yet 
 _POLL_SECONDS = 0.05
 _CHECK_SECONDS = 2.0
 _MOST_CHECKED = 3
+_REPAIR_SECONDS = 60.0  # For a running job to mend one more pack.
 
 
 def bring_up(cluster: Cluster, wishes: Wishes) -> tuple[ClusterState, str]:
@@ -71,6 +83,23 @@ def bring_down(cluster: Cluster) -> None:
             print("tessel: stopping only the members on this machine", file=sys.stderr)
             launcher = Launcher(cluster)
     launcher.stop()
+    processes.check_stopped(cluster)
+    if places := _heads_elsewhere(launcher.cluster):
+        raise ClusterError(
+            f"the cluster is not down: {some_of(places)} did not start from {cluster.path};"
+            " run `tessel down` on the directory that it did start from"
+        )
+
+
+def _heads_elsewhere(cluster: Cluster) -> list[str]:
+    """Return those that answer at their fixed ports, since they run from another directory."""
+    try:
+        if not all(head.port for head in cluster.settings().heads):
+            return []
+        answers = ask_heads(cluster, Survey(nodes=False)).values()
+    except (ClusterError, ConnectionError):  # There is no asking them, or they are not ours.
+        return []
+    return [f"{one.name} on {one.machine}" for one in answers if isinstance(one, Overview)]
 
 
 def _can_do_with(cluster: Cluster, names: set[str]) -> bool:
@@ -93,7 +122,8 @@ def drain_nodes(cluster: Cluster, names: list[str], machines: list[str]) -> list
 
     They drain together, so that none takes in what another gives up. Return their names.
     """
-    nodes = survey(cluster).nodes
+    state = survey(cluster)
+    nodes = state.nodes
     leaving = {node.name: node for node in _find(cluster, nodes, names, machines)}
     staying = [one for one in nodes if one.name not in leaving and one.ready and not one.draining]
     if len(staying) < FEWEST_NODES:
@@ -101,25 +131,72 @@ def drain_nodes(cluster: Cluster, names: list[str], machines: list[str]) -> list
             f"draining {some_of([*leaving])} would leave too few nodes for two copies"
         )
     live = [name for name, node in leaving.items() if node.ready]
+    _refuse_unknown_jobs(state, live)
     if down := [name for name in leaving if name not in live]:
         print(
             f"tessel: {some_of(down)}: down, so jobs copy its data from elsewhere", file=sys.stderr
         )
+        _check_copies_elsewhere(cluster, down)
     _wait_until_empty(cluster, live)
     while live := [one.name for one in survey(cluster).nodes if one.name in live and one.ready]:
         _tell(cluster, live, stop=True)
+    _tell(cluster, down, stop=True)  # They may only be silent.
+    launcher_of(cluster).stop_nodes(list(leaving))
     settings = cluster.settings()
     cluster.save(replace(settings, nodes=[n for n in settings.nodes if n.name not in leaving]))
     for name in leaving:
-        processes.forget(cluster, name)
+        if not processes.is_running(cluster, name):  # Or `down` would not find it.
+            processes.forget(cluster, name)
     return list(leaving)
+
+
+def _refuse_unknown_jobs(state: ClusterState, names: list[str]) -> None:
+    """With no ledger, nobody can tell what to move."""
+    held = {job for node in state.nodes if node.name in names for job in node.jobs}
+    unknown = [job.id[:SHORT_ID] for job in state.jobs if job.state == "unknown" and job.id in held]
+    if unknown:
+        raise ClusterError(
+            f"the heads have no record of the job {some_of(unknown)}, so its data cannot move;"
+            f" put their records back, or run `tessel discard {' '.join(unknown)}`"
+        )
+
+
+def _check_copies_elsewhere(cluster: Cluster, down: list[str]) -> None:
+    """Wait until every job has two copies of its outputs on the nodes that are up, or refuse."""
+    for job in all_jobs(cluster.path):
+        if not _has_two_copies(cluster, job.id):
+            raise ClusterError(
+                f"{some_of(down)} may hold the last copies of outputs of the job"
+                f" {job.id[:SHORT_ID]} ({job.short_name}); start it with `tessel up` and drain it"
+                " again. If its disk is lost, first run that job to its end, or discard it"
+            )
+
+
+def _has_two_copies(cluster: Cluster, job_id: str) -> bool:
+    fewest, deadline, was_whole = math.inf, 0.0, False
+    while job := next((one for one in all_jobs(cluster.path) if one.id == job_id), None):
+        if job.state == "unknown":
+            break
+        if job.state != "running":
+            return asyncio.run(repair(cluster, job_id))
+        short = job.insight.short_packs if job.insight else math.inf
+        if was_whole and not short:  # Twice, since masters take a moment to hear of a death.
+            break
+        if short < fewest or not deadline:
+            fewest, deadline = short, time.monotonic() + _REPAIR_SECONDS
+        if time.monotonic() > deadline:
+            return False
+        was_whole = not short
+        time.sleep(_CHECK_SECONDS)
+    return True
 
 
 def _wait_until_empty(cluster: Cluster, names: list[str]) -> None:
     said, empty_before = "", False
     while names:
         _tell(cluster, names, stop=False)
-        nodes = [node for node in survey(cluster).nodes if node.name in names and node.ready]
+        _refuse_unknown_jobs(state := survey(cluster), names)
+        nodes = [node for node in state.nodes if node.name in names and node.ready]
         if lost := sorted(set(names) - {node.name for node in nodes}):
             raise ClusterError(f"{some_of(lost)} went out of reach before it was empty")
         stored, busy = sum(n.stored_bytes for n in nodes), sum(n.busy_cores for n in nodes)

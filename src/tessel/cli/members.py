@@ -107,6 +107,7 @@ def main(action: str, directory: str, *words: str) -> None:
     if action in ("start", "step"):  # Once, for all the members that are forked.
         import_module("tessel.head.main"), import_module("tessel.node.main")
     if action == "start":
+        processes.drop_stale_addresses(cluster)
         for name in words:
             if not processes.is_running(cluster, name):
                 fork(functools.partial(_detach, cluster, name))

@@ -1,11 +1,15 @@
 """A head's process."""
 
 import asyncio
+import contextlib
+import errno
 import logging
 import os
 import re
 import signal
+import socket
 import ssl
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -27,6 +31,7 @@ if TYPE_CHECKING:
     from tessel.head.keeper import Keeper
 
 _ETCD_ENTRY = re.compile(r"member|voter|\.voter\.\d+|\.touch|\.nfs\w+")
+_PORT_SECONDS = 10.0  # For the member of a head that was killed to end.
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +43,32 @@ def run_head(cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
     if lock(data_dir / "head.lock") is None:
         raise ClusterError(f"another head is using {data_dir}")
     sync_path(data_dir.parent)
-    uvloop.run(_serve(cluster, plan, data_dir))
+    with _hold_etcd_ports(plan) if plan.etcd_peer_port else contextlib.nullcontext():
+        uvloop.run(_serve(cluster, plan, data_dir))
+
+
+def _hold_etcd_ports(plan: HeadPlan) -> socket.socket:
+    """A copy of the cluster has our keys and ports. We would take its etcd member for our own.
+
+    That may not be running yet, so each head also holds the UDP port of the same number.
+    """
+    host, deadline = listening_address(plan.host), time.monotonic() + _PORT_SECONDS
+    token = socket.socket(type=socket.SOCK_DGRAM)
+    while True:
+        try:
+            for port in plan.etcd_client_port, plan.etcd_peer_port:
+                socket.create_server((host, port)).close()
+            token.bind((host, port))
+            return token
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise ClusterError(f"cannot listen as {plan.host}:{port}: {error}") from None
+            if time.monotonic() > deadline:
+                raise ClusterError(
+                    f"{plan.name} needs port {port} of {plan.host}, which is taken; if a copy of"
+                    " this cluster runs on this machine, stop it with `tessel down` first"
+                ) from None
+            time.sleep(0.05)
 
 
 def _refuse_others_etcd(data_dir: Path) -> None:

@@ -38,6 +38,7 @@ class Roster:
         self._live: dict[str, _Node] = {}
         self._names: dict[Connection, str] = {}
         self._departed: dict[str, wire.NodeView] = {}
+        self._retired: dict[str, float] = {}  # When each node began that was drained while away.
         self._watchers: set[Connection] = set()
         self._unannounced: set[str] = set()
         self._announcing = self.settled = False
@@ -49,6 +50,10 @@ class Roster:
     def join(self, connection: Connection, presence: wire.Presence) -> None:
         name = presence.member.name
         node = self._live.get(name)
+        if self._retired.get(name) == presence.started:
+            for stop in False, True:
+                connection.send(wire.DrainNode(name, stop))
+            return
         if node is None:
             log.info("%s joined from %s", name, presence.member.machine)
             self._live[name] = _Node(presence, connection)
@@ -92,6 +97,8 @@ class Roster:
     def drain(self, request: wire.DrainNode) -> None:
         if request.name in self._live:
             self._live[request.name].connection.send(request)
+        elif request.stop and request.name in self._departed:
+            self._retired[request.name] = self._departed.pop(request.name).presence.started
 
     @property
     def live_count(self) -> int:

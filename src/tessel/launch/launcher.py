@@ -18,20 +18,21 @@ def describe_failures(failures: dict[str, str]) -> str:
     return f"ssh failed on {plural(len(failures), 'machine')}:{''.join(lines)}" if lines else ""
 
 
+def head_machines(machines: list[Machine], count: int) -> list[str]:
+    return [machines[number % len(machines)].name for number in range(count)]
+
+
 class Launcher:
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
 
-    def plan_heads(self, machines: list[Machine], with_etcd: bool) -> list[HeadPlan]:
-        """Plan a head on each of these machines, which may repeat."""
+    def plan_heads(self, machines: list[Machine], count: int, with_etcd: bool) -> list[HeadPlan]:
+        """Plan heads on the first of the machines."""
         if not with_etcd:
-            return [HeadPlan(f"head{i}") for i in range(len(machines))]
+            return [HeadPlan(f"head{i}") for i in range(count)]
         find_etcd()
-        ports = lasting_ports(2 * len(machines), LOOPBACK)
-        return [
-            HeadPlan(f"head{i}", LOOPBACK, 0, ports.pop(), ports.pop())
-            for i in range(len(machines))
-        ]
+        ports = lasting_ports(2 * count, LOOPBACK)
+        return [HeadPlan(f"head{i}", LOOPBACK, 0, ports.pop(), ports.pop()) for i in range(count)]
 
     def start(self) -> dict[str, str]:
         """Start the members that are not running, and return once each is marked as running.
@@ -56,6 +57,10 @@ class Launcher:
 
     def stop(self) -> None:
         processes.stop(self.cluster)
+
+    def stop_nodes(self, names: list[str]) -> None:
+        """Stop those of them that are in reach, even if they hang."""
+        processes.stop(self.cluster, names)
 
     def is_running(self, name: str) -> bool:
         return processes.is_running(self.cluster, name)

@@ -1,5 +1,7 @@
 """A node's folder on its machine's own disk, for when its data is on a shared file system."""
 
+import contextlib
+import fcntl
 import logging
 import os
 import shutil
@@ -9,6 +11,7 @@ from pathlib import Path
 import psutil
 
 from tessel.wire.cluster import ClusterError, NodePlan, Settings
+from tessel.wire.locks import lock_if_supported
 
 _LEAST_FREE_BYTES = 16 * 2**30
 _IN_MEMORY = "tmpfs", "ramfs", "rootfs"
@@ -25,14 +28,28 @@ def make_local_folder(settings: Settings, plan: NodePlan) -> Path | None:
     try:
         os.makedirs(root, exist_ok=True)
         for old in Path(root).glob(f"{prefix}*"):
-            shutil.rmtree(old, ignore_errors=True)
+            with contextlib.suppress(OSError):  # A node of a copy of the cluster is using it.
+                descriptor = _hold(old)
+                shutil.rmtree(old, ignore_errors=True)
+                os.close(descriptor)
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir=root))
+        _hold(folder)  # For as long as this process lives.
     except OSError as error:
         raise ClusterError(
             f"cannot make a folder in {root}: {error.strerror}; give another --local, or `none`"
         ) from None
     log.info("first copies and running tasks' files go to %s", folder)
     return folder
+
+
+def _hold(folder: Path) -> int:
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        lock_if_supported(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError:
+        os.close(descriptor)
+        raise
+    return descriptor
 
 
 def is_in_memory(folder: Path) -> bool:

@@ -68,6 +68,8 @@ def plan(cluster: Cluster, wishes: Wishes) -> Settings:
         running = {name for name in settings.members if is_running(cluster, name)}
         addresses = list(dict.fromkeys(machine.address for machine in machines))
         settings = _move(replace(settings, allocation=job, addresses=addresses), machines, running)
+    if kind == "ssh" and not settings.directory:
+        settings = replace(settings, directory=str(cluster.path))
     return replace(settings, nodes=_plan_nodes(settings, machines, wishes))
 
 
@@ -123,8 +125,8 @@ def _new_settings(
     cluster.check_unused()
     count = wishes.heads or (3 if kind == "ssh" else 1)
     check_heads(count, wishes.site_etcd)
-    places = list(itertools.islice(itertools.cycle(machines), count))
-    heads = _LAUNCHERS[kind](cluster).plan_heads(places, count > 1 and wishes.site_etcd is None)
+    with_etcd = count > 1 and wishes.site_etcd is None
+    heads = _LAUNCHERS[kind](cluster).plan_heads(machines, count, with_etcd)
     tls = kind != "local" if wishes.tls is None else wishes.tls
     return Settings(
         launcher=kind, tls=tls, heads=heads, site_etcd=wishes.site_etcd, data=wishes.data

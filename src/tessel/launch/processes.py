@@ -6,19 +6,26 @@ however the process ends, so neither a stale file nor a reused process id can pa
 
 import contextlib
 import errno
+import fcntl
 import os
+import re
 import signal
 import socket
+import struct
 import sys
 import time
+from collections.abc import Collection
+from os.path import samestat
 from pathlib import Path
 
 import msgspec
 
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.locks import UNSUPPORTED, no_locks
+from tessel.wire.wording import some_of
 
 _STOP_SECONDS = 10.0
+_FLOCK = struct.Struct("hhqqi4x")  # Its kind, three fields for its range, and its holder.
 
 
 class Process(msgspec.Struct):
@@ -69,10 +76,7 @@ def is_running(cluster: Cluster, name: str) -> bool:
 
 def local_processes(cluster: Cluster) -> dict[str, Process]:
     """Return the members that run, or last ran, on this machine."""
-    found = {}
-    for file in (cluster.path / "run").glob("*.json"):
-        with contextlib.suppress(msgspec.DecodeError):  # It is being written.
-            found[file.stem] = msgspec.json.decode(file.read_bytes(), type=Process)
+    found = _processes(cluster)
     return {name: one for name, one in found.items() if one.machine == socket.gethostname()}
 
 
@@ -81,32 +85,84 @@ def members_command(cluster: Cluster, action: str, *words: str) -> list[str]:
     return [sys.executable, "-P", "-m", "tessel.cli.members", action, str(cluster.path), *words]
 
 
+def drop_stale_addresses(cluster: Cluster) -> None:
+    """In a copy of a running cluster's directory, they would lead its nodes to the original."""
+    for file in (cluster.path / "addresses").glob("[!.]*"):
+        _run_file(cluster, file.name).parent.mkdir(mode=0o700, exist_ok=True)
+        if (descriptor := lock(_run_file(cluster, file.name))) is not None:
+            cluster.withdraw_address(file.name)
+            os.close(descriptor)
+
+
 def forget(cluster: Cluster, name: str) -> None:
     """Drop the trace of a member that has left for good."""
     _run_file(cluster, name).unlink(missing_ok=True)
 
 
-def stop(cluster: Cluster) -> None:
-    """Stop every member on this machine, nodes first, and wait until they have gone."""
-    processes = local_processes(cluster)
+def stop(cluster: Cluster, names: Collection[str] | None = None) -> None:
+    """Stop all or some of this machine's members, nodes first, and wait until they have gone."""
+    found = _processes(cluster)
+    found = found if names is None else {name: found[name] for name in found.keys() & names}
     for role in "node", "head":
-        pids = {name: one.pid for name, one in processes.items() if one.role == role}
         for number in signal.SIGTERM, signal.SIGKILL:
-            _signal_and_wait(cluster, pids, number)
-    if left := [name for name in processes if is_running(cluster, name)]:
-        raise ClusterError(f"could not stop {', '.join(left)}")
+            _signal_and_wait(cluster, [name for name in found if found[name].role == role], number)
+    check_stopped(cluster, found.keys() & local_processes(cluster).keys())
 
 
-def _signal_and_wait(cluster: Cluster, pids: dict[str, int], number: int) -> None:
-    running = [name for name in pids if is_running(cluster, name)]
-    for name in running:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pids[name], number)
-            os.kill(pids[name], signal.SIGCONT)
+def check_stopped(cluster: Cluster, names: Collection[str] | None = None) -> None:
+    """Raise if these members, or any, run on a machine that shares the directory."""
+    found = _processes(cluster)
+    if left := _await_end(cluster, sorted(found if names is None else found.keys() & names)):
+        places = [f"{name} (process {found[name].pid} on {found[name].machine})" for name in left]
+        raise ClusterError(
+            f"could not stop {some_of(places)}; run `tessel down` there, as the same account and"
+            " in the same container"
+        )
+
+
+def _processes(cluster: Cluster) -> dict[str, Process]:
+    found = {}
+    for file in (cluster.path / "run").glob("*.json"):
+        with contextlib.suppress(msgspec.DecodeError, FileNotFoundError):  # It is being changed.
+            found[file.stem] = msgspec.json.decode(file.read_bytes(), type=Process)
+    return found
+
+
+def _signal_and_wait(cluster: Cluster, names: list[str], number: int) -> None:
+    signalled = []
+    for name in names:
+        with contextlib.suppress(OSError):  # It has ended, or is not ours to signal.
+            if pid := _holder(_run_file(cluster, name)):
+                os.kill(pid, number)
+                signalled.append(name)
+                os.kill(pid, signal.SIGCONT)
+    _await_end(cluster, signalled)
+
+
+def _holder(path: Path) -> int | None:
+    """Return the process that has the file locked, if it is one that we can see.
+
+    The id in the file is another process's outside the member's container or machine.
+    """
+    with path.open("rb") as file:
+        answer = fcntl.fcntl(file, fcntl.F_GETLK, _FLOCK.pack(fcntl.F_WRLCK, 0, 0, 0, 0))
+        kind, *_, holder = _FLOCK.unpack(answer)
+        claimed, locked = re.search(rb'"pid":(\d+)', file.read()), os.fstat(file.fileno())
+    # A network file system may name no holder, or one on another machine.
+    for pid in {holder, int(claimed[1]) if claimed else 0} - {os.getpid()}:
+        for descriptor in Path(f"/proc/{pid}/fd").glob("*") if kind != fcntl.F_UNLCK else ():
+            with contextlib.suppress(OSError):
+                if descriptor.readlink().name == path.name and samestat(descriptor.stat(), locked):
+                    return int(pid)
+    return None
+
+
+def _await_end(cluster: Cluster, names: list[str]) -> list[str]:
+    """Return those that still run."""
     deadline = time.monotonic() + _STOP_SECONDS
-    while running and time.monotonic() < deadline:
+    while (names := [n for n in names if is_running(cluster, n)]) and time.monotonic() < deadline:
         time.sleep(0.01)
-        running = [name for name in running if is_running(cluster, name)]
+    return names
 
 
 def _run_file(cluster: Cluster, name: str) -> Path:

@@ -38,6 +38,10 @@ class Stop(msgspec.Struct, tag=True):
     pass
 
 
+class StopNodes(msgspec.Struct, tag=True):
+    names: list[str]
+
+
 class IsRunning(msgspec.Struct, tag=True):
     name: str
 
@@ -52,13 +56,32 @@ class Logs(msgspec.Struct, tag=True):
     containing: str
 
 
-Request = Inspect | Start | Stop | IsRunning | CountCores | Logs
+Request = Inspect | Start | Stop | StopNodes | IsRunning | CountCores | Logs
 
 
 class Call(msgspec.Struct):
     version: int
     directory: str
     request: Request
+    first_directory: str | None = None  #: The caller's may be a link to it, a copy or a new name.
+    key: bytes | None = None
+
+
+def _locate(call: Call) -> Cluster:
+    """Return the caller's cluster on this machine, or the place for it. Never return another."""
+    places = [Cluster(Path(one)) for one in (call.directory, call.first_directory) if one]
+    if call.key is None or isinstance(call.request, Inspect | CountCores):
+        return places[0]
+    for cluster in places:
+        if (key := cluster.path / "key").exists() and key.read_bytes() == call.key:
+            return cluster
+    _refuse_another(places[-1], call.key)
+    return places[-1]
+
+
+def _refuse_another(cluster: Cluster, key: bytes) -> None:
+    if cluster.exists() and (cluster.path / "key").read_bytes() != key:
+        raise ClusterError(f"{cluster.path} holds another cluster; remove it, or use another path")
 
 
 def _carry_out(cluster: Cluster, request: Request) -> object:
@@ -77,6 +100,8 @@ def _carry_out(cluster: Cluster, request: Request) -> object:
             Launcher(cluster).start_here(names)
         case Stop():
             processes.stop(cluster)
+        case StopNodes(names):
+            processes.stop(cluster, names)
         case IsRunning(name):
             return processes.is_running(cluster, name)
         case CountCores():
@@ -87,8 +112,7 @@ def _carry_out(cluster: Cluster, request: Request) -> object:
 
 
 def _install(cluster: Cluster, files: dict[str, bytes]) -> None:
-    if cluster.exists() and (cluster.path / "key").read_bytes() != files["key"]:
-        raise ClusterError(f"{cluster.path} holds another cluster; remove it, or use another path")
+    _refuse_another(cluster, files["key"])
     for name, content in files.items():
         path = cluster.path / name
         if not path.exists() or path.read_bytes() != content:
@@ -102,7 +126,7 @@ def main() -> None:
         sys.exit(f"Tessel here takes requests of version {VERSION}, not {fields['version']}")
     call = msgspec.json.decode(msgspec.json.encode(fields), type=Call)
     try:
-        reply = _carry_out(Cluster(Path(call.directory)), call.request)
+        reply = _carry_out(_locate(call), call.request)
     except (ClusterError, OSError) as error:
         sys.exit(str(error))
     sys.stdout.buffer.write(b"\n" + msgspec.json.encode(reply))

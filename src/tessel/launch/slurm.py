@@ -11,7 +11,7 @@ import time
 
 from tessel.launch import processes
 from tessel.launch.hosts import Machine
-from tessel.launch.launcher import Launcher
+from tessel.launch.launcher import Launcher, head_machines
 from tessel.launch.supervisor import STARTED
 from tessel.wire.cluster import ClusterError, HeadPlan
 
@@ -44,13 +44,14 @@ def _machines_of(job: str | None) -> list[str]:
 
 
 class SlurmLauncher(Launcher):
-    def plan_heads(self, machines: list[Machine], with_etcd: bool) -> list[HeadPlan]:
+    def plan_heads(self, machines: list[Machine], count: int, with_etcd: bool) -> list[HeadPlan]:
         if with_etcd:
             raise ClusterError(
                 "etcd cannot move from one allocation to the next; with --slurm, use one head,"
                 " or name your site's etcd with --etcd"
             )
-        return [HeadPlan(f"head{i}", "", machine=one.name) for i, one in enumerate(machines)]
+        names = head_machines(machines, count)
+        return [HeadPlan(f"head{i}", "", machine=name) for i, name in enumerate(names)]
 
     def start(self) -> dict[str, str]:
         machines, log_file = self._machines(), self.cluster.log_file("srun")

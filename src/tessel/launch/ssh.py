@@ -20,7 +20,7 @@ import msgspec
 
 from tessel.launch import remote
 from tessel.launch.hosts import Machine, port_or_count
-from tessel.launch.launcher import Launcher, describe_failures
+from tessel.launch.launcher import Launcher, describe_failures, head_machines
 from tessel.launch.network import is_loopback
 from tessel.wire.cluster import ClusterError, HeadPlan
 from tessel.wire.wording import plural
@@ -35,9 +35,10 @@ T = TypeVar("T")
 
 
 class SshLauncher(Launcher):
-    def plan_heads(self, machines: list[Machine], with_etcd: bool) -> list[HeadPlan]:
-        names = [machine.name for machine in machines]
+    def plan_heads(self, machines: list[Machine], count: int, with_etcd: bool) -> list[HeadPlan]:
+        names = head_machines(machines, count)
         found = self._inspect(names, ports=3 * len(names), etcd=with_etcd)
+        self._leave_loopback(found, [one.name for one in machines if one.name not in found])
         plans = []
         for number, name in enumerate(names):
             port, *etcd_ports = found[name].ports[3 * number : 3 * number + 3]
@@ -80,6 +81,10 @@ class SshLauncher(Launcher):
         finally:
             super().stop()
 
+    def stop_nodes(self, names: list[str]) -> None:
+        members = self._by_machine(set(names) & self.cluster.settings().members.keys())
+        self._try({one: remote.StopNodes(nodes) for one, nodes in members.items()}, bool)
+
     def is_running(self, name: str) -> bool:
         requests = dict.fromkeys(self._by_machine([name]), remote.IsRunning(name))
         return all(self._call(requests, bool).values())
@@ -94,13 +99,18 @@ class SshLauncher(Launcher):
 
     def _inspect(self, machines: list[str], ports: int, etcd: bool) -> dict[str, remote.Findings]:
         request = remote.Inspect(ports, etcd, os.environ.get("TESSEL_ETCD"))
-        found = self._call(dict.fromkeys(machines, request), remote.Findings)
-        # One of the machines may be this one, reached over loopback. The others know it better.
-        outside = [one.caller for one in found.values() if not is_loopback(one.caller)]
+        return self._call(dict.fromkeys(machines, request), remote.Findings)
+
+    def _leave_loopback(self, found: dict[str, remote.Findings], others: list[str]) -> None:
+        """One of the machines may be this one, reached over loopback. The others know it better."""
+        witnesses = list(found.values())
+        if all(is_loopback(one.caller) for one in witnesses):
+            requests = dict.fromkeys(others[:_MOST_AT_ONCE], remote.Inspect(1, False, None))
+            witnesses += self._try(requests, remote.Findings)[0].values()
+        outside = [one.caller for one in witnesses if not is_loopback(one.caller)]
         for one in found.values():
             if outside and is_loopback(one.address):
                 one.address = outside[0]
-        return found
 
     def _by_machine(self, names: Iterable[str]) -> dict[str, list[str]]:
         plans = self.cluster.settings().members
@@ -119,20 +129,30 @@ class SshLauncher(Launcher):
         self, requests: Mapping[str, remote.Request], reply: type[T]
     ) -> tuple[dict[str, T], dict[str, str]]:
         """Make each machine's request. Return the replies, and the reasons of those that failed."""
+        path, key = self.cluster.path, self.cluster.path / "key"
+        first_path = self.cluster.settings().directory if self.cluster.exists() else None
+        known = first_path, key.read_bytes() if key.exists() else None
         with ThreadPoolExecutor(_MOST_AT_ONCE) as pool:
-            calls = {one: pool.submit(self._ssh, one, requests[one], reply) for one in requests}
+            calls = {
+                one: pool.submit(
+                    self._ssh, one, remote.Call(remote.VERSION, str(path), request, *known), reply
+                )
+                for one, request in requests.items()
+            }
         failures = {one: str(error) for one, call in calls.items() if (error := call.exception())}
         return {one: call.result() for one, call in calls.items() if one not in failures}, failures
 
-    def _ssh(self, machine: str, request: remote.Request, reply: Any) -> Any:
+    def _ssh(self, machine: str, call: remote.Call, reply: Any) -> Any:
         ssh = shlex.split(os.environ.get("TESSEL_SSH") or "ssh")
         command = shlex.join([sys.executable, "-P", "-m", remote.__name__])
         words = [*ssh, "-T", "-oBatchMode=yes", "-oConnectTimeout=15", "--", machine, command]
-        call = msgspec.json.encode(remote.Call(remote.VERSION, str(self.cluster.path), request))
         for pause in 0, *_PAUSES:
             time.sleep(random.uniform(pause / 2, pause))
             result = subprocess.run(
-                words, input=call, capture_output=True, timeout=_COMMAND_SECONDS
+                words,
+                input=msgspec.json.encode(call),
+                capture_output=True,
+                timeout=_COMMAND_SECONDS,
             )
             busy = _TURNED_AWAY.search(result.stderr) and _BEYOND_THE_JUMP not in result.stderr
             if result.returncode != 255 or not busy:

@@ -6,9 +6,10 @@ merely paused or that starts meanwhile.
 
 import asyncio
 import contextlib
+import math
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -21,17 +22,22 @@ from tessel.core.step import Outbox
 from tessel.master.dialer import Dialer
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_client import Fenced, HeadClient
-from tessel.wire.heads import Member
+from tessel.wire.heads import Member, Overview, Survey
 from tessel.wire.loop import run_and_exit
 from tessel.wire.nodes import Attach, Attached, FromNode, Held
 
 _SURVEY_SECONDS = 10.0
+_ROOM_PARTS = 4  # A job's third copies must fit in one of this many parts of the nodes' room.
 _TICK_SECONDS = 0.1
 _IDLE_SECONDS = 300.0  # With no copy made, after which other jobs get their turn.
 
 
 class Caretaker:
-    def __init__(self, entries: Iterable[bytes], now: float) -> None:
+    def __init__(
+        self, entries: Iterable[bytes], now: float, room: Mapping[str, int] | None = None
+    ) -> None:
+        """`room` has the bytes that each node can store outside its reserve."""
+        self._room = room or {}
         self.now = self._began = self._heard_at = now
         extents = Extents()
         self.outbox = Outbox()
@@ -39,14 +45,24 @@ class Caretaker:
         self._members: set[str] = set()
         for batch in read_batches(entries):
             load_packs(batch, extents, self._copies, now)
+        # What a job leaves behind lives long, but it has no master to give third copies up.
+        spare = sum(max(0, one) for one in room.values()) // _ROOM_PARTS if room else math.inf
         for pack in self._copies.packs.values():
-            pack.wanted = 3  # What a job leaves behind lives long.
+            pack.wanted, pack.born = 3 if self._copies.live_bytes <= spare else 2, math.inf
+
+    @property
+    def has_two_copies(self) -> bool:
+        """Whether all of the job is on two of the nodes in reach."""
+        packs = (pack for pack in self._copies.packs.values() if pack.live)
+        return all(sum(not lacks for lacks in pack.copies.values()) >= 2 for pack in packs)
 
     def on_members(self, members: list[Member]) -> None:
         self._members = {member.name for member in members}
 
     def on_attached(self, host: Host, message: Attached) -> None:
         self._copies.join(host, message.packs)
+        if host.member.name in self._room:
+            self._copies.room[host] = self._room[host.member.name]
 
     def on_node(self, host: Host, message: FromNode) -> None:
         if isinstance(message, Held):
@@ -68,10 +84,16 @@ class Caretaker:
         return not copies.at_rest() and self.now - self._heard_at < _IDLE_SECONDS
 
 
-async def main(cluster: Cluster, job: str) -> None:
-    heads = HeadClient(cluster)
-    with contextlib.suppress(Fenced):  # The job has ended.
-        caretaker = Caretaker(await heads.read(job), time.monotonic())
+async def repair(cluster: Cluster, job: str) -> bool:
+    """Return whether the job now has two copies of all that it needs."""
+    # It is fenced if the job has ended.
+    with contextlib.closing(HeadClient(cluster)) as heads, contextlib.suppress(Fenced):
+        entries = await heads.read(job)
+        answers = (await heads.ask_all(Survey(nodes=True), _SURVEY_SECONDS)).values()
+        views = [view for one in answers if isinstance(one, Overview) for view in one.nodes]
+        room = {view.presence.member.name: view.status.room for view in views if view.alive}
+        caretaker = Caretaker(entries, time.monotonic(), room)
+        del entries
         dialer = Dialer(cluster.credentials(), partial(Attach, job, "", 0, None), caretaker, print)
 
         def on_members(members: list[Member]) -> None:
@@ -86,6 +108,14 @@ async def main(cluster: Cluster, job: str) -> None:
             for host, message in caretaker.outbox.take().to_nodes:
                 dialer.send(host, message)
             await asyncio.sleep(_TICK_SECONDS)
+        is_safe = caretaker.has_two_copies
+        dialer.hang_up()
+        return is_safe
+    return True
+
+
+async def main(cluster: Cluster, job: str) -> None:
+    await repair(cluster, job)
 
 
 if __name__ == "__main__":
