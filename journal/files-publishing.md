@@ -35,7 +35,7 @@ logged, before the rename.
 **Failure.** When year 150 raises, the script has already written `restart.nc` again and freed year
 149. Keeping replaced versions until all earlier tasks settle would store whole histories of every
 member but the oldest. Instead the script keeps 24 bytes for each, and lineage remakes the few that
-are needed. That can take as long as the chain did, so it is limited to 20 s or a tenth of the run.
+are needed. That can take as long as the chain did, so the user is told, and Ctrl-C skips it.
 
 **Cost in the script** (µs a call, with a stand-in for the master, idle machine): a pending path read
 1.9, written 2.5; an unchanged file on disk 4.4; a path never seen before 14; a new scratch path 16.

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from tessel.values.tree import Packed
 from tests.support.folders import shared_folder
 from tests.support.scripts import EMBEDDED, ORACLE, SCRIPT, Runner, read_files, write_files
 
@@ -162,6 +163,26 @@ for folder in "run", "other":
     assert outcome.stdout == "['history', 'restart']\n['history', 'input']\n", str(outcome)
     assert outcome.status == 0, str(outcome)
     assert contents(work / "run") == {"restart": b"tasktask", "history": b"task"}
+
+
+def test_an_input_that_is_cut_short_as_it_is_read_is_an_error(tmp_path):
+    (path := tmp_path / "input").write_bytes(b"x" * 2**22)
+    pieces = iter(Packed(str(path)))
+    first = next(pieces)
+    os.truncate(path, 0)
+    assert isinstance(first, bytes)  # To touch a mapping now would kill this process.
+    with pytest.raises(RuntimeError, match="cut short"):
+        list(pieces)
+
+
+def test_files_may_vanish_as_a_folder_is_read(tmp_path):
+    class Remover:
+        def __contains__(self, path):
+            if path.endswith("swap"):
+                os.unlink(path)
+
+    write_files(tmp_path, {"data": "", "swap": ""})
+    assert [name for name, _, _ in Packed(str(tmp_path), Remover()).items] == ["", "/data"]
 
 
 def test_no_listing_shows_a_stash(tmp_path):

@@ -70,10 +70,20 @@ def walk(path: str, skip: Container[str] = ()) -> list[tuple[str, stat_result]]:
         return []
     for name, status in found:  # The list grows as it is read.
         if S_ISDIR(status.st_mode):
-            for child in sorted(os.listdir(path + name)):
+            for child in _names_in(path + name):
                 if (full := f"{path}{name}/{child}") not in skip:
-                    found.append((f"{name}/{child}", lstat(full)))
+                    try:
+                        found.append((f"{name}/{child}", lstat(full)))
+                    except FileNotFoundError:  # Another program has just removed it.
+                        continue
     return found
+
+
+def _names_in(folder: str) -> list[str]:
+    try:
+        return sorted(os.listdir(folder))
+    except FileNotFoundError:
+        return []
 
 
 def item_of(name: str, s: stat_result) -> Item:
@@ -132,7 +142,10 @@ class Packed(Sequence[Buffer]):
         self._mapped = "", memoryview(b"")
         firsts: dict[tuple[int, int], str] = {}
         for name, status in walk(path, skip):
-            piece = _content(path + name, status)
+            try:
+                piece = _content(path + name, status)
+            except FileNotFoundError:  # As in `walk`.
+                continue
             size = status.st_size if isinstance(piece, str) else len(piece)
             self.items.append((name, status.st_mode, size))
             self._pieces.append(piece)
@@ -161,7 +174,20 @@ class Packed(Sequence[Buffer]):
         return len(self._pieces)
 
     def __iter__(self) -> Iterator[Buffer]:
-        return map(self.__getitem__, range(len(self._pieces)))
+        return itertools.chain.from_iterable(map(self.chunks, range(len(self._pieces))))
+
+    def chunks(self, position: int) -> Iterator[Buffer]:
+        """Yield one piece. A user's file is read, since a mapping kills if it is cut short."""
+        if worker_folder or not isinstance(path := self._pieces[position], str):
+            yield self[position]
+            return
+        left = self.items[position][2]
+        with open(path, "rb", buffering=0) as file:
+            while left:
+                if not (chunk := file.read(min(left, _MAP_FROM_BYTES))):
+                    raise RuntimeError(f"{path} was cut short by another program as it was read")
+                left -= len(chunk)
+                yield chunk
 
     def __getitem__(self, position: Any) -> Any:
         piece = self._pieces[position]

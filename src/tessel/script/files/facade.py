@@ -306,7 +306,7 @@ class Files:
                 more = f" and {len(paths) - 3} more" * (len(paths) > 3)
                 print(
                     f"tessel: {', '.join(paths[:3])}{more} not updated: the versions from before "
-                    "the failure had been replaced, and could not be made again quickly",
+                    "the failure had been replaced, and were not made again",
                     file=sys.stderr,
                 )
             self._disk.flush()

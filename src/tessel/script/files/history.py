@@ -4,11 +4,11 @@ A failed run should leave at each path what the failed task left, or else the la
 before the failure. But the script has usually run ahead and written the path again, which freed
 that version. Keeping replaced versions until every earlier task is done would fill the store with
 whole histories, so only their numbers are kept, and the master makes the few that are needed again.
-That delays the error, so it gets a limited time.
+That delays the error, so the user is told, and may skip it.
 """
 
+import sys
 import threading
-import time
 from array import array
 from bisect import bisect_left
 from collections.abc import Container, Iterator
@@ -25,7 +25,7 @@ from tessel.values.tree import READ, WRITE, Tree
 from tessel.wire.script import Distrust, Report
 
 _TRIM_STEP = 65536
-_MIN_SECONDS, _SHARE_OF_RUN = 20.0, 0.1
+_NOTICE_SECONDS = 3.0
 
 
 class History:
@@ -38,7 +38,6 @@ class History:
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
         self._trim_at = _TRIM_STEP
-        self._began = time.monotonic()
 
     def add(self, ticket: int, path: str, version: int) -> None:
         """The task `ticket` replaces this version of a path, which the script gives up."""
@@ -134,5 +133,14 @@ class History:
 
         thread = threading.Thread(target=fetch, name="tessel-history", daemon=True)
         thread.start()
-        thread.join(max(_MIN_SECONDS, _SHARE_OF_RUN * (time.monotonic() - self._began)))
+        with suppress(KeyboardInterrupt):
+            thread.join(_NOTICE_SECONDS)
+            if thread.is_alive():
+                with suppress(OSError):
+                    print(
+                        "tessel: a task has failed. Its error follows once the files from before"
+                        " it have been made again; Ctrl-C skips that",
+                        file=sys.stderr,
+                    )
+                thread.join()
         return bool(arrived)

@@ -126,7 +126,7 @@ class Snapshots:
             snapshot = self._supply(path, packed, checksum, not (mapped or is_volatile), is_hot)
         if not snapshot.digests:
             snapshot.digests = digests_of(packed, checksum)
-        snapshot.is_database = packed[0][: len(databases.HEADER)] == databases.HEADER
+        snapshot.is_database = next(iter(packed))[: len(databases.HEADER)] == databases.HEADER
         snapshot.links = _outward_links(path, packed)
         if snapshot.untrusted != signature:
             is_fine = all(item[4] % 10**9 for item in signature if item[4])

@@ -11,6 +11,7 @@ import shutil
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import chain
 from os import access, lstat, stat_result  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 
@@ -67,7 +68,7 @@ def digests_of(packed: tree.Packed, whole: int) -> dict[str, int]:
     if len(packed.items) == 1:
         return {"": whole}
     return {
-        name: checksum_all([packed[at], tree.tail_of(mode, size)])
+        name: checksum_all(chain(packed.chunks(at), [tree.tail_of(mode, size)]))
         for at, (name, mode, size) in enumerate(packed.items)
     }
 
@@ -242,7 +243,8 @@ class Update:
             if _is_file(status) and status.st_nlink > 1 and name not in self._left:
                 first = firsts.setdefault(status.st_ino, target := self._path + name)
                 if not os.path.samefile(first, target):
-                    os.link(first, draft := f"{os.path.dirname(target)}/.tessel-link")
+                    tree.remove(draft := f"{os.path.dirname(target)}/.tessel-link")
+                    os.link(first, draft)
                     os.rename(draft, target)
 
     def _restamp(self, name: str, modes: dict[str, int]) -> None:
