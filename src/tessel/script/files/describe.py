@@ -458,7 +458,7 @@ class Describer:
         described = mode, form, spelling, name.route, sources
         if self._link.is_reusable and declared & (READ | WRITE | BY_SCRIPT) == WRITE:  # noqa: SIM102
             if top is None and path not in self._below and not path.startswith(self._scratch.root):
-                self._grounds.add(declared, path, described, len(self._inputs))
+                self._grounds.add(declared & ~SETS_PERMISSIONS, path, described, len(self._inputs))
         return described
 
     def _await_folder(self, folder: str) -> None:

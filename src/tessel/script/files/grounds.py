@@ -33,7 +33,7 @@ class Grounds:
             or (sources and not mode & DIRECTORY)
         ):
             return
-        bit, permissions = 1 << len(self.bare), mode >> PERMISSIONS_SHIFT
+        bit, permissions = 1 << len(self.bare), mode >> PERMISSIONS_SHIFT & 0o7777
         no_folder, occupied, tokens = self._ground
         if permissions or mode & READ:
             checksum = self._snapshots.known[path].checksum if sources else 0
