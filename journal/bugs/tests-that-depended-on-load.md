@@ -10,3 +10,4 @@
 | A short script is quiet | It accepted any text if the run took 5 s. | The script's clock is stopped, and no text is accepted. |
 | `test_late_records.py`, `test_overtaken.py` | They slept for a race to arise. | They wait until it has. |
 | `test_pages.py` | It passed where no array got a guard. | A new test needs one, or shows as skipped. |
+| The simulator no longer missed the announcements of positions | Only about one seed in 50 showed their lack, so any change to the master could fail the test. | A story written for it shows it in 30 seeds of 30. |

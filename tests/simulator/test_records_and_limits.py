@@ -15,7 +15,7 @@ from tessel.store import disk
 from tessel.store.mark import Mark
 from tessel.wire.nodes import Position
 from tests.simulator import program
-from tests.simulator.world import simulate
+from tests.simulator.world import World, scaled_down, simulate
 
 
 @pytest.mark.parametrize(
@@ -42,15 +42,37 @@ def test_positions_reach_the_nodes_of_a_script_that_frees_nothing(monkeypatch):
         made = generate(*shape)
         return replace(made, steps=[step for step in made.steps if step[0] != "drop"])
 
-    def play():
-        for seed in range(15):
-            simulate(seed, faults=["old_records"])
-
     monkeypatch.setattr(program, "generate", hoarding)
-    play()
+    for seed in range(15):
+        simulate(seed, faults=["old_records"])
+
+
+def resume_from_old_records(seed, folder):
+    """Nothing is freed, and nothing is sent after the entry that the old records lack."""
+    with scaled_down():
+        world = World(seed, folder, nodes=3, cores=4)
+        world.store_bytes = 10**9
+        calls = [program.Call(0, b"%d" % at, (), (100,), at) for at in (1, 10, 1000)]
+        steps = [("call", call) for call in calls] + [("sync", [2, 4, 6])]
+        world.program = program.Program(steps, 10**9, varies=False)
+        world.start_run()
+        world.clock.run_until(lambda: False, 5)
+        old, done = dict(world.heads.store.data), world.run.master.commits.executed
+        world.clock.run_until(lambda: False, 15)
+        assert (done, world.run.master.commits.executed) == (1, 2)
+        world.run.kill()
+        world.heads.store.data, world.heads.are_old = old, True
+        world.start_run()
+        world.clock.run_until(lambda: False, 40)
+        assert not world.run.alive, "a job went on from records that are out of date"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_old_records_are_told_by_the_announcements_alone(seed, tmp_path, monkeypatch):
+    resume_from_old_records(seed, tmp_path / "with")
     monkeypatch.setattr(Copies, "announce", lambda self, new: setattr(self, "_position", new))
     with pytest.raises(AssertionError, match=r"out of date|last copy"):
-        play()
+        resume_from_old_records(seed, tmp_path / "without")
 
 
 def believe_any_mark(patch):
