@@ -114,16 +114,14 @@ def test_kill_9_of_the_script_and_the_resume_skips_what_was_done(held):
     assert (report["skipped"], report["executed"]) == (50, 1)
 
 
-def test_a_task_outlives_its_script_but_not_a_fresh_start(held):
+def test_a_task_does_not_run_on_beside_the_next_run(held):
     with held.start() as script:
         worker = held.worker(script)
         script.process.terminate()
         script.wait()
     with held.start() as script:
-        script.wait_for(lambda: "carrying on with tasks" in script.stderr, "it to adopt the task")
-    with held.start("--fresh") as script:
         wait_until(lambda: not worker.is_running(), "the old task to end")
-        assert held.finish(script)["executed"] == 51
+        assert held.finish(script)["executed"] == 1
 
 
 @pytest.mark.parametrize("ending", ["Ctrl-C", "cancel", "kill, and cancel", "kill the nodes too"])

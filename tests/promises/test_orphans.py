@@ -1,4 +1,4 @@
-"""Real tasks of every sort outlive their master, start once, and have their effects once."""
+"""Tasks of every sort outlast their master's pause, start once, and have their effects once."""
 
 import contextlib
 import json
@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from tests.promises.jobs import TESSEL
-from tests.promises.testbed import is_alive, send
+from tests.promises.testbed import send
 from tests.support.commands import wait_until
 from tests.support.scripts import ORACLE, Runner, assert_same, write_files
 
@@ -75,8 +75,6 @@ SCRIPT = """
         work("accumulate")
         total += 0.1
 
-    if (signals / "edited").exists():
-        size("forcing")
     state, total = np.zeros(1000), np.zeros(3)
     for number in range(40):
         step(state, number)
@@ -117,12 +115,6 @@ class Job:
             script = psutil.Process(run.pid)
             yield run, [script, *script.children()]
 
-    def kill(self, processes):
-        """Return once the nodes know. Standard error that they send until then is lost."""
-        send(processes, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_alive, processes)), "the script and its master to end")
-        assert self._busy_cores() == len(NAMES)  # The nodes answer this after they have seen that.
-
     def let_tasks_end(self):
         (self.signals / "go").touch()
         wait_until(lambda: not self._busy_cores(), "the tasks to end")
@@ -146,25 +138,13 @@ def job(testbed):
     return Job(testbed)
 
 
-@pytest.mark.parametrize("edited", [False, True], ids=["the same script", "a call inserted"])
-def test_the_next_run_carries_on_with_running_tasks(job, edited):
+def test_the_next_run_ends_the_old_tasks_and_runs_its_own(job):
     with job.under_way() as (_, processes):
-        send(processes[:1], signal.SIGKILL)
-        psutil.wait_procs(processes[1:])  # The master takes the script's values with it.
-    if edited:
-        (job.signals / "edited").touch()
+        send(processes[::-1], signal.SIGKILL)
     with job.start() as run:
-        run.wait_for(lambda: "carrying on with tasks" in run.stderr, "it to adopt them")
+        run.wait_for(lambda: len(job._starts()) == 2 * len(NAMES), "the tasks to start again")
         job.let_tasks_end()
-        job.check(run)
-
-
-def test_the_next_run_takes_what_has_ended_meanwhile(job):
-    with job.under_way() as (_, processes):
-        job.kill(processes[::-1])
-    job.let_tasks_end()
-    with job.start() as run:
-        job.check(run)
+        assert_same(job._expected, run.finish())
 
 
 SETTING = """

@@ -1,9 +1,8 @@
-"""Taking over attempts that nodes have kept: an earlier run's, or our own from before a break.
+"""Taking over attempts that nodes have kept from before a break in our connection to them.
 
-A node offers them when it attaches (see `node/orphans.py`). As the script makes an offer's calls,
-their tasks are *parked*, so that nothing else runs them. Once all are there, and their inputs have
-the very checksums that the attempt read, they become a unit like any other. From then on it is as
-if this master had sent it, so adoption can only spare a run, and never change a result.
+A node offers them when it attaches (see `node/orphans.py`). An offer's tasks are *parked*, so that
+nothing else runs them. Once their inputs have the very checksums that the attempt read, they become
+a unit like any other. An earlier run's attempts are never offered.
 
 No task waits for an offer for longer than that has run. See `journal/adoption.md`.
 """
@@ -11,7 +10,6 @@ No task waits for an offer for longer than that has run. See `journal/adoption.m
 import math
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import chain, compress
 
 from tessel.core.attempts import Unit
 from tessel.core.columns import fill, gather
@@ -26,10 +24,7 @@ from tessel.core.undeclared.forwarding import Forwarding
 from tessel.wire.offers import Adopt, Decline, Lapsed, Offer, digest
 
 _LEAST_PATIENCE_SECONDS, _MOST_PATIENCE_SECONDS = 1.0, 30.0
-#: A call may yet come while the script has made one this recently, but only for so long.
-_QUIET_SECONDS, _REPLAY_SECONDS = 1.0, 60.0
 _REVIEW_SECONDS, _REVIEW_SECONDS_AN_OFFER = 0.02, 2e-5
-_SCANNED_AT_ONCE = 2**16
 
 
 class _Verdict(Enum):
@@ -43,7 +38,7 @@ class _Case:
     host: Host
     offer: Offer
     offered_at: float
-    tasks: list[int]  # 0 for a call that has not been made.
+    tasks: list[int]
     parked: set[int] = field(default_factory=set)
     due: float = math.inf  # Set once it keeps a task from running.
 
@@ -69,15 +64,12 @@ class Adoptions:
         self._outbox = outbox
         self._cases: dict[tuple[Host, int], _Case] = {}
         self._new: list[_Case] = []
-        self._wanted: dict[int, tuple[_Case, int]] = {}  # By fingerprint, with its place there.
         self._recalled: set[int] = set()  # Once each, or a flapping node could hold a task up.
-        self._scanned = 1
-        self._called_at = self._review_at = 0.0
-        self._has_told = False
+        self._review_at = 0.0
 
     def on_attached(self, host: Host, offers: list[Offer], now: float) -> None:
         for offer in offers:
-            case = self._cases[host, offer.id] = _Case(host, offer, now, [0] * len(offer.tickets))
+            case = self._cases[host, offer.id] = _Case(host, offer, now, [])
             self._new.append(case)
             self._dispatcher.placement.charge(host, offer.cores)
 
@@ -95,13 +87,10 @@ class Adoptions:
         """Call before each dispatch, while there are nodes enough for one."""
         if not self._cases:
             return
-        if self._new or self._scanned < self._graph.count:
-            self._called_at = now
-        met = self._take_in_new(now) | self._scan()
+        met = self._take_in_new(now)
         self._park(list(met), now)
         if now >= self._review_at:
             self._review_at = now + _REVIEW_SECONDS + _REVIEW_SECONDS_AN_OFFER * len(self._cases)
-            self._decline_unwanted(now)
             met = dict.fromkeys(case for case in self._cases.values() if case.parked)
         for case in filter(self._is_open, met):
             self._decide(case, now)
@@ -110,7 +99,7 @@ class Adoptions:
         return (case.host, case.offer.id) in self._cases
 
     def _take_in_new(self, now: float) -> dict[_Case, None]:
-        """Return those whose calls have the tickets that they had. The rest are searched for."""
+        """Return those whose calls are this run's, and decline the rest."""
         new, self._new = sorted(filter(self._is_open, self._new), key=lambda case: case.began), []
         if new:  # So that a task which is SENT is in a unit, or parked here.
             self._lineage.unpark()
@@ -118,34 +107,18 @@ class Adoptions:
         graph, met = self._graph, dict[_Case, None]()
         for case in new:
             offer = case.offer
-            if offer.tickets[-1] < graph.next_ticket:
+            if offer.epoch == self._epoch and offer.tickets[-1] < graph.next_ticket:
                 tasks = gather(graph.versions.producer, offer.tickets)
                 if gather(graph.tasks.fingerprint, tasks) == offer.fingerprints:
                     case.tasks, met[case] = tasks, None
                     continue
-            if self._wanted.keys().isdisjoint(offer.fingerprints):
-                self._wanted |= {known: (case, at) for at, known in enumerate(offer.fingerprints)}
-                self._scanned = 1
-            else:
-                self._decline(case)
-        return met
-
-    def _scan(self) -> dict[_Case, None]:
-        """Return the offers of which more calls have been made."""
-        graph, met = self._graph, dict[_Case, None]()
-        for start in range(self._scanned, graph.count if self._wanted else 0, _SCANNED_AT_ONCE):
-            rows = range(start, min(start + _SCANNED_AT_ONCE, graph.count))
-            fingerprints = gather(graph.tasks.fingerprint, rows)
-            for task in compress(rows, map(self._wanted.__contains__, fingerprints)):
-                case, at = self._wanted.pop(graph.tasks.fingerprint[task])
-                case.tasks[at], met[case] = task, None
-        self._scanned = graph.count
+            self._decline(case)
         return met
 
     def _park(self, cases: list[_Case], now: float) -> None:
         state, holders = self._graph.tasks.state, dict[int, Unit]()
         for case in cases:
-            tasks = [task for task in case.tasks if task and task not in case.parked]
+            tasks = [task for task in case.tasks if task not in case.parked]
             if sent := [task for task in tasks if state[task] == SENT]:
                 units = self._dispatcher.units.values()
                 holders = holders or {task: unit for unit in units for task in unit.tasks}
@@ -177,7 +150,7 @@ class Adoptions:
             case.due = min(case.due, now + min(patience, _MOST_PATIENCE_SECONDS))
 
     def _judge(self, case: _Case) -> _Verdict:
-        graph, host, made = self._graph, case.host, list(filter(None, case.tasks))
+        graph, host, made = self._graph, case.host, case.tasks
         tasks, versions = graph.tasks, graph.versions
         if (
             host.unfit
@@ -190,8 +163,6 @@ class Adoptions:
             or any(map(self._forwarding.has_terms, made))
         ):
             return _Verdict.DECLINE
-        if len(made) < len(case.tasks):
-            return _Verdict.WAIT
         plan = self._dispatcher.describe(made)
         if not all(version < 0 or versions.extent[version] for version in plan.needed):
             return _Verdict.WAIT
@@ -201,50 +172,18 @@ class Adoptions:
 
         if digest(plan.body.calls, graph.kinds, checksum) != case.offer.digest:
             return _Verdict.DECLINE
-        unstored = set(map(self._renumbering(case).__getitem__, case.offer.unstored))
+        unstored = set(case.offer.unstored)
         # The script may have yet to drop them.
         return _Verdict.ADOPT if unstored.issubset(plan.body.unstored) else _Verdict.WAIT
 
-    def _renumbering(self, case: _Case) -> dict[int, int]:
-        ticket = self._graph.tasks.ticket
-        return dict(
-            chain.from_iterable(
-                enumerate(range(ticket[task], ticket[task + 1]), old)
-                for old, task in zip(case.offer.tickets, case.tasks, strict=True)
-            )
-        )
-
     def _adopt(self, case: _Case, now: float) -> None:
-        graph, offer, is_own = self._graph, case.offer, case.offer.epoch == self._epoch
-        if offer.cores and not (is_own or self._has_told):
-            self._has_told = True
-            self._outbox.notify(
-                f"carrying on with tasks that an earlier run started, such as"
-                f" {graph.describe(case.tasks[0])}. Ctrl-C or `tessel cancel` stops them."
-            )
         case.parked.clear()
         self._close(case)
         unit = self._dispatcher.adopt(case.tasks, case.host, now)
         unit.sent_at, unit.cut = case.began, True
-        if offer.tickets != gather(graph.tasks.ticket, case.tasks):
-            unit.renumbering = self._renumbering(case)
-        shift = graph.tasks.ticket[case.tasks[0]] - offer.tickets[0]
-        fill(graph.tasks.floor, case.tasks, offer.floor and max(0, offer.floor + shift))
+        fill(self._graph.tasks.floor, case.tasks, case.offer.floor)
         self.adopted += len(case.tasks)
-        self._outbox.send(case.host, Adopt(offer.id, unit.number))
-
-    def _decline_unwanted(self, now: float) -> None:
-        """Those whose calls the script has gone past, or whose cores other tasks wait for."""
-        graph, is_quiet = self._graph, now > self._called_at + _QUIET_SECONDS
-        short = 0 if self._dispatcher.placement.idle else graph.ready_count
-        for case in sorted(self._cases.values(), key=lambda case: -case.began):
-            host, cores = case.host, case.offer.cores
-            if all(case.tasks) or not (is_quiet or now > case.offered_at + _REPLAY_SECONDS):
-                continue
-            is_in_the_way = cores and host.claim and (short > 0 or host.load > host.member.cores)
-            if is_in_the_way or case.offer.tickets[-1] < graph.next_ticket:
-                short -= cores
-                self._decline(case)
+        self._outbox.send(case.host, Adopt(case.offer.id, unit.number))
 
     def _decline(self, case: _Case) -> None:
         self._close(case)
@@ -253,9 +192,6 @@ class Adoptions:
     def _close(self, case: _Case) -> None:
         del self._cases[case.host, case.offer.id]
         self._uncharge(case)
-        for known in case.offer.fingerprints:
-            if self._wanted.get(known, (None,))[0] is case:
-                del self._wanted[known]
         self._graph.end_attempt(sorted(case.parked))
 
     def _uncharge(self, case: _Case) -> None:

@@ -41,20 +41,6 @@ class Unit:
     stored: list[Stored] = field(default_factory=list)
     packs: Collection[int] = ()  #: Those of its extents,
     mirroring: int = 0  #: and how many of them its node is still sending to their partners.
-    #: If another run sent it, and numbered its versions otherwise: ours, by those.
-    renumbering: dict[int, int] | None = None
-
-    def translate(self, outcome: Outcome) -> bool:
-        """Give an adopted attempt's outcome this run's numbers. Return whether it has them all."""
-        if not (new := self.renumbering):
-            return True
-        if any(entry[0] not in new for entry in outcome.stored):
-            return False
-        outcome.stored = [(new[entry[0]], *entry[1:]) for entry in outcome.stored]
-        pieces = [piece.tickets for piece in outcome.pieces]
-        for tickets in outcome.reports, outcome.placed, outcome.raised, *pieces:
-            tickets[:] = [new[ticket] for ticket in tickets if ticket in new]
-        return True
 
     def join(self, other: "Unit") -> None:
         """Tie two lanes, and so all that they are tied to."""

@@ -151,9 +151,6 @@ class Dispatcher:
     def on_ran(self, host: Host, message: Ran) -> None:
         self._writers.wrote(host, message.extents)
         outcome, unit = message.outcome, self.units.get(message.unit)
-        if unit and not unit.translate(outcome):
-            self._commits.squash(unit)
-            unit = None
         if unit is None:  # It was cancelled, but its outputs are in the pack all the same.
             self._commits.ran(Unit([], stage=Stage.SQUASHED), message)
             return

@@ -171,6 +171,7 @@ class Node:
         attached, orphans = wire.Attached(packs, data.epoch, data.position), self._orphans[data.id]
         if attach.setup is not None and attach.epoch >= data.epoch:
             self._disconnect(data)
+            orphans.stop(attach.epoch - 1)  # They would run beside the new script's lines.
             attached.offers = orphans.offers()
         line.send(attached)
         if attach.setup is None:

@@ -1,8 +1,8 @@
-"""One job's attempts that have outlived their master, until another adopts them.
+"""One job's attempts that have lost their master, until it is back. A later run ends them.
 
 Nothing new starts without a master. What was running goes on, and its outcome is held back, outside
-the store. So an orphan has had no effect until a master adopts it, and then its outcome takes the
-way of any other: into that master's pack, to a partner, and into the ledger.
+the store. So an orphan has had no effect until its master adopts it, and then its outcome takes the
+way of any other: into the open pack, to a partner, and into the ledger.
 
 An orphan that fails is given up, since the user may be putting its cause right. So is one that
 outlasts the grace, one whose files are on a disk that runs low, and one whose cores another unit
@@ -49,7 +49,6 @@ class Pool(Protocol):
 class Heir:
     """The job's present session."""
 
-    epoch: int
     send: Callable[[Message], None]
     store: Callable[[int, Finished, Attempt], None]
 
@@ -243,18 +242,16 @@ class Orphans:
     def _deliver(self, orphan: _Orphan, news: News) -> None:
         heir, unit, attempt = self._heir, orphan.unit, orphan.attempt
         assert heir is not None
-        is_own = attempt.epoch == heir.epoch  # Another run tries a task that fails again.
-        if isinstance(news, Finished) and (is_own or went_well(news)):
+        if isinstance(news, Finished):
             if news.outcome.continuing:
                 orphan.attempt = attempt.after(news.outcome)
             else:
                 self._erase(orphan)
             heir.store(unit, news, attempt)
-        elif isinstance(news, Returned) and is_own:
+        elif isinstance(news, Returned):
             self._erase(orphan)
             heir.send(replace(news, unit=unit))
         else:
-            remove_files(news.parts if isinstance(news, Finished) else [])
             self._give_up(orphan)
 
     def _give_up(self, orphan: _Orphan) -> None:

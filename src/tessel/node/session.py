@@ -79,7 +79,7 @@ class Session:
         self._gist: tuple[int, ...] = ()
         self._quiet_ticks = 0
         cores.tenants.append(self._tenant)
-        orphans.on_heir(Heir(attach.epoch, line.send, self._store), self._tenant)
+        orphans.on_heir(Heir(line.send, self._store), self._tenant)
 
     @property
     def is_claimed(self) -> bool:

@@ -1,7 +1,7 @@
-"""Attempts that have outlived their master, as a node offers them to the next.
+"""Attempts that have outlived their master, as a node offers them when that is back.
 
-Numbers of tasks, versions and units mean nothing to another run. So an offer says which calls it is
-for by their fingerprints, and sums up in one digest all else that their results may depend on.
+An offer says which calls it is for, and sums up in one digest all that their results may depend on,
+since their inputs may have been made again meanwhile.
 """
 
 from collections.abc import Callable, Mapping, Sequence
