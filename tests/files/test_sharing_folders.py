@@ -198,6 +198,20 @@ print([name for name in os.listdir("/dev/shm") if name.startswith(".tessel-") an
     assert outcome.stdout == "[]\n[]\n", str(outcome)
 
 
+def test_no_task_finds_a_draft_in_a_folder(cluster, work):
+    lines = """
+import subprocess
+@task
+def look():
+    return os.listdir("out"), subprocess.getoutput("ls -A out")
+print(look())
+"""
+    write_files(
+        work, {SCRIPT: PRELUDE + lines, "out/a": "", "out/.tessel-0123456789abcdef.new": ""}
+    )
+    assert cluster.runner.run(work).stdout == "(['a'], 'a')\n"
+
+
 @as_root
 @pytest.mark.parametrize("call", ["save('run/hers')", "add('run/hers')", "step('run', 'hers')"])
 def test_a_colleagues_file_is_not_replaced(work, call):

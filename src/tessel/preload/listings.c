@@ -122,7 +122,7 @@ int closedir(DIR *stream) {
     return NEXT(closedir)(stream);
 }
 
-struct dirent *readdir(DIR *stream) {
+static struct dirent *next_entry(DIR *stream) {
     Listing *listing = find_listing(stream, false);
     if (!listing)
         return NEXT(readdir)(stream);
@@ -130,6 +130,12 @@ struct dirent *readdir(DIR *stream) {
         return NULL;
     struct dirent *entry = (struct dirent *)(listing->entries + listing->position);
     listing->position += entry->d_reclen;
+    return entry;
+}
+
+struct dirent *readdir(DIR *stream) {
+    struct dirent *entry;
+    while ((entry = next_entry(stream)) && is_tessels(entry->d_name) && is_viewing()) {}
     return entry;
 }
 ALIAS(readdir64, readdir);

@@ -190,7 +190,7 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
 }
 
 static int stop_at_name(const struct dirent64 *entry, void *context) {
-    return is_dots(entry->d_name) ? 0 : fail(ENOTEMPTY);
+    return is_dots(entry->d_name) || is_tessels(entry->d_name) ? 0 : fail(ENOTEMPTY);
 }
 
 static int check_empty(const Place *folder) {
@@ -229,7 +229,7 @@ static int carry(const char *from, const char *to);
 
 static int carry_child(const struct dirent64 *entry, void *context) {
     Pair *folders = context;
-    if (is_dots(entry->d_name))
+    if (is_dots(entry->d_name) || is_tessels(entry->d_name))
         return 0;
     size_t length = strlen(entry->d_name) + 2;
     char from[strlen(folders->from) + length], to[strlen(folders->to) + length];

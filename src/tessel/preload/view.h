@@ -124,6 +124,9 @@ static inline int fail(int error) {
 
 static inline bool is_dots(const char *name) { return !strcmp(name, ".") || !strcmp(name, ".."); }
 
+/* Whether it is one of Tessel's stashes or drafts, which tasks must not find in folders. */
+static inline bool is_tessels(const char *name) { return !strncmp(name, ".tessel-", 8); }
+
 #pragma GCC visibility push(hidden)
 
 /* system.c */
