@@ -1,6 +1,7 @@
 """Commands that start, show and stop a cluster."""
 
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
@@ -11,7 +12,7 @@ from tessel.cli.survey import NodeState, ask_heads, survey, survey_all
 from tessel.launch.hosts import MAX_MACHINES, read_hosts
 from tessel.launch.plans import Wishes, site_etcd
 from tessel.wire.cluster import Cluster, ClusterError
-from tessel.wire.heads import Done, Recover
+from tessel.wire.heads import AskStanding, Done, Recover, Standing
 from tessel.wire.wording import plural, some_of
 
 
@@ -113,7 +114,10 @@ def recover(directory: Path, only: str | None) -> None:
         raise ClusterError(f"there is no head {only!r}; `tessel status` lists them")
     if survey(cluster).knows_jobs:
         raise ClusterError("etcd has a majority, so there is nothing to recover")
-    answers = ask_heads(cluster, Recover(only))
+    standings = ask_heads(cluster, AskStanding()).values()
+    known = [one.generation + 1 for one in standings if isinstance(one, Standing)]
+    # The clock orders this after recoveries of which only the lost heads know.
+    answers = ask_heads(cluster, Recover(only, max([time.time_ns(), *known])))
     told = sorted(name for name, answer in answers.items() if isinstance(answer, Done))
     if not told:
         raise ClusterError("no head is running; start those that are left, then try again")

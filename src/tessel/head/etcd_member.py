@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import tempfile
+import zlib
 from pathlib import Path
 
 from tessel.launch import etcd
@@ -21,6 +22,10 @@ _ROUTINE = re.compile(rb'"level":"(info|warn)"')
 log = logging.getLogger(__name__)
 
 
+def _mark(generation: int) -> bytes:
+    return b"%d %d" % (generation, zlib.crc32(b"%d" % generation)) if generation else b""
+
+
 class EtcdMember:
     def __init__(self, cluster: Cluster, plan: HeadPlan, data_dir: Path) -> None:
         self._cluster, self._plan = cluster, plan
@@ -28,6 +33,8 @@ class EtcdMember:
         self._folder = data_dir / "etcd"
         self._voter_mark = self._folder / "voter"
         self._process: subprocess.Popen[bytes] | None = None
+        #: Of the records on this disk; see `tessel.head.return_rules`.
+        self.generation = self._read_mark() or 0
 
     @property
     def running(self) -> bool:
@@ -45,6 +52,7 @@ class EtcdMember:
             self._process.wait()
 
     def wipe(self) -> None:
+        self.generation = 0
         if self._folder.exists():
             self._voter_mark.unlink(missing_ok=True)
             sync_path(self._folder)
@@ -52,12 +60,22 @@ class EtcdMember:
         self._folder.mkdir(mode=0o700)
         sync_path(self._folder.parent)
 
-    def mark_as_voter(self) -> None:
-        write_durably(self._voter_mark, b"")
+    def mark_as_voter(self, generation: int) -> None:
+        write_durably(self._voter_mark, _mark(generation))
+        self.generation = generation
+
+    def _read_mark(self) -> int | None:
+        """Return None if it is missing or damaged."""
+        try:
+            mark = self._voter_mark.read_bytes()
+            generation = int(mark.partition(b" ")[0] or 0)
+        except (OSError, ValueError):
+            return None
+        return generation if mark == _mark(generation) else None
 
     async def read_log_end(self) -> tuple[int, int] | None:
         """Return the last term and index on a voter's disk, if etcd itself can load it."""
-        if not self._voter_mark.exists():
+        if self._read_mark() is None:
             return None
         with tempfile.TemporaryDirectory() as sockets:
             self._process = start_child(

@@ -11,6 +11,8 @@ import time
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from tessel.head import return_rules as rules
 from tessel.head.etcd_member import EtcdMember
 from tessel.head.return_rules import Start, Wait
@@ -52,7 +54,8 @@ class Keeper:
         self._store = EtcdStore(self._own, settings.id)
         self.records = CheckedStore(self._store)
         self._upkeep = Upkeep(self._own, self._store, settings.etcd_quota)
-        self.standing = Standing("busy")
+        self._standing = Standing("busy")
+        self._next_generation = 0  # Which the member begins once it has a majority.
         #: The member votes, and all its data but the ledgers has passed an audit. Those are checked
         #: whenever they are read, so jobs need not wait for the rest of it, as other heads must.
         self.trusted = False
@@ -62,6 +65,14 @@ class Keeper:
     @property
     def is_nearly_full(self) -> bool:
         return bool(self._store.nearly_full)
+
+    @property
+    def standing(self) -> Standing:
+        return replace(self._standing, generation=self._member.generation)
+
+    @standing.setter
+    def standing(self, standing: Standing) -> None:
+        self._standing = standing
 
     def recover(self, order: Recover) -> None:
         log.warning("told to recover without the heads that are out of reach")
@@ -91,13 +102,14 @@ class Keeper:
             heads = await self._standings()
             for name in rules.sponsors(self._plan.name, heads):
                 if await self._gateways[name].has_quorum(_ANSWER_SECONDS):
-                    return await self._join_afresh(self._gateways[name])
+                    generation = max(one.generation for one in heads.values() if one)
+                    return await self._join_afresh(self._gateways[name], generation)
             if self.standing.phase == "busy":
                 sound = self._failed_starts < _MOST_FAILED_STARTS
                 log_end = await self._member.read_log_end() if sound else None
                 self.standing = Standing("waiting", log_end, self._founded_mark.exists())
                 if self._has_dropped_out:  # The others must know if no copy is better than theirs.
-                    self.standing.data, self._has_dropped_out = "damaged", False
+                    self._standing.data, self._has_dropped_out = "damaged", False
                 looked_at = time.monotonic()
                 continue
             decision = rules.decide(self._plan.name, heads, self._current_order())
@@ -113,14 +125,21 @@ class Keeper:
         log.info("starting etcd (%s), with a log to %s", how.name.lower(), self.standing.log_end)
         if self.standing.log_end is None:
             self._member.wipe()
-            self._member.mark_as_voter()
+            self._member.mark_as_voter(0)
+        self._next_generation = order.generation if (order := self._current_order()) else 0
+        if how is Start.ALONE:
+            self._begin_generation()
         self._member.start(self._heads, new=how is Start.FOUND, alone=how is Start.ALONE)
         if how is Start.ALONE:
             self._order = None
         self.standing = Standing("electing", self.standing.log_end, self.standing.founded)
         self._note("etcd is electing a leader")
 
-    async def _join_afresh(self, other: Gateway) -> None:
+    def _begin_generation(self) -> None:
+        if self._next_generation > self._member.generation:
+            self._member.mark_as_voter(self._next_generation)
+
+    async def _join_afresh(self, other: Gateway, generation: int) -> None:
         """Take our old member's place, through a member that has a majority without it."""
         self.standing = Standing("busy")
         self._note("etcd is catching up with the other heads")
@@ -139,7 +158,8 @@ class Keeper:
         # find the promotion uncommitted on every disk, and no two voters to elect a leader.
         for _ in range(2):
             await self._own.call("kv/deleterange", {"key": b"nothing"})
-        self._member.mark_as_voter()
+        self._member.mark_as_voter(generation)
+        self._next_generation = 0
         self.standing = Standing("serving")
 
     async def _become_voter(self, other: Gateway, member_id: Any) -> None:
@@ -161,7 +181,11 @@ class Keeper:
         supported = time.monotonic()
         while self._member.running:
             if await self._own.has_quorum(_ANSWER_SECONDS):
+                self._begin_generation()
                 heads = await self._standings()
+                if rules.is_abandoned(self._plan.name, heads):
+                    log.warning("the cluster was recovered without this head's records")
+                    return
                 if rules.should_drop_out(self._plan.name, heads):
                     self._failed_starts, self._has_dropped_out = _MOST_FAILED_STARTS, True
                     return

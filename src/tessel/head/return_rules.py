@@ -11,6 +11,10 @@ cannot tell from its own disk that it is old. So a member never simply restarts:
 
 A head caught half-way through joining has no log, and counts as the one bad disk. So does one whose
 data fails the audit that follows every start; until both others have passed, a head keeps its disk.
+
+An operator's recovery is final. It begins a later *generation* of the records, and a log of an
+earlier one counts as none, however far it goes.
+
 This module decides, and `tessel.head.keeper` acts.
 """
 
@@ -50,7 +54,16 @@ def decide(me: str, heads: Mapping[str, Standing | None], order: Recover | None)
         if order.alone not in logs:
             return Wait(f"{order.alone} has no sound disk to recover from")
         return Start.ALONE if order.alone == me else Wait(f"{order.alone} is recovering")
+    abandoned = sorted(n for n in logs if logs[n][0] > _FOUNDING_TERM and is_abandoned(n, heads))
+    logs = {name: end for name, end in logs.items() if name not in abandoned}
+    if abandoned and len(logs) == 1:  # Those have not voted since, so it was in every majority.
+        return Start.ALONE if me in logs else Wait(f"{min(logs)} is recovering")
     if all(term <= _FOUNDING_TERM for term, _ in logs.values()):
+        if abandoned and not logs:
+            return Wait(
+                f"{NO_DISK}: no head has the records since the last recovery; to go back to older"
+                f" ones, run `tessel recover --from {abandoned[0]}`"
+            )
         if order is None and any(one.founded for one in present.values()):
             return Wait(
                 f"{NO_DISK}: no head has its records; restart them with their data directories,"
@@ -66,6 +79,12 @@ def decide(me: str, heads: Mapping[str, Standing | None], order: Recover | None)
     return Start.RESUME if me in latest else Wait(f"{' and '.join(latest)} start etcd first")
 
 
+def is_abandoned(name: str, heads: Mapping[str, Standing | None]) -> bool:
+    """Say whether the cluster has been recovered without this head's disk."""
+    generations = {other: one.generation for other, one in heads.items() if one is not None}
+    return generations[name] < max(generations.values())
+
+
 def should_stand_down(me: str, heads: Mapping[str, Standing | None], order: Recover | None) -> bool:
     """Say whether a running member that has no majority should stop, for logs to be compared."""
     others = [standing for name, standing in heads.items() if name != me]
@@ -79,9 +98,12 @@ def should_stand_down(me: str, heads: Mapping[str, Standing | None], order: Reco
 def sponsors(me: str, heads: Mapping[str, Standing | None]) -> list[str]:
     """Return the heads through which a stopped member may join, giving up its own disk."""
     others = {name: one for name, one in heads.items() if name != me and one is not None}
+    others = {name: one for name, one in others.items() if not is_abandoned(name, heads)}
     sound = [name for name, one in others.items() if one.data == "sound"]
     own = heads[me]
-    nothing_to_lose = own is not None and own.phase == "waiting" and own.log_end is None
+    nothing_to_lose = own is not None and own.phase == "waiting"
+    if own is not None and nothing_to_lose:
+        nothing_to_lose = own.log_end is None or is_abandoned(me, heads)
     return sound if len(sound) == len(heads) - 1 or nothing_to_lose else []
 
 

@@ -180,6 +180,7 @@ class Recover(Message):
     """The operator's word that the heads out of reach are lost, so must not be waited for."""
 
     alone: str | None  #: Start etcd again from the disk of this head only.
+    generation: int = 0  #: Which this begins. See `tessel.head.return_rules`.
 
 
 Question = (
@@ -280,6 +281,7 @@ class Standing(Message):
     founded: bool = False  #: This head knows that the cluster's etcd has run before.
     #: What its audit found, while it serves or has dropped out. etcd itself accepts much damage.
     data: Literal["unchecked", "sound", "damaged"] = "unchecked"
+    generation: int = 0  #: Of the records on its disk. Each recovery begins a later one.
 
 
 Answer = (

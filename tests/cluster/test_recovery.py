@@ -1,0 +1,50 @@
+"""`tessel recover` is final."""
+
+import shutil
+
+from tessel.head.return_rules import Start, Wait, decide, sponsors
+from tessel.wire.heads import Standing
+from tests.cluster.heads import Heads
+from tests.cluster.test_head_disks import Ledger
+from tests.support.commands import tessel
+
+
+def test_heads_that_were_given_up_rejoin_and_never_outvote_the_recovered_one(etcd, tmp_path):
+    with Heads(tmp_path, 3) as heads:
+        heads.start().wait_ready().kill(0)
+        for _ in range(2):  # Their logs get later terms.
+            heads.kill(1, 2)
+            heads.start(1, 2)
+            for number in 1, 2:
+                heads.wait_for_problem(number, "waits for head0")
+            tessel("recover", "--cluster", heads.cluster.path)
+            heads.wait_ready()
+        heads.kill()
+        for number in 1, 2:
+            shutil.copytree(heads.disk(number), tmp_path / f"old{number}")
+        heads.start(0).wait_for_problem(0, "tessel recover")
+        tessel("recover", "--cluster", heads.cluster.path, "--from", "head0")
+        ledger = Ledger(heads.wait_ready())
+        ledger.append()
+        heads.kill()
+        heads.start()
+        ledger.check()
+        heads.kill(1)
+        shutil.rmtree(heads.disk(1))
+        shutil.move(tmp_path / "old1", heads.disk(1))
+        heads.kill()
+        heads.start()
+        ledger.check()
+
+
+def test_a_log_of_an_earlier_generation_counts_as_none():
+    old, recovered = Standing("waiting", (9, 900), True), Standing("waiting", (3, 5), generation=1)
+    heads = {"a": recovered, "b": old, "c": old}
+    assert decide("a", heads, None) is Start.ALONE
+    assert isinstance(decide("b", heads, None), Wait)
+    heads["a"] = Standing("serving", data="sound", generation=1)
+    assert sponsors("b", heads) == ["a"]
+    heads["a"] = Standing("waiting", None, generation=1)
+    assert all("recover --from b" in decide(name, heads, None).reason for name in heads)
+    serving = Standing("serving", data="sound")
+    assert not sponsors("a", {"a": recovered, "b": serving, "c": serving})
