@@ -250,8 +250,12 @@ class MasterProcess:
         self._event(lambda master: master.roster.on_grant(claims, master.now))
 
     async def _fence(self, request: int) -> None:
-        await self._heads.fence(self._job)
-        self.to_script(script.Answer(request))
+        try:
+            await self._heads.fence(self._job)
+        except Fenced as error:
+            self._on_fenced(error)
+        else:
+            self.to_script(script.Answer(request))
 
     async def _end(self, master: Master, end: script.End) -> None:
         is_kept = end.finished and await self._prepare_to_keep(master, end)
