@@ -82,6 +82,9 @@ class MasterProcess:
         for number in signal.SIGTERM, signal.SIGHUP:
             self._loop.add_signal_handler(number, gone.set)
         await gone.wait()
+        if self._master and not self._stopped:  # No later run takes over what is running.
+            self._stopped = True
+            await self._dialer.leave(nodes.Stop())
 
     def to_script(self, message: Message) -> None:
         self._script.send(message)
@@ -280,7 +283,7 @@ class MasterProcess:
             await self._heads.finish(self._job, keep=is_kept)
             await self._dialer.leave(nodes.Stop() if is_kept else nodes.Discard())
             await self._stderr.drain()
-        elif not self._stopped:  # Or it is not the user who ends it, and the next run can adopt.
+        elif not self._stopped:
             self._stopped = True
             await self._dialer.leave(nodes.Stop())
         self.to_script(script.Answer(end.request))
