@@ -7,11 +7,12 @@ its producer's fingerprint. No two calls of one run have the same: any collision
 A *constant* is a pure task that reads no version, such as the one that puts an accumulator's first
 value on the cluster. Equal ones give equal results, so their readers do not depend on which it is.
 
-A call's *context* goes by position, and is left out: the numbers of its scratch folders, whether it
+A call's *context* goes by position, and is left out: the paths of its scratch folders, whether it
 is the first to write a file, and the order in which its inputs were made. Few tasks depend on any
 of that. A worker says when one may have, and its record then holds a hash of the context too.
 """
 
+import re
 from collections.abc import Iterable, Sequence
 from typing import ClassVar
 
@@ -23,6 +24,10 @@ from tessel.core.columns import Column, Table, write
 from tessel.core.tables import Edges, Tasks, Versions
 from tessel.wire.work import REPLACING_DIGITS, SCRATCH_FOLDER, SCRATCH_MARK
 
+_ROOT_LENGTH = re.compile(rb"_(\d+)/")  # A scratch folder's name says how long TMPDIR is.
+#: What `marshal` puts before a description of files, which starts with a umask and a directory.
+_DESCRIPTION_SIZE = re.compile(rb"s...\0(?=\(\x03\0\0\0i..\0\0u..\0\0)", re.DOTALL)
+_MAX_PATH = 4096
 _MOST_FULL = 0.75
 _MOVED_AT_ONCE = 2**19
 
@@ -34,10 +39,23 @@ def context(arguments: bytes, inputs: list[int]) -> int:
 
 
 def _renumbered(arguments: bytes) -> bytes:
-    """Number a call's scratch folders in the order in which it names them."""
-    pieces, order = SCRATCH_FOLDER.split(arguments), dict[bytes, int]()
+    """Number a call's scratch folders in the order in which it names them, in any TMPDIR."""
+    pieces, order = SCRATCH_FOLDER.split(_DESCRIPTION_SIZE.sub(b"", arguments)), dict[bytes, int]()
+    for at in range(1, len(pieces), 2):
+        if found := _ROOT_LENGTH.search(pieces[at]):
+            pieces[at - 1] = _without_root(pieces[at - 1], int(found[1]))
     pieces[1::2] = [b"<%d>" % order.setdefault(folder, len(order)) for folder in pieces[1::2]]
     return b"".join(pieces)
+
+
+def _without_root(before: bytes, length: int) -> bytes:
+    """Take TMPDIR off the end, and out of the size that `marshal` puts before such a text."""
+    if not 0 < length <= len(before) or before[-length] != ord("/"):
+        return before
+    before = before[:-length]
+    if before[-5:-4] == b"u" and (size := int.from_bytes(before[-4:], "little")) < _MAX_PATH:
+        return b"%s(%d)" % (before[:-4], size - length - len(str(length)))
+    return before
 
 
 class _Slots(Table):
@@ -64,7 +82,7 @@ class Fingerprints:
         if REPLACING_DIGITS.search(together):
             arguments = [REPLACING_DIGITS.sub(b"", one) for one in arguments]
         if SCRATCH_MARK in together:
-            arguments = list(map(_renumbered, arguments))
+            arguments = [_renumbered(one) if SCRATCH_MARK in one else one for one in arguments]
         write(
             self._tasks.fingerprint, rows.start, map(xxhash.xxh3_64_intdigest, arguments, digests)
         )

@@ -1,9 +1,10 @@
 """Keeping apart the results that a job got in different environments.
 
 A program that a task starts may read any variable, unseen. So all count, but for those that only
-describe a login or an allocation. The ledger has a note of each environment that the job has run
-in, with a digest in place of each value, which may be a secret. Each has a *salt* that goes into
-its calls' fingerprints. The first has 0, as have the runs of releases that kept no such note.
+describe a login or an allocation and are not named in the user's Python files. The ledger has a
+note of each environment that the job has run in, with a digest in place of each value, which may be
+a secret. Each has a *salt* that goes into its calls' fingerprints. The first has 0, as have the
+runs of releases that kept no such note.
 
 Installed packages and programs count as variables too. One that is missing on either
 side makes no difference, so installing something new spoils nothing.
@@ -23,9 +24,11 @@ from tessel.wire.environment import NODES_OWN
 
 #: docs/resuming.md has this list. Those that tasks take from their node are ignored too.
 IGNORED = """
-    _ SHLVL PWD OLDPWD SHELL PS[0-4] PROMPT_* HIST* MAIL MOTD_SHOWN EDITOR VISUAL PAGER LESS*
+    _ SHLVL PWD OLDPWD SHELL PS[0-4] PROMPT_* HISTCONTROL HISTFILE* HISTIGNORE HISTSIZE
+    HISTTIMEFORMAT MAIL MOTD_SHOWN EDITOR VISUAL PAGER LESS LESSOPEN LESSCLOSE LESS_TERMCAP_*
     LS_COLORS MANPATH INFOPATH BASH_* ZSH_* CONDA_SHLVL CONDA_PREFIX_* *_PROMPT *_PROMPT_MODIFIER
-    TERM* COLORTERM COLORFGBG COLUMNS LINES DISPLAY WAYLAND_DISPLAY XAUTHORITY WINDOW* STY TMUX*
+    TERM TERM_PROGRAM* TERM_SESSION_ID TERMCAP TERMINFO* TERMINAL_EMULATOR TERMINATOR_* COLORTERM
+    COLORFGBG COLUMNS LINES DISPLAY WAYLAND_DISPLAY XAUTHORITY WINDOW WINDOWID WINDOWPATH STY TMUX*
     VSCODE_* GIT_ASKPASS BROWSER VTE_* GNOME_* KONSOLE_* KITTY_* ITERM_* LC_TERMINAL* WT_*
     WSL_INTEROP JPY_* PYTEST_CURRENT_TEST
     DBUS_* SESSION_MANAGER KRB5CCNAME GPG_* SELINUX_* SUDO_* REMOTEHOST INVOCATION_ID
@@ -41,6 +44,7 @@ IGNORED = """
 _MORE_IGNORED = "TESSEL_IGNORE_ENV"
 _NOTE = "environment.1."
 _SOFTWARE = b"package:", b"program:"
+_NAMED = b"named:"
 _MOST_NAMED = 20
 
 
@@ -55,7 +59,11 @@ class Verdict(NamedTuple):
 def compare(environment: Mapping[bytes, bytes], job_id: str, notes: Mapping[str, bytes]) -> Verdict:
     """Find this run's environment among those of the job's earlier runs, or add it."""
     more = os.fsdecode(environment.get(_MORE_IGNORED.encode(), b"")).replace(",", " ").split()
-    ignored = re.compile("|".join([NODES_OWN.pattern, *map(fnmatch.translate, IGNORED + more)]))
+    named = {name for name in environment if name.startswith(_NAMED)}
+    environment = {name: value for name, value in environment.items() if name not in named}
+    words = "|".join(re.escape(os.fsdecode(name.removeprefix(_NAMED))) for name in named)
+    usual = f"(?!(?:{words})\\Z)(?:{'|'.join(map(fnmatch.translate, IGNORED))})"
+    ignored = re.compile("|".join([NODES_OWN.pattern, usual, *map(fnmatch.translate, more)]))
     ours = {name: _digest(name, value, job_id) for name, value in environment.items()}
     counted = sorted(own for name, own in ours.items() if not ignored.fullmatch(os.fsdecode(name)))
     digest = xxhash.xxh3_64_intdigest(b"".join(counted))

@@ -38,12 +38,16 @@ def is_simple(value: Any) -> bool:
 
 
 def without_junk(array: np.ndarray) -> np.ndarray:
-    """Return a C-ordered array, or a copy with zeros in its numbers' unused bytes.
+    """Return a C-ordered array, or a copy with zeros in its items' unused bytes.
 
     Those hold whatever was in memory, which must not show in a fingerprint.
     """
     if array.dtype.char in _PADDED and array.dtype.isnative and _padding(array).any():
         _padding(array := array.copy())[...] = 0
+    elif array.dtype.names and (gaps := _junk_in(array.dtype)):
+        size = array.itemsize
+        if array.reshape(-1).view(np.uint8).reshape(-1, size)[:, gaps].any():
+            (array := array.copy()).reshape(-1).view(np.uint8).reshape(-1, size)[:, gaps] = 0
     return array
 
 
@@ -150,6 +154,26 @@ def _split_interleaved(run: list[int], arrays: Sequence[np.ndarray]) -> list[lis
 
 def _padding(array: np.ndarray) -> np.ndarray:
     return array.reshape(-1).view(np.uint8).reshape(-1, np.longdouble().itemsize)[:, _X87_BYTES:]
+
+
+def _junk_in(dtype: np.dtype) -> list[int]:
+    """Return the bytes of an item that only align. Gaps that the user laid out may hold data."""
+    if dtype.subdtype:
+        each = _junk_in(base := dtype.base)
+        starts = range(0, dtype.itemsize, base.itemsize) if each else ()
+        return [start + byte for start in starts for byte in each]
+    if dtype.fields is None or dtype.hasobject:
+        is_padded = dtype.char in _PADDED and dtype.isnative
+        size = np.longdouble().itemsize
+        return [at for at in range(dtype.itemsize * is_padded) if at % size >= _X87_BYTES]
+    fields = [(name, *dtype.fields[name][:2]) for name in dtype.names or ()]
+    layout = [field[:2] for field in fields]
+    if dtype not in (np.dtype(layout), np.dtype(layout, align=True)):
+        return []
+    junk, ends = list[int](), [*(at for _, _, at in fields[1:]), dtype.itemsize]
+    for (_, kind, at), end in zip(fields, ends, strict=False):
+        junk += [*(at + byte for byte in _junk_in(kind)), *range(at + kind.itemsize, end)]
+    return junk
 
 
 def _flatten(array: np.ndarray) -> Block:

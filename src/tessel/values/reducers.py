@@ -19,7 +19,7 @@ import types
 import uuid
 import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
 import cloudpickle
 import numpy as np
@@ -163,6 +163,8 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
         return _reduce_property
     if is_compiled_function(cls):
         return _reduce_compiled
+    if cls is TypeVar:
+        return _reduce_type_variable
     if cls in cloudpickle.Pickler.dispatch_table:  # It includes `copyreg`'s.
         return cloudpickle.Pickler.dispatch_table[cls]  # type: ignore[no-any-return]
     authors = {c for c in cls.__mro__ if any(name in vars(c) for name in _PICKLING)}
@@ -173,6 +175,12 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
     if _compiled_base(cls) in _BASES and authors <= _BASES and cls is not object:
         return _reduce_instance
     return _reduce_as_pickle_does
+
+
+def _reduce_type_variable(value: Any) -> Any:
+    """Leave out the random id that cloudpickle gives one of the script's."""
+    maker, arguments = cloudpickle.Pickler.dispatch_table[TypeVar](value)
+    return maker, arguments if maker is getattr else (*arguments[:-1], None)
 
 
 @by_class

@@ -115,7 +115,7 @@ class Scratch:
 
     def __init__(self, link: Link, table: Table, disk: Disk) -> None:
         self._link, self._table, self._disk = link, table, disk
-        #: With a final slash, and the same on every run of the job. At first, no path's start.
+        #: With a final slash, and the same in every run with one TMPDIR. At first, no path's start.
         self.root = "\0"
         self.on_disk: set[int] = set()
         self.ended: deque[int] = deque()
@@ -185,6 +185,8 @@ class Scratch:
     def _make_root(self) -> None:
         temporary = os.path.realpath(tempfile.gettempdir())
         root = temporary + SCRATCH_MARK.decode() + self._link.ready().job_id
+        if not self._link.began_by_position:  # So fingerprints can leave the first part out.
+            root += f"_{len(os.fsencode(temporary))}"
         self._first = self._count = 0 if self._link.began_by_position else FIRST_SCRATCH_NUMBER
         with self._disk.publishing():  # Every run of the job uses this name.
             self._disk.journal.litter(root)

@@ -8,23 +8,48 @@ import sys
 from contextlib import suppress
 from pathlib import Path
 
+import xxhash
+
+from tessel.values.modules import library_folders
 from tessel.values.setup import installed
 
 _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv")
+_VARIABLE = re.compile(r"""(?:environ\[|environ\.get\(|getenv\()\s*["'](\w+)""")
+#: A line of a package's RECORD for a file that is the same in every installation of one build.
+_RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
+
+
+def _builds() -> dict[str, str]:
+    """Tell a package from one that was changed, and installed again with the same version."""
+    builds = {}
+    for folder in reversed(library_folders()):
+        for record in Path(folder).glob("*.dist-info/RECORD"):
+            with suppress(OSError):
+                lines = sorted(_RECORDED.findall(record.read_bytes()))
+                name = record.parent.name.partition("-")[0].replace(".", "_").lower()
+                builds[name] = xxhash.xxh3_64_hexdigest(b"".join(lines))
+    return builds
 
 
 def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
     """Return each package's version, and the size and time of each program that the user names.
 
+    It also says which variables the user's files read.
+
     A thorough survey, for results that are kept long, has the other programs too, and those of
     the system that the user names. Those differ between machines, and would spoil many a resume.
     """
-    found = {f"package:{name}": version for name, version in installed().items()}
+    builds = _builds()
+    found = {
+        f"package:{name}": f"{version} {builds.get(name, '')}"
+        for name, version in installed().items()
+    }
     found["package:Python"] = platform.python_version() if is_thorough else ""
     words = set(sys.argv)
     for file in {script, *script.parent.glob("*.py")}:
         with suppress(OSError):
-            words.update(re.findall(r"[\w.+-]+", file.read_text(errors="replace")))
+            words.update(re.findall(r"[\w.+-]+", text := file.read_text(errors="replace")))
+            found |= {f"named:{name}": "yes" for name in _VARIABLE.findall(text)}
     own = sys.prefix, site.getuserbase(), sys.base_prefix, "/usr/local"
     for prefix in [each for each in own if each != "/usr"] + ["/usr"] * is_thorough:
         with suppress(OSError):
