@@ -47,6 +47,8 @@ class Failure(NamedTuple):
 
 
 class TaskReport:
+    lost_sharing = ""  #: Why the task's results cannot be used, if they can't.
+
     def __init__(
         self,
         printed: bytes = b"",
@@ -93,8 +95,14 @@ class TaskReport:
 def read_report(data: bytes | memoryview) -> TaskReport:
     stamp, *fields = marshal.loads(data) if data else (_FORMAT,)
     if stamp == _FORMAT_WITH_FINGERPRINTS:  # What it says of sharing cannot be turned into tags.
-        printed, files, seeded, drew, _, failure, *_ = fields
-        return TaskReport(printed, files, seeded, drew, (), failure)
+        printed, files, seeded, drew, shared, failure, *_ = fields
+        report = TaskReport(printed, files, seeded, drew, (), failure)
+        if shared:
+            report.lost_sharing = (
+                f"a task that release 0.1.0 ran returned part of `{shared[0][1]}`, and this release"
+                " cannot tell which part. Start the job again with --fresh"
+            )
+        return report
     if stamp != _FORMAT:
         raise ValueError(f"unknown report format {stamp}; is this another version of Tessel?")
     return TaskReport(*fields)

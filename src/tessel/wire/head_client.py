@@ -218,7 +218,7 @@ class HeadClient:
             title, folder = job.title or job_names.title_of(job.name), job.folder
             with contextlib.suppress(Fenced):  # It has ended since.
                 if not folder and title == wanted.title:
-                    folder = job_names.folder_in_ledger(await self.read(job.id))
+                    folder = job_names.folder_in_ledger(await self.read(job.id), wanted.folder)
                 known.append(job_names.Known(job.name, title, folder, job.kept, job.opened))
         return job_names.choose(wanted, known, notify)
 

@@ -13,18 +13,24 @@ import itertools
 import json
 import os
 import re
+import shlex
 from collections.abc import Callable, Iterable, Mapping
+from pathlib import PurePath
 from typing import NamedTuple
 
 import msgspec
 import xxhash
 
 from tessel.wire.cluster import ClusterError
+from tessel.wire.renames import identity_of, new_places
 
 TAG_CHARACTERS = 18
+_RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for under new names.
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")
 #: The heading of a run's journal, as 0.2.0 noted it in the ledger. See `script.files.trail`.
 _HEADING = re.compile(rb"files\.1\.journal\.\d{6}\.0{12}(?:\xc4.|\xc5..)(\[[^\n]*)\n", re.DOTALL)
+#: A note of receipts, up to the size of the first one's name. See `script.files.receipts`.
+_RECEIPT = re.compile(rb"files\.1\.original\.\w{16}.{2,5}?\[.{4}\(.{4}u(.{4})", re.DOTALL)
 
 
 class Folder(msgspec.Struct, array_like=True, frozen=True):
@@ -66,17 +72,29 @@ def title_of(name: str) -> str:
 def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) -> str:
     """Return the name of the user's job to resume or to reuse, or of a new one."""
     here = wanted.folder
-    jobs = {job.name: job.folder for job in every if job.title == wanted.title and not job.kept}
+    jobs = {job.name: job.folder for job in every if _is_same_command(job, wanted) and not job.kept}
     known = {name: folder for name, folder in jobs.items() if folder}
     unplaced = [name for name in jobs if name not in known]
     renamed = [name for name in known if here.identity and known[name].identity == here.identity]
-    if own := renamed or [name for name in known if known[name].path == here.path]:
+    at_path = [name for name in known if known[name].path == here.path]
+    own = renamed or [name for name in at_path if not _has_moved_away(known[name])]
+    old = wanted.moved_from
+    is_there = any(not job.kept and job.folder and job.folder.path == old for job in every)
+    is_coming = any(known[name].path == old for name in known if name not in own)
+    if own and is_coming:
+        raise ClusterError(
+            f"{wanted.title!r} is unfinished in this folder too. Leave out --moved-from to resume"
+            " that job, or `tessel discard` it first"
+        )
+    if own:
         return own[0]
-    if wanted.reuse and (kept := _reusable(wanted, every)):
+    if wanted.reuse and not is_coming and (kept := _reusable(wanted, every)):
         return max(kept, key=lambda job: (job.title == wanted.title, job.opened)).name
     # With a name that is in use nowhere, the job has finished or has yet to begin.
-    if wanted.moved_from is not None and (jobs or not wanted.is_named):
-        return _moved(wanted.title, wanted.moved_from, known, unplaced)
+    if old is not None and (jobs or is_there or not wanted.is_named):
+        return _moved(wanted.title, old, known, unplaced)
+    if old is not None and old != here.path:
+        notify(f"no job named {wanted.title!r} is unfinished on this cluster, so this is a new one")
     if unplaced and wanted.holds_script:
         notify(
             "resuming a job of an earlier release, which did not record its folder. If it did not"
@@ -100,6 +118,35 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
     return next(name for tag in tags if (name := f"{wanted.title} @{tag}") not in taken)
 
 
+def _is_same_command(job: Known, wanted: Wanted) -> bool:
+    """A title has the script's path, which changes if the script moves with the job's folder."""
+    if job.title == wanted.title:
+        return True
+    here, folder = wanted.folder, job.folder
+    if not (folder and wanted.script):
+        return False
+    is_renamed = bool(here.identity) and folder.identity == here.identity
+    is_brought = wanted.moved_from is not None and _is_below(folder.path, wanted.moved_from)
+    place = os.path.relpath(shlex.split(wanted.script)[0], str(here))
+    script = shlex.quote(os.path.normpath(os.path.join(str(folder), place)))
+    is_same = job.title == script + wanted.title.removeprefix(wanted.script)
+    return is_same and (is_renamed or is_brought)
+
+
+def _is_below(path: bytes, top: bytes) -> bool:
+    return os.path.join(path, b"").startswith(os.path.join(top, b""))
+
+
+def _has_moved_away(folder: Folder) -> bool:
+    """Another identity at its path proves nothing: that may be its copy, on another machine."""
+    path = str(folder)
+    if not folder.identity or identity_of(path) in ("", folder.identity):
+        return False
+    tops = (path, *map(str, PurePath(path).parents))[:_RENAMED_LEVELS]
+    places = (place for top in tops for place in new_places(path, top))
+    return folder.identity in map(identity_of, places)
+
+
 def _reusable(wanted: Wanted, every: list[Known]) -> list[Known]:
     def is_here(folder: Folder) -> bool:
         is_renamed = bool(folder.identity) and folder.identity == wanted.folder.identity
@@ -118,14 +165,24 @@ def _reusable(wanted: Wanted, every: list[Known]) -> list[Known]:
 
 def _moved(title: str, old: bytes, known: Mapping[str, Folder], unplaced: list[str]) -> str:
     exact = [name for name in known if known[name].path == old]
-    below = [name for name in known if known[name].path.startswith(os.path.join(old, b""))]
+    below = [name for name in known if _is_below(known[name].path, old)]
     if len(found := exact or unplaced or below) != 1:
         count = f"{len(found)} unfinished jobs" if found else "no unfinished job"
         raise ClusterError(f"{title!r} has {count} in {os.fsdecode(old)}; see `tessel jobs`")
     return found[0]
 
 
-def folder_in_ledger(entries: Iterable[bytes]) -> Folder | None:
-    """Return where a job of 0.2.0 last ran. Only one that changed a file has a record of it."""
-    headings = _HEADING.findall(b"".join(entry[2:] for entry in entries))
-    return Folder(os.fsencode(os.path.normpath(json.loads(headings[-1])[1]))) if headings else None
+def folder_in_ledger(entries: Iterable[bytes], here: Folder) -> Folder | None:
+    """Return where an older job last ran. Only one that changed a file has a record of it.
+
+    That of 0.1.0 can only confirm that it was `here`: its stash names files by their whole paths.
+    """
+    ledger = b"".join(entry[2:] for entry in entries)
+    if headings := _HEADING.findall(ledger):
+        return Folder(os.fsencode(os.path.normpath(json.loads(headings[-1])[1])))
+    for receipt in _RECEIPT.finditer(ledger):
+        name = ledger[receipt.end() : receipt.end() + int.from_bytes(receipt[1], "little")]
+        item = f"/{xxhash.xxh3_64_hexdigest(os.path.join(here.path, name))}-".encode()
+        if not os.path.isabs(name) and item in ledger:
+            return Folder(here.path)
+    return None

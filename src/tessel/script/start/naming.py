@@ -1,9 +1,7 @@
 """The script's part in finding its job; see `tessel.wire.job_names`."""
 
-import ctypes
 import os
 import shlex
-import struct
 import sys
 from functools import partial
 from pathlib import Path
@@ -12,17 +10,16 @@ from tessel.launch import embedded
 from tessel.script.start.options import RunOptions
 from tessel.wire import job_names
 from tessel.wire.job_names import Folder, Wanted
+from tessel.wire.renames import identity_of
 
 _TITLE_START = 1000  # What is kept of a title that is too long.
-_STATX_INODE_AND_BIRTH, _STATX_BYTES, _CURRENT_FOLDER = 0x900, 256, -100
-_STATX = struct.Struct("=I28xQ40xqI")  # Which fields it has, the inode, and the time of birth.
 
 
 def wanted_by(options: RunOptions) -> Wanted:
     here = os.getcwd()
     return Wanted(
         _title(options),
-        Folder(os.fsencode(here), _identity()),
+        Folder(os.fsencode(here), identity_of(here)),
         holds_script=os.path.realpath(options.script.parent) == here,
         is_named=options.job is not None,
         moved_from=bytes(options.moved_from.resolve()) if options.moved_from else None,
@@ -34,7 +31,7 @@ def wanted_by(options: RunOptions) -> Wanted:
 def start_embedded(wanted: Wanted) -> embedded.Embedded:
     """Each embedded job has a cluster to itself, so it is chosen before any head runs."""
     jobs = [
-        job._replace(folder=_folder_in_records(path))
+        job._replace(folder=_folder_in_records(path, wanted.folder))
         if job.title == wanted.title and not job.folder
         else job
         for path, job in embedded.known().items()
@@ -57,28 +54,18 @@ def _notify(text: str) -> None:
 def _title(options: RunOptions) -> str:
     title = options.job or shlex.join([os.path.realpath(options.script), *options.arguments])
     if len(title) > _TITLE_START:  # As for `study.py data/*.nc`. Others are spared the imports.
-        import getpass
         import hashlib
 
+        from tessel.wire.accounts import user_name
         from tessel.wire.heads import MAX_NAME_CHARACTERS
 
-        if len(title) + job_names.TAG_CHARACTERS + len(getpass.getuser()) > MAX_NAME_CHARACTERS:
+        if len(title) + job_names.TAG_CHARACTERS + len(user_name()) > MAX_NAME_CHARACTERS:
             digest = hashlib.sha256(os.fsencode(title)).hexdigest()[:32]
             return f"{title[:_TITLE_START]} ... {digest}"
     return title
 
 
-def _identity() -> str:
-    """An inode's number is used again, but not with the same time of birth."""
-    found = ctypes.create_string_buffer(_STATX_BYTES)
-    if statx := getattr(ctypes.CDLL(None), "statx", None):
-        statx(_CURRENT_FOLDER, b".", 0, _STATX_INODE_AND_BIRTH, found)
-    fields, inode, seconds, nanoseconds = _STATX.unpack_from(found)
-    is_known = fields & _STATX_INODE_AND_BIRTH == _STATX_INODE_AND_BIRTH and seconds
-    return f"{inode} {seconds}.{nanoseconds:09}" if is_known else ""
-
-
-def _folder_in_records(cluster: Path) -> Folder | None:
+def _folder_in_records(cluster: Path, here: Folder) -> Folder | None:
     """Look in the ledger of an embedded job that an earlier release left."""
     import asyncio
     from concurrent.futures import ThreadPoolExecutor
@@ -100,4 +87,4 @@ def _folder_in_records(cluster: Path) -> Folder | None:
     if not (file := cluster / "data" / embedded.HEAD / "records.sqlite").exists():
         return None
     with ThreadPoolExecutor() as thread:  # A notebook has an event loop running already.
-        return job_names.folder_in_ledger(thread.submit(asyncio.run, read(file)).result())
+        return job_names.folder_in_ledger(thread.submit(asyncio.run, read(file)).result(), here)
