@@ -112,8 +112,16 @@ def test_a_run_that_has_read_the_last_runs_rows_does_not_repeat_them(study):
 def test_a_note_that_the_user_has_added_stays(study):
     study.fail(script(study, 1))
     (study.work / "rows").write_text("0\nmine\n")
-    assert "may be added again" in study.run(script(study, 1)).stderr
-    assert study.files()["rows"] == "0\nmine\n0\n"
+    study.run(script(study, 1))
+    assert study.files()["rows"] == "0\nmine\n"
+
+
+def test_rows_are_there_once_though_other_jobs_add_between_the_runs(study):
+    for count in 1, 2:
+        study.fail(script(study, count))
+        study.run('print("other", file=open("rows", "a"))', "--job", study.work.parent.name)
+    study.run(script(study, 3))
+    assert study.files()["rows"] == "0\nother\n1\nother\n4\n"
 
 
 def test_rows_of_another_job_stay(study):

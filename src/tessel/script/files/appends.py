@@ -5,7 +5,8 @@ it first uses the file as an earlier run did. Nothing is copied unless a job is 
 that cannot be accounted for is left alone, so a log never stops a job from resuming.
 
 A script whose markers stand (see `tessel.script.files.guards`) keeps its *own progress*, and skips
-lines that appended. Its files are not cut. Instead, additions that repeat the last run's go.
+lines that appended. Its files are not cut. Instead, additions that repeat the last run's go. So
+they do in a file that others have added to between two runs.
 """
 
 import os
@@ -44,7 +45,7 @@ class Appends:
         for path, earlier in self._earlier.items():
             Appenders(path, journal.file).join()
             # A task's undeclared read is only heard of afterwards.
-            if not self._may_skip and any(use.kind == uses.TASK_READ for use in earlier):
+            if not self._stays_whole(path) and any(use.kind == uses.TASK_READ for use in earlier):
                 self._cut(path, may_remove=True)
 
     def before_use(self, use: Use) -> None:
@@ -53,7 +54,7 @@ class Appends:
         if is_untracked(path):
             return
         if path in self._earlier:
-            self._follow(use) if self._may_skip else self._replay(use)
+            self._follow(use) if self._stays_whole(path) else self._replay(use)
         is_first = path not in journal.ends or (
             use.kind == uses.APPEND and path in self._unused and self._is_other(path)
         )
@@ -72,6 +73,9 @@ class Appends:
             self._lines += 1
             if self._lines <= _SYNCED_SINGLY or not self._lines % _SYNCED_TOGETHER:
                 journal.sync()
+
+    def _stays_whole(self, path: str) -> bool:
+        return self._may_skip or path in self._journal.apart
 
     def _follow(self, use: Use) -> None:
         journal, path = self._journal, use.path
@@ -149,14 +153,24 @@ def note_lost_job(journal: Journal, earlier: Journal) -> None:
 
 
 def inherit(journal: Journal, earlier: Journal) -> None:
-    """Carry on an earlier run's record of its appends, but for files that others have changed."""
+    """Carry on an earlier run's record of its appends, but for files that it cannot account for."""
     if earlier.has_own_progress:
         journal.record("own-progress")
     for path in earlier.ends.keys() - journal.ends.keys():
         size = earlier.sizes.get(path)
-        if size is None or size == size_of(path) or earlier.has_original(path):
+        is_same = size is None or size == size_of(path) or earlier.has_original(path)
+        spans = earlier.spans.get(path, [])
+        is_apart = (path in earlier.apart or not is_same) and not earlier.has_original(path)
+        if is_apart := is_apart and bool(spans) and all(span.is_in(path) for span in spans):
+            Appenders(path, journal.file).leave()  # Who has added to it so far is accounted for.
+            journal.record("apart", path)
+            for span in spans:
+                journal.record("span", path, span)
+        if is_apart or (is_same and path not in earlier.apart):
             journal.record("end", path, earlier.ends[path])
             journal.record("append-uses", path, sorted(earlier.append_uses.get(path, ())))
+            if path in earlier.marked:
+                journal.record("last-marked", path, earlier.marked[path])
         elif earlier.ends[path].is_passed(path):
             say_kept(path, "something else has since changed")
 

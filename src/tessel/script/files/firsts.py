@@ -15,11 +15,15 @@ class FirstUses:
     def __init__(self) -> None:
         self._first: dict[int, int] = {}
         self._looks: set[int] = set()
+        self._gone: set[int] = set()
+        self._has_inputs = False
+        self.has_run_programs = False  #: The script has, and those may have read any file.
         self.created: set[str] = set()  #: By the script, once it had seen that they were missing.
         self.updated: set[str] = set()  #: Paths whose later updates are to be reported.
         self.only_appended: set[str] = set()  #: By the script, so they need no original.
 
     def note_read(self, path: str, *, by_task: bool) -> None:
+        self._has_inputs |= by_task
         if self._first.setdefault(key := hash(path), _READ_BY_SCRIPT) and by_task:
             self._first[key] = _READ_BY_TASK
         self._looks.update(map(hash, parents(path)))  # Replacing a folder replaces this too.
@@ -30,12 +34,25 @@ class FirstUses:
     def note_write(self, path: str) -> None:
         self._first.setdefault(hash(path), _REPLACED)
 
+    def note_pending(self, path: str) -> None:
+        """A path is about to change. A task that read its folder before has read it too."""
+        if self._has_inputs and self.is_task_input(path):
+            self._first[hash(path)] = _READ_BY_TASK
+
     def note_opened_to_write(self, path: str) -> None:
+        self.note_pending(path)
         self._first.setdefault(hash(path), _WRITTEN_BY_SCRIPT)
 
     def note_replaced(self, path: str) -> None:
         """Whatever is at `path` from now on is not its first content."""
         self._first[hash(path)] = _REPLACED
+
+    def note_gone(self, folder: str) -> None:
+        self._gone.add(hash(folder))
+
+    def has_gone(self, path: str) -> bool:
+        """Whether the script has removed or moved a folder at or above a path."""
+        return not self._gone.isdisjoint(map(hash, (path, *parents(path))))
 
     def note_unlisting(self, path: str) -> None:
         """A task removes a file that was there from the start, and has been overwritten since."""
@@ -68,6 +85,8 @@ class FirstUses:
             return True
         if hash(path) in self._first:
             return False
+        if self.has_run_programs and exists(content):
+            return True
         listed = hash(os.path.dirname(path) + "/") in self._looks
         return hash(path) in self._looks or (listed and not exists(content))
 

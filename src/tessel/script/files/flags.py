@@ -17,8 +17,9 @@ import xxhash
 
 from tessel.script.files import uses
 from tessel.script.files.homes import at_last
+from tessel.script.files.log import Log
 from tessel.script.files.names import parents
-from tessel.script.files.stashes import folders_above
+from tessel.script.files.stashes import folders_above, state_of
 from tessel.script.files.uses import Use
 from tessel.script.link import JobStopped, Link
 from tessel.store.parts import checksum_all
@@ -26,8 +27,8 @@ from tessel.values import clocks, tree
 from tessel.wire.durable import sync_path, write_durably
 from tessel.wire.job_names import title_of
 
+_START_BYTES = 64  # A journal of 0.3 or later names its directory within these.
 _WITNESSES = 4  # All of a folder's attributes may have to fit into 4 kB.
-_READS = uses.READ, uses.PASS, uses.TASK_READ, uses.UPDATE
 
 
 class _Notice(msgspec.Struct, array_like=True):
@@ -42,31 +43,31 @@ class Flag:
     """That of one command in one folder."""
 
     def __init__(self, directory: str, name: str) -> None:
-        self._directory = directory
+        self.directory = directory
         self._key = f"tessel-{xxhash.xxh3_64_hexdigest(os.fsencode(title_of(name)))}"
         self._attribute = f"user.{self._key}"
         self._own: _Notice | None = None
 
     def read(self) -> _Notice | None:
-        for fetch in partial(os.getxattr, self._directory, self._attribute), self._read_file:
+        for fetch in partial(os.getxattr, self.directory, self._attribute), self._read_file:
             with suppress(OSError, msgspec.DecodeError):
                 notice = msgspec.msgpack.decode(fetch(), type=_Notice)
-                return notice if notice.directory == os.fsencode(self._directory) else None
+                return notice if notice.directory == os.fsencode(self.directory) else None
         return None
 
     def raise_for(self, job: str, home: str, originals: dict[str, str]) -> None:
         """The job is about to overwrite these paths. Their values say where the originals are."""
-        own = self._own or _Notice(job, os.fsencode(self._directory), os.fsencode(home), [])
+        own = self._own or _Notice(job, os.fsencode(self.directory), os.fsencode(home), [])
         inputs = [path for path, item in originals.items() if item]
         if not (new := inputs[: _WITNESSES - len(own.witnesses)]):
             return
         for path in new:
-            name = os.fsencode(path.removeprefix(self._directory))
+            name = os.fsencode(path.removeprefix(self.directory))
             own.witnesses.append((name, checksum_all(tree.Packed(originals[path]))))
         self._own, data = own, msgspec.msgpack.encode(own)
         try:
-            os.setxattr(self._directory, self._attribute, data)
-            sync_path(self._directory)
+            os.setxattr(self.directory, self._attribute, data)
+            sync_path(self.directory)
         except OSError:
             with suppress(OSError):
                 write_durably(self._file(), data)
@@ -76,12 +77,12 @@ class Flag:
         if not (notice := self.read()) or job not in ("", notice.job):
             return
         if at_exit:
-            at_last("removexattr", os.fsencode(self._directory), self._attribute.encode())
+            at_last("removexattr", os.fsencode(self.directory), self._attribute.encode())
             with suppress(OSError):
                 at_last("unlink", bytes(self._file()))
             return
         with suppress(OSError):
-            os.removexattr(self._directory, self._attribute)
+            os.removexattr(self.directory, self._attribute)
         with suppress(OSError):
             self._file().unlink()
 
@@ -89,9 +90,9 @@ class Flag:
         return self._file().read_bytes()
 
     def _file(self) -> Path:
-        status = lstat(self._directory)
-        place = xxhash.xxh3_64_hexdigest(os.fsencode(self._directory))
-        for folder in folders_above(self._directory.rstrip("/")):
+        status = lstat(self.directory)
+        place = xxhash.xxh3_64_hexdigest(os.fsencode(self.directory))
+        for folder in folders_above(self.directory.rstrip("/")):
             if lstat(folder).st_dev == status.st_dev and access(folder, os.W_OK):
                 return Path(folder, f".{self._key}-{place}")
         raise PermissionError
@@ -103,7 +104,9 @@ class LostJob:
     It may read them, or make them anew. It stops if it overwrites one that it has read.
     """
 
-    def __init__(self, home: bytes) -> None:
+    def __init__(self, home: bytes, paths: set[str] | None = None) -> None:
+        """`paths` are those that it has updated, if they are known."""
+        self._paths = paths
         self._home, self._started_ns = os.fsdecode(home), time.time_ns()
         self._read: set[str] = set()  # Paths that held something from before this run.
 
@@ -111,7 +114,7 @@ class LostJob:
     def find(cls, flag: Flag, link: Link, home: str) -> "LostJob | None":
         """Call it before the journals in `home` are used."""
         if not (notice := flag.read()):
-            return None
+            return cls._of_earlier_release(flag.directory, link, home)
         if notice.job == link.ready().job_id or any(Path(home).glob(f"{notice.job}.*.log")):
             return None
         paths = {os.path.join(notice.directory, name): was for name, was in notice.witnesses}
@@ -120,8 +123,22 @@ class LostJob:
             return None
         return cls(notice.home)
 
+    @classmethod
+    def _of_earlier_release(cls, directory: str, link: Link, home: str) -> "LostJob | None":
+        """That raised no flag, and its journal does not say its command."""
+        for file in Path(home).parent.glob("*/*.log"):
+            with suppress(OSError), file.open("rb") as log:
+                if str(file.parent) == home or b'["directory"' in (start := log.read(_START_BYTES)):
+                    continue
+                journal = Log.parse(str(file), start + log.read())
+                inside = (path for path in journal.originals if path.startswith(directory))
+                paths = {path for path in inside if state_of(path) in journal.states.get(path, ())}
+                if paths and not file.name.startswith(link.ready().job_id):
+                    return cls(bytes(file.parent), paths)
+        return None
+
     def before_use(self, use: Use) -> None:
-        if use.kind in _READS and use.path not in self._read:
+        if use.kind in uses.READS and use.path not in self._read:
             times = [item[4] for item in tree.signature(use.path) if item[4]]
             if times and min(times) < self._started_ns + clocks.lead(os.path.dirname(use.path)):
                 self._read.update((use.path, *(folder + "/" for folder in parents(use.path))))
@@ -130,6 +147,8 @@ class LostJob:
 
     def before_overwriting(self, paths: list[str]) -> None:
         for path in paths:
+            if self._paths is not None and self._paths.isdisjoint((path, *parents(path))):
+                continue
             if not self._read.isdisjoint((path, path + "/", *parents(path))):
                 raise JobStopped(
                     f"this run may update {path} twice: an earlier run of this command has updated"

@@ -9,6 +9,9 @@ together, or stand together:
 - They stand if it covers *lasting* work, which cannot be undone or is too dear to do again: a
   program, a connection, or seconds of the script's own time. Then the marker waits for tasks.
 - If it covers neither, the marker is left alone, as a cache should be.
+
+A file that the job began with, and that the script moves, or reads and removes, may be the only
+copy of what tasks have yet to convert. So it goes back too, or else the change waits for them.
 """
 
 import os
@@ -21,6 +24,8 @@ from typing import NamedTuple
 
 from tessel.script.files import hooks, uses
 from tessel.script.files.branches import Reach
+from tessel.script.files.merge import is_folder
+from tessel.script.files.names import parents
 from tessel.script.files.originals import Originals
 from tessel.script.files.publish import Publisher
 from tessel.script.files.rewrites import Rewrites
@@ -91,6 +96,7 @@ class Guards:
         self._changes: defaultdict[_Stack, set[str]] = defaultdict(set)
         self._read: set[int] = set()  # Hashes of the paths that the script has opened to read.
         self._removed: set[int] = set()
+        self._only_copies: set[str] = set()  # Where moves that stand have put the job's inputs.
         self._has_logs = False  # A library holds a file open to append, so any line may add to it.
         self._last_output = 0  # The ticket of the last call that writes a declared file.
 
@@ -128,6 +134,9 @@ class Guards:
     def saw_output(self, ticket: int, path: str, *, is_update: bool) -> None:
         """A call writes a declared file."""
         self._last_output = ticket
+        self._originals.firsts.note_pending(path)
+        if self._originals.replay:
+            self._originals.replay.saw_pending(path)
         if is_update and self._passes:
             self._updating.update(self._uses.numbers())
             self._changes[self._stack()].add(path)
@@ -138,7 +147,7 @@ class Guards:
                         self._send_back(guard)
 
     def saw_folder(self, path: str, if_found: Found) -> None:
-        """The script makes a folder."""
+        """The script makes a folder or a link."""
         guards, here = self._guards_of(path, is_new=True, is_folder=True), self._uses.numbers()
         if if_found is Found.BRANCH:  # The attempt is a look.
             self.saw_look(by := self._uses.lines())
@@ -155,6 +164,7 @@ class Guards:
     def saw_write(self, path: str, *, in_place: bool) -> None:
         """The script writes a file, other than at its end, or replaces it."""
         rewrites = self.rewrites
+        self._spare_only_copy(path)
         if not exists(path) and path not in rewrites.databases:
             self._saw_new_file(path)
         elif hash(path) not in self._read:
@@ -168,20 +178,82 @@ class Guards:
                 self._undo(path, is_new=False, in_place=in_place)
 
     def saw_removal(self, path: str) -> None:
+        self._spare_only_copy(path)
         if exists(path):
-            self._mark(path, self._guards_of(path, is_new=False), is_new=False, leaving=True)
+            is_input = hash(path) in self._read and not self._originals.firsts.is_task_input(path)
+            if is_input and path not in self.rewrites.unmade and self.rewrites.is_first(path):
+                self._take_away(path, leaving=True)
+            else:
+                self._mark(path, self._guards_of(path, is_new=False), is_new=False, leaving=True)
         self._removed.add(hash(path))
 
-    def saw_move(self, source: str, target: str) -> None:
-        """A file comes back if its absence is a marker, or if its new folder is to go."""
-        if not os.path.isfile(source) or source in self.rewrites.unmade:
+    def saw_move(self, source: str, target: str, *, is_input: bool) -> None:
+        """If it is a task's input, its original has been kept."""
+        rewrites, originals = self.rewrites, self._originals
+        if not exists(source) or os.path.islink(source) or source in rewrites.unmade:
             return
-        if self._originals.created_around(target) and self.rewrites.is_first(source):
-            self._undo(source, is_new=False)
-        elif self.rewrites.is_first(source):
-            self._mark(source, self._guards_of(source, is_new=False), is_new=False)
-        if source in self.rewrites.kept and not exists(target):
+        is_back = False
+        if is_input:
+            is_back = originals.has_journal and source in originals.journal.originals
+        elif rewrites.holds_first(source) if is_folder(source) else rewrites.is_first(source):
+            if originals.created_around(target):
+                self._undo(source, is_new=False)
+            else:
+                self._take_away(source, leaving=False)
+            if not (is_back := source in rewrites.kept):
+                self._only_copies.add(target)
+                self._removed.add(hash(source))
+        elif source in self._only_copies:
+            self._only_copies.add(target)
+        if is_back and not exists(target):
             self._undo(target, is_new=True)
+
+    def saw_named(self, path: str, *, is_edited: bool) -> None:
+        """A program is given the name of a file, which it may change, or seems about to."""
+        is_read = (
+            is_edited or hash(path) in self._read or self._originals.firsts.is_task_input(path)
+        )
+        is_plain = is_read and os.path.isfile(path) and os.access(path, os.W_OK)
+        rewrites = self.rewrites
+        is_decided = path in rewrites.kept or path in rewrites.stood
+        if is_plain and not is_decided and rewrites.is_first(path):
+            rewrites.affords(path, at_any_size=False)
+            self._undo(path, is_new=False)
+
+    def saw_unlink(self, link: str) -> None:
+        """The script removes or replaces a link, which may have led tasks to their input."""
+        if self.rewrites.is_first(link):
+            self._take_away(link, leaving=True)
+        self._removed.add(hash(link))
+
+    def saw_addition(self, path: str) -> None:
+        """The script makes a path. A task that has read its folder must miss it again."""
+        guards = self._guards_of(path, is_new=True)
+        if any(map(self._is_lasting, guards)):
+            self._mark(path, guards, is_new=True)
+        else:
+            self._undo(path, is_new=True)
+
+    def _take_away(self, path: str, *, leaving: bool) -> None:
+        """The script moves or removes what the job began with."""
+        guards = self._guards_of(path, is_new=False)
+        for guard in guards:
+            guard.is_lasting = self._is_lasting(guard)
+        if lasting := [guard for guard in guards if guard.is_lasting]:
+            self._wait_for_files()
+            self._mark(path, lasting, is_new=False)
+        elif not self.rewrites.affords(path, at_any_size=not is_folder(path)):
+            self._wait_for_files()
+            self.rewrites.update(path)
+        else:
+            self._undo(path, is_new=False, leaving=leaving)
+            for guard in guards:
+                self._send_back(guard)
+            self._mark(path, guards, is_new=False, leaving=leaving)
+
+    def _spare_only_copy(self, path: str) -> None:
+        if self._only_copies and not self._only_copies.isdisjoint((path, *parents(path))):
+            self._wait_for_files()
 
     def finish(self) -> None:
         self.rewrites.check_repeats()
@@ -210,13 +282,15 @@ class Guards:
             if exists(path):
                 self._mark(path, [guard], is_new=False)
 
-    def _undo(self, path: str, *, is_new: bool, in_place: bool = False) -> None:
+    def _undo(
+        self, path: str, *, is_new: bool, in_place: bool = False, leaving: bool = False
+    ) -> None:
         """Have a change go back, unless a guard above it stands."""
         self._see_programs_markers()
         if is_new:
             self.rewrites.create([path], is_marker=True)
-        elif self.rewrites.is_first(path):
-            self.rewrites.update(path)
+        elif self.rewrites.is_first(path) or is_folder(path):
+            self.rewrites.update(path, leaving=leaving)
         self._updating.update(here := self._uses.numbers())
         self._changes[tuple(here)].add(path)
         if in_place:  # What the script then reads through the handle may make it skip lines.
@@ -240,6 +314,7 @@ class Guards:
         self._settle(guards)
         self._passes |= {guard.by: self._now() for guard in guards}
         if any(guard.is_lasting for guard in guards):
+            self.rewrites.note_marker()
             self._let_stand(path)
         elif any(guard.goes_back for guard in guards):
             if is_new:
@@ -283,10 +358,13 @@ class Guards:
         for file in list(hooks.queued_files):
             file.flush()
         if self._is_unfinished(guard):
-            self._link.wait()
-            with self._lock:
-                root = self._scratch.root
-                self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
+            self._wait_for_files()
+
+    def _wait_for_files(self) -> None:
+        self._link.wait()
+        with self._lock:
+            root = self._scratch.root
+            self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
 
     def _let_stand(self, path: str) -> None:
         if path in self.rewrites.kept:

@@ -20,10 +20,11 @@ never deleted. What is synced also goes to the ledger: see `tessel.script.files.
 
 import os
 import shutil
+import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import cached_property
-from os import access, lstat  # By name, because the ones in `os` get wrapped.
+from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISDIR
 
 from tessel.script.files.leftovers import Leftover, differs
@@ -35,7 +36,6 @@ from tessel.script.files.stashes import (
     PLACEHOLDER,
     copy_tree,
     exists,
-    file_states,
     folders_above,
     is_placeholder,
     item_name,
@@ -47,9 +47,10 @@ from tessel.script.files.stashes import (
     sync_tree,
     sync_trees,
 )
-from tessel.script.files.tails import drop_repeat
+from tessel.script.files.tails import Appenders, drop_repeat
 from tessel.values import tree
 from tessel.wire.durable import sync_path
+from tessel.wire.renames import new_places
 
 
 class Journal(Log):
@@ -57,7 +58,6 @@ class Journal(Log):
 
     def __init__(self, file: str, written_as: str = "") -> None:
         super().__init__(file, written_as)
-        self._as_stashed: dict[str, dict[str, str]] = {}  # `file_states` of each folder set aside.
         self._hosts: dict[str, list[str]] = {}  # By folder: where its files' stash may go.
         self.on_stash: Callable[[str], None] = lambda stash: None  #: Before its first use.
 
@@ -72,18 +72,16 @@ class Journal(Log):
         self.record("spare", item, "" if is_litter else path)
         return item
 
-    def set_aside(self, path: str, *, is_new: bool = False) -> bool:
-        """Replace what is at `path` by a placeholder. Return False if it cannot be moved.
-
-        `is_new` says that this run made the folder, so the next would not miss it.
-        """
+    def set_aside(self, path: str) -> bool:
+        """Replace the file at `path` by a placeholder. Return False if it cannot be moved."""
         for item in self._places(path):
             self.record("aside", path, item)
+            if path in self.turns:
+                self.record("awaits", path, self.turns[path])
             if swap_for_placeholder(path, item):
                 return True
             # For a moment nothing will be at the path, and only that line can say why.
-            if not is_new:
-                self.insist("aside", path, item)
+            self.insist("aside", path, item)
             try:
                 tree.move(path, item)
             except OSError:
@@ -94,15 +92,17 @@ class Journal(Log):
             except OSError:
                 self.put_back(path)
                 return False
-            if is_folder(item):
-                self._as_stashed[item] = file_states(item)
             return True
         return False
 
     def put_back(self, path: str) -> None:
         item = self.aside[path]
         if exists(item):
-            if is_placeholder(path) or not exists(path):
+            if place := self._place_after_rename(path):
+                move_back(item, place)
+            elif self._is_own_placeholder(path) or not exists(path):
+                if not exists(os.path.dirname(path) or "/"):
+                    print(f"tessel: the folder of {path} is made again for it", file=sys.stderr)
                 move_back(item, path)
                 if self.originals.get(path) == item:
                     self.record("returned", path)
@@ -112,7 +112,23 @@ class Journal(Log):
                     tree.remove(item)
             elif self.originals.get(path) != item:
                 self.save_if_other(item, path)  # Another program has replaced the placeholder.
+            elif path not in self.states:  # So it has here, and a resume may still want the item.
+                copy_tree(item, spare := item + ".spare")
+                self.save_if_other(spare, path)
         self.record("settled", path)
+
+    def _is_own_placeholder(self, path: str) -> bool:
+        return is_placeholder(path) and f"/{self.tag}/" in readlink(path)
+
+    def _place_after_rename(self, path: str) -> str:
+        """Return where a path's placeholder is, if a folder above it has been renamed."""
+        if exists(path):
+            return ""
+        for folder in (each for each in folders_above(path) if not exists(each)):
+            for place in filter(self._is_own_placeholder, new_places(path, folder)):
+                if place not in self.aside:
+                    return place
+        return ""
 
     def _was_to_become(self, item: str, leftover: Leftover) -> bool:
         is_new = leftover.path not in self.restoring or leftover.path in self.made
@@ -139,13 +155,13 @@ class Journal(Log):
         """Make the expected leftover of a path. That stays in place too, if it cannot be moved."""
         self.sync()
         item = self.leftovers[path].item
-        if has_links(path) or is_in_use(path):
-            copy_tree(path, spare := self.temporary(os.path.dirname(item)))
-            sync_tree(spare)
-            os.rename(spare, item)
-            sync_path(os.path.dirname(item))
-        else:
-            shutil.move(path, item)
+        if not (has_links(path) or is_in_use(path)):
+            with suppress(OSError):  # It is a mount point, say, or the folder above is read-only.
+                return tree.move(path, item)
+        copy_tree(path, spare := self.temporary(os.path.dirname(item)))
+        sync_tree(spare)
+        os.rename(spare, item)
+        return sync_path(os.path.dirname(item))
 
     def give_back(self, paths: Iterable[str]) -> None:
         """Put back what this run has not made again of these paths' leftovers."""
@@ -179,17 +195,14 @@ class Journal(Log):
 
     def drop_repeats(self, paths: Iterable[str], *, is_cut_short: bool = False) -> None:
         for path in list(paths):
-            if drop_repeat(path, self.ends[path], self.uncut[path], is_cut_short=is_cut_short):
+            if path in self.apart and Appenders(path, self.file).are_mixed():
+                continue  # Another job may be adding to it now.
+            earlier = self.uncut[path], self.spans.get(path, []), self.last_marked.get(path, 0)
+            if drop_repeat(path, self.ends[path], *earlier, is_cut_short=is_cut_short):
                 self.record("tail-back", path)
 
     def delete(self, item: str, path: str) -> None:
-        """Delete old content that the script has overwritten.
-
-        A shell that was in a folder when it was set aside is still in it, and may have added to it.
-        """
-        if (before := self._as_stashed.pop(item, None)) is not None:
-            for name, _ in file_states(item).items() - before.items():
-                self.save(item + name, path + name)
+        """Delete the old content of a path, which the script has overwritten."""
         tree.remove(item)
 
     def save_originals(self) -> None:
@@ -247,7 +260,10 @@ class Journal(Log):
             return
         if delete:
             for path, item in self.originals.items():
-                self.delete(item, path)
+                try:
+                    self.delete(item, path)
+                except OSError as error:  # It may hold another user's folder.
+                    print(f"tessel: an earlier {path} stays in {item}: {error}", file=sys.stderr)
             for stash in self.stashes:
                 with suppress(OSError):
                     for name in set(os.listdir(stash)) - FIXTURES:

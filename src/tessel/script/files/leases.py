@@ -19,7 +19,7 @@ from tessel.script.files import waking
 from tessel.script.files.homes import locked
 from tessel.script.files.journal import Journal
 from tessel.script.files.stashes import exists
-from tessel.script.link import Link
+from tessel.script.link import JobStopped, Link
 from tessel.wire.cluster import ClusterError
 
 # A run with --fresh is another job, and has no record of these leases. It is noticed by asking.
@@ -51,6 +51,15 @@ class Leases:
         asked_at = _now()
         self._link.fence()
         self._asked_at = asked_at
+
+    def stop_if_replaced(self) -> None:
+        """A script whose job has stopped for any other reason may still save its work."""
+        if _now() - self._asked_at > _ASK_SECONDS:
+            try:
+                self.ask()
+            except JobStopped as stop:
+                if "a later run" in str(stop):  # A master gives its reason as text.
+                    raise
 
     def _add(self, stash: str) -> None:
         if os.path.dirname(stash) != self._home:

@@ -15,7 +15,7 @@ from stat import S_ISLNK, S_ISREG
 
 from tessel.script.files.databases import has_log
 from tessel.script.files.merge import has_links, is_folder, is_in_use, merge
-from tessel.script.files.stashes import exists, folders_above
+from tessel.script.files.stashes import exists, folders_above, is_movable
 from tessel.values import tree
 
 
@@ -37,6 +37,7 @@ class Leftover:
         """`original` is a copy of what this run found at the path. It may be called again."""
         path = self.path
         can_swap = exists(self.item) and not (has_links(path) or is_in_use(path))
+        can_swap = can_swap and is_movable(path)
         if can_swap and not self.written and _is_untouched(path, original):
             tree.remove(path)  # So that what the earlier run removed is gone too.
         self._give_back(self.item, path, original, not self.written.isdisjoint(folders_above(path)))

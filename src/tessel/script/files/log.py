@@ -17,6 +17,7 @@ from typing import Any, Self
 
 import xxhash
 
+from tessel.script.files.edits import Trace
 from tessel.script.files.homes import open_in_home
 from tessel.script.files.leftovers import Leftover
 from tessel.script.files.stashes import (
@@ -24,7 +25,7 @@ from tessel.script.files.stashes import (
     save,
     state_of,
 )
-from tessel.script.files.tails import End, Tail
+from tessel.script.files.tails import End, Span, Tail
 from tessel.script.files.uses import Use
 from tessel.wire.durable import sync_path
 from tessel.wire.locks import lock_if_supported, no_locks
@@ -32,11 +33,12 @@ from tessel.wire.locks import lock_if_supported, no_locks
 _FORMAT = 1
 _IDLE = ("format", "directory", "lease", "end", "append-uses", "own-progress")
 # These need no sync.
-_DISPENSABLE = ("format", "aside", "settled", "touched", "written", "files", "spare", "unspared")
+_DISPENSABLE = {"format", "aside", "settled", "touched", "written", "files", "spare", "unspared"}
+_DISPENSABLE |= {"marked", "traces", "awaits", "reached"}
 _MAX_NOTICES = 3
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
 _WATCH = """trap '' HUP INT TERM
-read line || { [ -e "$0" ] && echo '["died"]' >> "$0" && exec "$@"; }"""
+read line || { [ -e "$0" ] && { printf '\\n["died"]\\n' >> "$0"; exec "$@"; }; }"""
 
 
 class Log:
@@ -61,6 +63,7 @@ class Log:
         self.restoring: set[str] = set()  #: Paths of earlier runs that this one began to undo.
         self.linked: set[str] = set()  #: Originals' paths that had other names too.
         self.directory = ""  #: Where the run started. Releases before 0.3.0 did not say.
+        self.title = ""  #: Its command, or its name.
         self.leftovers: dict[str, Leftover] = {}
         self.written: set[str] = set()  #: See `Leftover.written`.
         self.uses: dict[str, set[Use]] = {}  #: What the job did with an original, by its path.
@@ -70,11 +73,23 @@ class Log:
         #: Those of all earlier runs. Each may have left files that no later one has come to.
         self.awaited: dict[str, set[int]] = {}
         self.files: dict[str, dict[str, str]] = {}  #: A folder's `file_states` when the run ended.
+        self.traces: dict[str, dict[str, Trace]] = {}  #: By original's path, and name under it.
+        self.overtaken: set[str] = set()  #: Updated again, after another program had changed them.
+        #: In the order of the calls that update files: the first that a path set aside `awaits`,
+        #: and the last whose update has `reached` the disk.
+        self.awaits: dict[str, int] = {}
+        self.reached = 0
+        self.behind = ""  #: A path that went back without an update, though a later one is on disk.
         #: Of files that the script appends to. See `tessel.script.files.appends`.
         self.ends: dict[str, End] = {}
         self.append_uses: dict[str, set[Use]] = {}
         self.tails: dict[str, Tail] = {}
         self.uncut: dict[str, int] = {}  #: The sizes at which this run began to add to them.
+        self.found: dict[str, int] = {}  #: The same, also once their repeats have been dropped.
+        self.marked: dict[str, int] = {}  #: Their sizes when a marker that stands was last written.
+        self.last_marked: dict[str, int] = {}  #: The same, of the run before.
+        self.spans: dict[str, list[Span]] = {}  #: What the job's ended runs added to them.
+        self.apart: set[str] = set()  #: Those that others have added to between its runs.
         self.has_own_progress = False  #: A resumed script may skip lines that appended.
         self.sizes: dict[str, int | None] = {}  #: When the run ended.
         self._saved = 0
@@ -87,7 +102,9 @@ class Log:
         self.is_sealed = self._died = False
         self.ended_ns: float = math.inf  # 0 if nobody saw when the run ended.
         self._log: int | None = None
+        self._is_in_line = False  # The file may end in half a line.
         self._watcher: subprocess.Popen[bytes] | None = None
+        self.turns: dict[str, int] = {}  #: In that order: the last call to update each path.
         self.on_sync: Callable[[bytes], None] = lambda lines: None
         self.tag = ".tessel-" + xxhash.xxh3_64_hexdigest(os.fsencode(written_as or file))
 
@@ -107,14 +124,18 @@ class Log:
             journal = cls.parse(file, log.read(), written_as)
         journal.ended_ns = written_ns if journal._died else 0
         journal._log = os.open(file, os.O_WRONLY | os.O_APPEND)
-        os.write(journal._log, b"\n")
+        journal._is_in_line = True
         return journal
 
     def record(self, *event: Any) -> None:
         if self._log is None:
             self._start()
         assert self._log is not None
-        os.write(self._log, line := json.dumps(event).encode() + b"\n")
+        line = json.dumps(event).encode() + b"\n"
+        rest = b"\n" * self._is_in_line + line
+        while rest := rest[os.write(self._log, rest) :]:  # The disk is nearly full.
+            self._is_in_line = True
+        self._is_in_line = False
         if event[0] not in _DISPENSABLE:
             self._unsynced.append(line)
         self._apply(*event)
@@ -148,6 +169,8 @@ class Log:
     def note_state(self, path: str, content: str | None = None) -> None:
         """Record what is at `path`, or what is at `content` and about to be moved there."""
         self.record("state", path, state_of(content or path))
+        if content and self.turns.get(path, 0) > self.reached:
+            self.record("reached", self.turns[path])
 
     def litter(self, path: str) -> None:
         """Have `path` removed when the run ends, however it does."""
@@ -179,7 +202,7 @@ class Log:
 
     def shared(self) -> set[str]:
         """Return the files that other jobs may be adding to as well."""
-        return {*self.ends, *self.databases}
+        return {*self.ends, *self.databases, *self.traces}
 
     def needed(self) -> bool:
         """Whether a resumed run would have any use for this journal."""
@@ -198,7 +221,7 @@ class Log:
             os.unlink(self.file)
             raise no_locks(os.path.dirname(self.file), "TESSEL_HOME")
         self.record("format", _FORMAT)
-        self.record("directory", self.directory)
+        self.record("directory", self.directory, self.title)
         sync_path(os.path.dirname(self.file))
         code = f"import sys, {__package__}.sealing as sealing; sealing.seal_dead_run(sys.argv[1])"
         seal = [sys.executable, "-P", "-c", code, self.file]
@@ -219,6 +242,7 @@ class Log:
                 self.aside[path] = detail
             case "settled":
                 self.aside.pop(path, None)
+                self.awaits.pop(path, None)
             case "spare":
                 self.spares[path] = detail
             case "unspared":
@@ -240,7 +264,7 @@ class Log:
                 self.changing.discard(path)
                 self.created.discard(path)
             case "directory":
-                self.directory = path
+                self.directory, self.title = path, detail
             case "left":
                 self.leftovers[path] = Leftover(path, detail[0], detail[1], self.save, self.written)
             case "back":
@@ -259,9 +283,17 @@ class Log:
                 self.tails.pop(path, None)
                 self.uncut.pop(path, None)
             case "uncut":
-                self.uncut[path] = detail
+                self.uncut[path] = self.found[path] = detail
             case "own-progress":
                 self.has_own_progress = detail is not False
+            case "span":
+                self.spans.setdefault(path, []).append(Span(detail[0], End(*detail[1])))
+            case "marked":
+                self.marked[path] = detail
+            case "last-marked":
+                self.marked[path] = self.last_marked[path] = detail
+            case "apart":
+                self.apart.add(path)
             case "size":
                 self.sizes[path] = detail
             case "applied":
@@ -272,6 +304,18 @@ class Log:
                 self.awaited.setdefault(path, set()).add(detail)
             case "files":
                 self.files[path] = detail
+            case "traces":
+                self.traces[path] = {name: Trace(*trace) for name, trace in detail.items()}
+            case "overtaken":
+                self.overtaken.add(path)
+            case "awaits":
+                self.awaits[path] = detail
+            case "reached":
+                self.reached = path
+            case "behind":
+                self.behind = path
+            case "unmade":
+                self.made.discard(path)
             case "made":
                 self.made.add(path)
             case "state":

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Container, Iterator
 from contextlib import contextmanager
 from functools import cached_property, partial
+from pathlib import Path
 from typing import cast
 
 from tessel.script.files.firsts import FirstUses
@@ -16,6 +17,7 @@ from tessel.script.files.loans import Loans
 from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
 from tessel.script.files.replay import Replay
+from tessel.script.files.tails import Appenders
 from tessel.script.files.trail import Trail
 from tessel.script.files.uses import Uses
 from tessel.script.link import Link
@@ -32,12 +34,13 @@ class Originals:
         self.trail = Trail(link, self.receipts.directory)
         self.uses, self.firsts = Uses(), FirstUses()
         self._explained: set[str] = set()
+        self.turns: dict[str, int] = {}  #: See `Log.turns`.
         self.is_recovering = True
         self.replay: Replay | None = None
-        self.flag = Flag(self.receipts.directory, name)
+        self.flag = Flag(self.receipts.directory, link.title)
         if is_fresh:
             self.flag.lower()
-        self.lost = LostJob.find(self.flag, link, self.home)
+        self.lost = None if is_fresh else LostJob.find(self.flag, link, self.home)
 
     @property
     def has_journal(self) -> bool:
@@ -47,8 +50,12 @@ class Originals:
     @cached_property
     def journal(self) -> Journal:
         ready = self._link.ready()
-        journal = Journal(f"{self.home}/{ready.job_id}.{ready.epoch:06}.log")
-        journal.directory = self.receipts.directory
+        stem = f"{self.home}/{ready.job_id}.{ready.epoch:06}"
+        # A cluster that was put back from a copy uses epochs again. Names must stay in order.
+        last = max(map(str, Path(self.home).glob(f"{ready.job_id}.*.log")), default="")
+        journal = Journal(f"{stem}.log" if f"{stem}.log" > last else f"{last[:-4]}.more.log")
+        journal.directory, journal.turns = self.receipts.directory, self.turns
+        journal.title = self._link.title
         journal.on_sync = partial(self.trail.extend, journal.file)
         return cast(Journal, vars(self).setdefault("journal", journal))  # Two threads may be here.
 
@@ -78,6 +85,10 @@ class Originals:
             leases = self._leases
         leases.ask()
 
+    def stop_if_replaced(self) -> None:
+        """The script is about to change a file by itself, and may just have woken."""
+        self._leases.stop_if_replaced()
+
     def is_kept(self, path: str) -> bool:
         return self.journal.has_original(path)
 
@@ -92,8 +103,9 @@ class Originals:
                     self.journal.record("original", path, "")
                 else:
                     self.journal.keep(path, leaving=leaving)
+                self.explain(path)
                 if not self.is_recovering:
-                    self.explain(path)
+                    Appenders(path, self.journal.file).tell_others()
             originals = {path: self.journal.originals[path] for path in paths}
             for stash in {os.path.dirname(item) for item in originals.values() if item}:
                 sync_path(stash)
@@ -124,8 +136,14 @@ class Originals:
 
     def explain(self, path: str) -> None:
         """Record what the run has done with the first content of a path."""
+        if self.is_recovering:  # A list with no uses would say that earlier runs made none.
+            return
         self._explained.add(path)
         self.journal.add_uses(path, self.uses.around(path))
+        # The script may skip the calls that made a folder, if it finds that.
+        is_made = path in self.journal.made and not self.is_kept(path)
+        if is_made and not self.firsts.has_gone(path) and self.uses.was_sought(path):
+            self.journal.record("created", path)
 
     def kept_around(self, path: str) -> list[str]:
         if not self.has_journal:

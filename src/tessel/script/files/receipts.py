@@ -87,8 +87,8 @@ class Receipts:
             ours = ours or not exists(path) or is_placeholder(path)
             if item and not (ours and (content or checksum_all(tree.Packed(item)) == checksum)):
                 raise RuntimeError(
-                    f"an earlier run of this job changed its input {path}, and its journal is not "
-                    f"on this machine. To resume, put the original there (it was kept as {item});"
+                    f"an earlier run of this job changed its input {path}, and this run cannot "
+                    f"undo that. To resume, put the original there (it was kept as {item});"
                     " or start again with --fresh"
                 )
             originals[path] = tree.Tree(content or tree.Packed(item)), ours

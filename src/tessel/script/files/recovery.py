@@ -21,12 +21,14 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from stat import S_IMODE
 
 from tessel.script.files import appends, databases
 from tessel.script.files.flags import Flag
 from tessel.script.files.homes import EndMark, home_of, locked, remove_if_unused
 from tessel.script.files.journal import Journal
 from tessel.script.files.leases import revoke
+from tessel.script.files.leftovers import differs
 from tessel.script.files.merge import merge
 from tessel.script.files.receipts import Receipts
 from tessel.script.files.sealing import seal, seal_dead_run
@@ -41,6 +43,7 @@ from tessel.script.files.stashes import (
 )
 from tessel.script.files.tails import Appenders
 from tessel.script.files.trail import EarlierRun, Trail
+from tessel.script.files.uses import READS
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
@@ -53,6 +56,7 @@ class Recovery:
         self._home = os.path.dirname(journal.file)
         self._read: set[str] = set()  # Journals' file names.
         self._displaced: set[str] = set()
+        self._intact: set[str] = set()  # Files that hold the job's work, with new times or modes.
         self.made: set[str] = set()  #: See `Disk.made_earlier`.
         self.parents_made: set[str] = set()  #: See `Disk.parents_made_earlier`.
         self.created: set[str] = set()  #: Paths that the script made, and that have gone.
@@ -70,12 +74,18 @@ class Recovery:
             if not self._is_from_here(earlier, is_same_job=name.startswith(job)):
                 earlier.close(delete=not earlier.needed())
                 continue
-            if not is_fresh:
+            if is_fresh:
+                _refuse_uneven(earlier)
+            else:
                 earlier.changing |= self._half_restored(name)
+                lost = _lost_originals(earlier)
+                if lost and not name.startswith(job):
+                    raise _without_original(lost[0], earlier.originals[lost[0]])
                 if self._is_latest(name if name.startswith(job) else ""):
                     earlier.unchanged.update(self._only_touched(earlier))
                     _refuse_unexplained(earlier)
-                    self.settled.update(earlier.originals)
+                    self._judge_edits(earlier)
+                    self.settled.update(earlier.originals.keys() - lost)
                 if not name.startswith(job):
                     appends.note_lost_job(self._journal, earlier)
                 self._restore(earlier)
@@ -111,6 +121,10 @@ class Recovery:
                     if run.directory != directory:
                         self._remove_created(moved := copy.moved(run.directory, directory))
                         self._adopt(moved)
+                        for path in copy.originals.keys() & copy.states.keys():
+                            place = path.replace(run.directory, directory, 1)
+                            if state_of(place) in copy.states[path]:
+                                self.ours.add(place)
                     elif os.path.basename(run.file) not in self._read:
                         seal(copy, taking_over=True)
                         copy.changing |= self._half_restored(os.path.basename(run.file))
@@ -159,6 +173,25 @@ class Recovery:
         """Return the paths whose times have changed, but not their content."""
         return [*filter(self._receipts.is_published, earlier.originals.keys() - earlier.unchanged)]
 
+    def _judge_edits(self, earlier: Journal) -> None:
+        """Raise if a file that has changed since the run may still hold its update."""
+        for path in earlier.traces.keys() & earlier.originals.keys() - earlier.unchanged:
+            item, kinds = earlier.originals[path], {use.kind for use in earlier.uses.get(path, ())}
+            is_mixed = Appenders(path, earlier.file).are_mixed()
+            for name, trace in earlier.traces[path].items():
+                file, first = path + name, item + name if trace.has_original else ""
+                if not exists(file) or (first and not exists(first)):
+                    continue
+                if trace.is_intact(file):
+                    self._intact.add(file)
+                    if first and (mode := os.lstat(file).st_mode) != trace.mode:
+                        os.chmod(first, S_IMODE(mode))
+                elif not kinds.isdisjoint(READS) and differs(first, file):  # noqa: SIM102
+                    if is_mixed or trace.may_be_in(file):
+                        raise _updated_and_changed(file, first)
+            if path in self._intact:
+                earlier.unchanged.add(path)
+
     def _restore(self, earlier: Journal) -> None:
         """Put the originals back, where nobody else has changed their paths."""
         journal, same = self._journal, earlier.unchanged
@@ -176,25 +209,29 @@ class Recovery:
             if is_top and path in same and exists(path) and (not item or exists(item)):
                 journal.expect_leftover(path, is_doubtful=path in earlier.changed)
         journal.sync()
+        restored = []
         for path, item in reversed(earlier.originals.items()):
             if item and not exists(item):
                 continue
-            if path in same or not exists(path):
+            if path not in same and not exists(path) and _was_left_there(earlier, path):
+                self.settled.add(path)  # The user has removed it.
+            elif path in same or not exists(path):
                 self.displace(path, is_doubtful=path in earlier.changed)
                 _put(item, path)
+                restored.append(path)
             elif path in earlier.files and path not in self._displaced:
-                self._restore_around_edits(earlier, path)
+                restored += [path] * self._restore_around_edits(earlier, path)
         for path in sorted(earlier.made & same & earlier.changed - earlier.originals.keys()):
             self.displace(path, is_doubtful=True)
             tree.remove(path)
         self._adopt(earlier)
-        if earlier.originals:
+        if restored:
             print(
-                f"tessel: resuming, so {len(earlier.originals)} path(s) that this job used and then"
-                f" overwrote go back to how it found them, such as {next(iter(earlier.originals))}",
+                f"tessel: resuming, so {len(restored)} path(s) that this job used and then"
+                f" overwrote go back to how it found them, such as {restored[-1]}",
                 file=sys.stderr,
             )
-        for folder in {*map(os.path.dirname, earlier.originals), *journal.stashes}:
+        for folder in filter(exists, {*map(os.path.dirname, earlier.originals), *journal.stashes}):
             sync_path(folder)
 
     def _remove_created(self, earlier: Journal) -> None:
@@ -232,11 +269,12 @@ class Recovery:
         earlier.save_if_other(earlier.originals.pop(path), path)
         self.settled.add(path)
 
-    def _restore_around_edits(self, earlier: Journal, path: str) -> None:
-        """Undo the job's part of a folder in which the user has since changed some files."""
+    def _restore_around_edits(self, earlier: Journal, path: str) -> bool:
+        """Undo the job's part, if any, of a folder in which the user has changed some files."""
         then, now, item = earlier.files[path], file_states(path), earlier.originals[path]
+        now |= {name: then[name] for name in then if path + name in self._intact}
         if not then.items() & now.items():
-            return
+            return False
         for name in {name for name, _ in then.items() ^ now.items()}:
             if item and exists(item + name):
                 earlier.save_if_other(item + name, path + name)
@@ -246,6 +284,7 @@ class Recovery:
             copy_tree(path + name, edited + name)
         self.displace(path, is_doubtful=path in earlier.changed)
         _put(edited if exists(edited) else "", path)
+        return True
 
     def _adopt(self, earlier: Journal) -> None:
         """Carry on the record of what a run created, since its own is about to go."""
@@ -278,14 +317,55 @@ def _refuse_unexplained(earlier: Journal) -> None:
     same, suspects = earlier.unchanged, earlier.changed - earlier.touched
     for path, item in earlier.originals.items():
         is_clear = path in same or (earlier.is_sealed and path not in suspects)
+        is_clear = is_clear and path not in earlier.overtaken
         if is_clear or not (exists(item) and exists(path)) or state_of(path) == state_of(item):
             continue
         what = "was alive when another program changed"
-        what = what if earlier.is_sealed else "was cut off while changing"
+        if not earlier.is_sealed and path not in earlier.overtaken:
+            what = "was cut off while changing"
         raise RuntimeError(
             f"an earlier run of this job {what} {path}. To resume, move its original back "
             f"from {item}, or delete that to keep what is there"
         )
+
+
+def _refuse_uneven(earlier: Journal) -> None:
+    """Raise, once, if a fresh run would start from files that no line-by-line run leaves."""
+    if path := earlier.behind:
+        earlier.record("behind", "")
+        raise RuntimeError(
+            f"the last run stopped before an update of {path} was on disk, though later updates of"
+            " other files are. To start over from the files that it began with, run this without"
+            " --fresh. To go on from the files as they are now, use --fresh once more"
+        )
+
+
+def _lost_originals(earlier: Journal) -> list[str]:
+    """Return the paths that hold the job's work, and whose originals have gone with their stash."""
+    items = earlier.originals.items()
+    gone = (path for path, item in items if item and not exists(os.path.dirname(item)))
+    return [path for path in gone if path in earlier.unchanged]
+
+
+def _was_left_there(earlier: Journal, path: str) -> bool:
+    """Whether a path that is not as the run left it is known to have held something then."""
+    return earlier.is_sealed and path in earlier.states and path not in earlier.changed
+
+
+def _without_original(path: str, item: str) -> RuntimeError:
+    return RuntimeError(
+        f"an earlier run of this command changed its input {path}, whose original is no longer at"
+        f" {item}. Put it back, or add --fresh to go on from the files as they are now"
+    )
+
+
+def _updated_and_changed(file: str, original: str) -> RuntimeError:
+    fix = f"move its original back from {original}, or delete that to keep what is there"
+    return RuntimeError(
+        f"an earlier run of this job wrote {file}, and something else has changed it since, so"
+        " this run could update it twice. To resume, "
+        + (fix if original else "move it away; or add --fresh to go on from it as it is")
+    )
 
 
 def _put(item: str, path: str) -> None:
@@ -316,7 +396,7 @@ def forget(name: str, cluster: str, job_id: str) -> None:
                     journal = Journal.read(f"{home}/{file}")
                     seal(journal)
                     journal.save_originals()
-                    Flag(journal.directory, name).lower(file.partition(".")[0])
+                    Flag(journal.directory, journal.title or name).lower(file.partition(".")[0])
                     for path in journal.shared():
                         Appenders(path, journal.file).leave()
                     journal.close(delete=True)

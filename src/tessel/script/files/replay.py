@@ -21,7 +21,6 @@ from tessel.script.files.uses import Use, Uses, is_within
 from tessel.script.link import JobStopped
 from tessel.values import tree
 
-_READS = uses.READ, uses.TASK_READ, uses.UPDATE, uses.PASS
 _LOOKS = uses.ASK, uses.LIST
 _UPDATES = uses.UPDATE, uses.UPDATE_AGAIN
 
@@ -90,12 +89,19 @@ class Replay:
                 self._release(path)
             self._waiting.discard(path)
 
+    def saw_pending(self, written: str) -> None:
+        """A call writes a path. What later tasks read there is not its first content."""
+        if self._waiting:
+            self._waiting.difference_update((written, *self._below.get(written, ())))
+
     def before_write(self, written: str) -> None:
         """Something is about to replace what is at `written`, perhaps from what it read there."""
         for path in self.overlapping(written):
             if path in self.given_back:
                 earlier = self._journal.uses.get(path, ())
-                was_update = any(each.path == written and each.kind in _READS for each in earlier)
+                was_update = any(
+                    each.path == written and each.kind in uses.READS for each in earlier
+                )
                 # One that has only asked about it, as before removing it, builds nothing on it.
                 if was_update and any(use.kind not in _LOOKS for use in self._mine.around(written)):
                     self._refuse(path, written)

@@ -9,22 +9,29 @@ import os
 import shutil
 import time
 from contextlib import suppress
+from itertools import islice
 from os import lstat  # By name, because the one in `os` gets wrapped.
-from stat import S_ISREG
+from stat import S_ISLNK, S_ISREG
 
 from tessel.script.files import databases, uses
+from tessel.script.files.merge import open_paths
 from tessel.script.files.originals import Originals
 from tessel.script.files.replay import twice
 from tessel.script.files.stashes import exists, state_of
-from tessel.script.files.tails import Appenders
+from tessel.script.files.tails import Appenders, size_of
 from tessel.script.link import JobStopped
 from tessel.store.parts import checksum_all
 from tessel.values import clocks, tree
 
 _FREELY_COPIED_BYTES = 2**28  # The script may only look things up in a larger database.
 _WRITES_SQL = rb"(?i)insert\s+(into|or)|update\s+\S+\s+set|delete\s+from|to_sql|commit\("
+_MOST_MARKED = 64  # Files. A table for all members is among the first that a script appends to.
 _SHARE_OF_ROOM = 4  # An original may take a quarter of what its disk has free.
 _SYNCED_SINGLY, _SYNCED_TOGETHER = 16, 256  # Folders. A line that is lost costs no wrong answer.
+
+
+def _fits(size: int, path: str) -> bool:
+    return size * _SHARE_OF_ROOM < shutil.disk_usage(os.path.dirname(path)).free
 
 
 class Rewrites:
@@ -38,6 +45,7 @@ class Rewrites:
         self._repeated: dict[str, tuple[int, str]] = {}  # Checksums before a line ran again.
         earlier = originals.journal.applied if originals.has_journal else {}
         self._applied = {path: set(lines) for path, lines in earlier.items()}
+        self._uncopied: set[str] = set()
         self._folders = 0
 
     def create(self, paths: list[str], *, is_marker: bool) -> None:
@@ -63,8 +71,22 @@ class Rewrites:
         with suppress(OSError):
             status = lstat(path)
             started = self._started_ns + clocks.lead(os.path.dirname(path))
-            return S_ISREG(status.st_mode) and status.st_ctime_ns < started
+            is_plain = S_ISREG(status.st_mode) or S_ISLNK(status.st_mode)
+            return is_plain and status.st_ctime_ns < started
         return path in self.databases
+
+    def holds_first(self, folder: str) -> bool:
+        """The same for any file in a folder."""
+        names = (name for name, status in tree.walk(folder) if S_ISREG(status.st_mode))
+        return self._has_earlier(folder) or any(self.is_first(folder + name) for name in names)
+
+    def affords(self, path: str, *, at_any_size: bool) -> bool:
+        """Whether an update of a path is to keep its original. If not, it may not be repeated."""
+        size = sum(status.st_size for _, status in tree.walk(path))
+        is_cheap = (at_any_size or size <= _FREELY_COPIED_BYTES) and _fits(size, path)
+        if not (is_cheap or self._originals.is_kept(path)):
+            self._uncopied.add(path)
+        return path not in self._uncopied
 
     def update(self, path: str, *, leaving: bool = False) -> None:
         """Keep the original of a file that is about to change, or to be removed."""
@@ -117,6 +139,18 @@ class Rewrites:
             journal.record("own-progress")
             journal.sync()
 
+    def note_marker(self) -> None:
+        """A marker that stands is written, so a resumed run will skip what has been appended."""
+        if self._originals.has_journal:
+            journal = self._originals.journal
+            if journal.uncut:
+                with self._originals.changing():
+                    journal.drop_repeats(journal.uncut.keys() - open_paths(to_write=True))
+            with self._originals.lock:
+                for path in islice(journal.ends, _MOST_MARKED):
+                    if (size := size_of(path)) and size != journal.marked.get(path):
+                        journal.record("marked", path, size)
+
     def forbid_repeat(self, path: str, lines: set[str]) -> None:
         """These lines' updates of a path stand, though a resumed run will not skip them."""
         journal = self._originals.journal
@@ -141,12 +175,14 @@ class Rewrites:
     def _can_keep(self, path: str) -> bool:
         if not exists(path):
             return True
+        if path in self._uncopied:
+            return False
         size = lstat(path).st_size
         if path in self.databases:
             is_cheap = size <= _FREELY_COPIED_BYTES or self._uses.mentions(_WRITES_SQL)
             if not (is_cheap and databases.settle(path)):
                 return False
-        return size * _SHARE_OF_ROOM < shutil.disk_usage(path).free
+        return _fits(size, path)
 
     def _has_earlier(self, path: str) -> bool:
         """Whether this run began by putting the path's original back."""

@@ -112,6 +112,8 @@ class Run:
                 for path, (original, is_ours) in found.items():
                     recovery.displace(path, is_doubtful=not is_ours)
                     self.disk.publish(path, [Layer("", original)], guarded=False)
+                    if path in journal.made:  # It is the user's, though nothing was there.
+                        journal.record("unmade", path)
                 self.disk.flush()
                 originals.receipts.clear()
                 # A leftover may go back at any time, also with no master to tell.

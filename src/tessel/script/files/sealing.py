@@ -12,6 +12,7 @@ from os import readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_ISLNK
 
 from tessel.script.files.databases import is_unsettled
+from tessel.script.files.edits import traces_of
 from tessel.script.files.homes import locked
 from tessel.script.files.journal import Journal
 from tessel.script.files.merge import is_folder
@@ -24,7 +25,7 @@ from tessel.script.files.stashes import (
     move_back,
     remove_litter,
 )
-from tessel.script.files.tails import size_of
+from tessel.script.files.tails import Appenders, End, size_of
 from tessel.values import clocks, tree
 
 
@@ -32,6 +33,17 @@ def seal(journal: Journal, *, taking_over: bool = False, finished: bool = False)
     """Undo what was left half done, and note what the script itself went on to change."""
     if not journal.is_open or journal.is_sealed or not exists(journal.file):
         return
+    try:
+        _seal(journal, taking_over=taking_over, finished=finished)
+    except OSError:
+        # This needs only renames, and can be done again, so a full disk need not stop it.
+        for path in reversed(list(journal.aside)):
+            with suppress(OSError):
+                journal.put_back(path)
+        raise
+
+
+def _seal(journal: Journal, *, taking_over: bool, finished: bool) -> None:
     # Once its lease is gone, so is its litter, and the scratch folder may be a later run's.
     for path in journal.littered if taking_over or all(map(exists, journal.leases[:1])) else ():
         remove_litter(path)
@@ -44,6 +56,8 @@ def seal(journal: Journal, *, taking_over: bool = False, finished: bool = False)
     unedited = [path for path in known if journal.ended_ns and _is_unedited(journal, path)]
     created = journal.created - known if journal.ended_ns and not finished else ()
     unedited += [path for path in created if _is_unedited(journal, path)]
+    if behind := [path for path, turn in journal.awaits.items() if turn < journal.reached]:
+        journal.record("behind", behind[0])
     for path in reversed(list(journal.aside)):
         journal.put_back(path)
     journal.give_tails_back(journal.tails)
@@ -65,11 +79,25 @@ def seal(journal: Journal, *, taking_over: bool = False, finished: bool = False)
     for path in filter(is_folder, journal.originals.keys() & unedited):
         journal.record("files", path, file_states(path))
     journal.expect_change(filter(is_unsettled, journal.databases & journal.originals.keys()))
+    if not finished:
+        _note_traces(journal, {*unedited, *journal.restoring} - journal.databases)
     if journal.ended_ns:
         for path in journal.ends:
-            journal.record("size", path, size_of(path))
+            journal.record("size", path, size := size_of(path))
+            start = max(0, journal.ends[path].size)
+            start = journal.found.get(path, size or 0) if path in journal.apart else start
+            if size and size > start and not Appenders(path, journal.file).are_mixed():
+                journal.record("span", path, [start, End.of(path, size)])
         journal.record("sealed")
     journal.flush()
+
+
+def _note_traces(journal: Journal, paths: set[str]) -> None:
+    originals = {path: item for path, item in journal.originals.items() if path in paths}
+    for path, traces in traces_of(originals).items():
+        journal.record("traces", path, traces)
+        if journal.file.endswith(".log"):  # A copy of a journal is about to be used up.
+            Appenders(path, journal.file).join()
 
 
 def _return_spare(journal: Journal, item: str, path: str) -> None:

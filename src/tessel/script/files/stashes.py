@@ -31,6 +31,10 @@ def is_placeholder(path: str) -> bool:
         return False
 
 
+def is_movable(path: str) -> bool:
+    return not os.path.ismount(path) and access(os.path.dirname(path), os.W_OK)
+
+
 def folders_above(path: str) -> list[str]:
     """Return them outermost first, without the top."""
     parts = path.split("/")

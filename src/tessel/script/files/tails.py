@@ -72,17 +72,36 @@ class Tail(NamedTuple):
         os.unlink(item)
 
 
-def drop_repeat(path: str, end: End, found: int, *, is_cut_short: bool = False) -> bool:
+class Span(NamedTuple):
+    """A part of a file that only this job has added."""
+
+    start: int
+    end: End
+
+    def is_in(self, path: str) -> bool:
+        return (size_of(path) or 0) >= self.end.size and End.of(path, self.end.size) == self.end
+
+
+def drop_repeat(
+    path: str, end: End, found: int, spans: list[Span], marked: int, *, is_cut_short: bool = False
+) -> bool:
     """A run found this many bytes in a file. Drop its additions, as far as they repeat the last's.
 
-    The first line of a new file may be a header, which only one of them wrote.
+    Those are the `spans`, if others have added to it too. The first line of a new file may be a
+    header, which only one of the runs wrote. A script that skips finished work repeats only what
+    came after its last marker, when the file had `marked` bytes.
     """
     if not end.is_passed(path) or (size_of(path) or 0) <= found:
         return False
     with open(path, "rb+") as file:
-        start = file.seek(max(0, end.size))
-        earlier, later = file.read(found - start), file.read()
-        for rows in filter(None, (earlier, earlier.partition(b"\n")[2] * (end.size <= 0))):
+        parts = [(span.start, span.end.size) for span in spans] or [(max(0, end.size), found)]
+        earlier = b"".join(file.read(stop - file.seek(start)) for start, stop in parts)
+        file.seek(found)
+        later = file.read()
+        unmarked = earlier[marked - found :] if 0 < marked < found and not spans else b""
+        unmarked *= earlier.count(unmarked) == 1  # If rows are all alike, the next may be new.
+        headless = earlier.partition(b"\n")[2] * (end.size <= 0)
+        for rows in filter(None, (earlier, headless, unmarked)):
             if later.startswith(rows) or (is_cut_short and rows.startswith(later)):
                 file.seek(found)
                 file.write(later[len(rows) :])
@@ -92,7 +111,7 @@ def drop_repeat(path: str, end: End, found: int, *, is_cut_short: bool = False) 
 
 
 class Appenders:
-    """The unfinished jobs in one TESSEL_HOME that append to a path. Each has an entry."""
+    """The unfinished jobs in one TESSEL_HOME that append to or update a path. Each has an entry."""
 
     def __init__(self, path: str, journal: str) -> None:
         home, name = Path(journal).parent, xxhash.xxh3_64_hexdigest(os.fsencode(path))
@@ -104,10 +123,17 @@ class Appenders:
         with suppress(FileNotFoundError):  # Another job has just removed the folder, or its entry.
             own.parent.mkdir(exist_ok=True)
             own.write_bytes(os.fsencode(self._journal))
-            for other in {each for each in own.parent.iterdir() if not each.suffix} - {own}:
+            if any(_is_running(other.read_bytes()) for other in self.tell_others()):
+                own.with_suffix(".mixed").touch()
+
+    def tell_others(self) -> set[Path]:
+        """This job changes the path. Return the other jobs' entries."""
+        with suppress(FileNotFoundError):
+            others = {each for each in self._own.parent.iterdir() if not each.suffix} - {self._own}
+            for other in others:
                 other.with_suffix(".mixed").touch()
-                if _is_running(other.read_bytes()):
-                    own.with_suffix(".mixed").touch()
+            return others
+        return set()
 
     def are_mixed(self) -> bool:
         return self._own.with_suffix(".mixed").exists()

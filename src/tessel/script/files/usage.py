@@ -1,5 +1,6 @@
 """What the script and its tasks do with the files on disk, and what a resume needs of that."""
 
+import itertools
 import os
 import re
 import time
@@ -33,11 +34,13 @@ class Usage:
         self._followed = {hash(each) for path in open_paths() for each in (path, *parents(path))}
         self._updates: set[Use] = set()
         self._appends: Appends | None = None
+        self._turns = itertools.count(1)
 
     def resume(self) -> None:
         """What earlier runs did has been undone."""
         journal = self._originals.journal
         self.firsts.forget()
+        self._started_ns = time.time_ns()  # Putting a file back has made it look new.
         if journal.ends:
             self._appends = Appends(journal, self._uses, self._originals.changing)
 
@@ -49,8 +52,10 @@ class Usage:
         originals = self._originals
         use = Use(kind, path, task or self._uses.lines())
         self._uses.add(use)
+        self.firsts.has_run_programs |= kind == uses.RUN
         if kind == uses.UPDATE:
             self.firsts.updated.add(path)
+            self._note_if_overtaken(path)
             if self._is_queued_append(path, task):
                 return use
             for folder in originals.created_around(path):
@@ -70,6 +75,7 @@ class Usage:
     def saw_append(self, path: str) -> None:
         """The script opens a file to add to it. That is reported as a read and a write too."""
         originals = self._originals
+        self.firsts.note_pending(path)
         # A file whose original is kept goes back with that.
         if path in originals.journal.ends or not originals.is_kept(path):
             if path not in self.firsts.updated:
@@ -97,6 +103,7 @@ class Usage:
         """A call updates a path that is at or under one of `updated`."""
         if self._is_queued_append(path, task):
             return
+        self._originals.turns[path] = next(self._turns)
         if (use := Use(uses.UPDATE_AGAIN, path, task)) not in self._updates:
             self._updates.add(use)
             with self._originals.lock:
@@ -169,6 +176,13 @@ class Usage:
                 originals.journal.expect_change(kept)
                 originals.journal.sync()
 
+    def saw_move(self, path: str) -> None:
+        """The script renames a path. To move what an earlier run left is no update of it."""
+        self.saw_use(uses.MOVE, path)
+        replay = self._originals.replay
+        if replay and replay.given_back.keys().isdisjoint(replay.overlapping(path)):
+            self.saw_removal(path)
+
     def saw_change(self, path: str) -> None:
         """The script, or a library or program that it calls, may change what is at or in `path`."""
         if not self._originals.has_journal:
@@ -193,10 +207,22 @@ class Usage:
         if path in self.firsts.only_appended and path in self.firsts.updated and not leaving:
             return
         started = self._started_ns + clocks.lead(os.path.dirname(path))
-        if any(0 < item[4] < started for item in tree.signature(path)):
+        # With no program to make it, a newer file has come from outside.
+        is_foreign = leaving and not self.firsts.has_run_programs and os.path.isfile(path)
+        if is_foreign or any(0 < item[4] < started for item in tree.signature(path)):
             with self._originals.changing():
                 self._originals.keep([path], leaving=leaving)
         self.firsts.note_replaced(path)
+
+    def _note_if_overtaken(self, path: str) -> None:
+        """Another program's change between two of the job's would be undone with them."""
+        if not self._originals.has_journal or path not in self._originals.journal.originals:
+            return
+        journal = self._originals.journal
+        with self._originals.lock:
+            is_own = path in journal.touched or path in journal.changing or is_folder(path)
+            if not is_own and path in journal.states and not journal.is_accounted_for(path):
+                journal.record("overtaken", path)
 
     def _is_queued_append(self, path: str, task: str) -> bool:
         """Whether a task only adds what the script wrote to a file that it had opened to append."""

@@ -27,6 +27,7 @@ MOVE = "move"  #: The script renames a path.
 RUN = "run"  #: The script starts a program, which may read any path.
 #: A task reads a path or updates it, as it is on disk; or updates what the run has written there.
 TASK_READ, UPDATE, UPDATE_AGAIN = "task-read", "update", "update-again"
+READS = READ, TASK_READ, UPDATE, PASS
 _BY_SCRIPT = ASK, LIST, READ, PASS
 _MAKERS = "os", "pathlib", "shutil"  # These modules make folders for their callers.
 _LIBRARIES = {"tessel", *sys.stdlib_module_names}
@@ -65,6 +66,7 @@ class Uses:
         # By folder, then by kind and user: the names in it.
         self._names: dict[str, defaultdict[tuple[str, str], set[str]]] = {}
         self._subfolders: defaultdict[str, set[str]] = defaultdict(set)
+        self._tests: dict[str, bool] = {}
 
     def add(self, use: Use) -> None:
         folder, _, name = use.path.rpartition("/")
@@ -102,6 +104,12 @@ class Uses:
     def listings_above(self, path: str) -> list[Use]:
         found = self.of(path.rpartition("/")[0])
         return [use for use in found if use.kind == LIST and _has_lines(use)]
+
+    def was_sought(self, path: str) -> bool:
+        """Whether the script has asked about a path, or tested a listing that would have it."""
+        if any(use.kind in (ASK, LIST) and _has_lines(use) for use in self.of(path)):
+            return True
+        return any(map(self._is_test, {use.by for use in self.listings_above(path)}))
 
     def is_in_own_module(self) -> bool:
         """Whether the script's present line has called another file of the user's."""
@@ -183,6 +191,11 @@ class Uses:
         if is_task:
             return not hasattr(sys.modules.get(module), name.partition(".")[0])
         return not all(self.numbers_of(use.by))
+
+    def _is_test(self, by: str) -> bool:
+        if by not in self._tests:
+            self._tests[by] = self.branches.reach(self.numbers_of(by), (), True).is_test
+        return self._tests[by]
 
     def _frames(self) -> Iterator[FrameType]:
         frame: FrameType | None = sys._getframe(2)

@@ -6,9 +6,11 @@ import os
 import re
 import sys
 import threading
+from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 from os import readlink
+from pathlib import PurePath
 from typing import Any
 
 from tessel.ambient import workdir
@@ -19,6 +21,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.guards import Guards
 from tessel.script.files.hidden import Hidden
 from tessel.script.files.hooks import SPAWNS, Handler, is_asked_by_tooling
+from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
@@ -32,6 +35,7 @@ from tessel.values.untracked import is_untracked
 #: How much of a folder an operation needs: that it is there, its children, or everything in it.
 ITSELF, CHILDREN, CONTENTS = range(3)
 _MAX_PATH, _MAX_PASSED = 4096, 4096
+_IN_PLACE = re.compile(r"^(>>|-p?i\S*|--in-place)$")
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
 
@@ -49,6 +53,17 @@ def _plain_part(path: Any) -> object:
 
 def _is_there(text: str) -> bool:
     return text.isprintable() and exists(text)
+
+
+def _words(command: object) -> list[str]:
+    """Return what may be paths in a program's arguments, or in a line of the shell."""
+    if isinstance(command, list | tuple):
+        return [word for each in command for word in _words(each)]
+    if not isinstance(command, str | bytes | PurePath) or type(command) is ScratchPath:
+        return []
+    text = os.fsdecode(command)
+    words = re.findall(r""">>|[^\s"'<>|;&=()]+""", text)
+    return words if text in words else [text, *words]
 
 
 class Watcher:
@@ -170,7 +185,7 @@ class Watcher:
                 return None
             if folder is not None and folder >= 0 and text[0] != "/":
                 text = f"{readlink(f'/proc/self/fd/{folder}')}/{text}"
-            if name := self._names.cache.get(text):
+            if self._names.is_current() and (name := self._names.cache.get(text)):
                 return name
             if self._scratch.root[:-1] in text and self._scratch.root != "\0":
                 with self._lock:
@@ -228,6 +243,8 @@ class Watcher:
 
     def _open(self, path: object, flags: int) -> None:
         if name := self._look(ITSELF, path):
+            if flags & _WRITING:
+                self._stop_if_replaced(name.real)
             if flags & os.O_APPEND and not name.real.startswith(self._scratch.root):
                 self._usage.saw_append(name.real)
                 if self._is_own(name.real):
@@ -242,6 +259,8 @@ class Watcher:
             if not flags & (os.O_TRUNC | os.O_CREAT | os.O_WRONLY):
                 self._guards.saw_read(name.real)
             if flags & _WRITING:
+                if flags & os.O_CREAT:
+                    self._adding(name.real)
                 if not flags & os.O_APPEND:
                     self._rewriting(name.real, in_place=flags & _WRITING == os.O_RDWR)
                 self._usage.saw_opened_to_write(name.real)
@@ -253,6 +272,14 @@ class Watcher:
     def _rewriting(self, path: str, *, in_place: bool = False) -> None:
         if self._is_own(path) and not self._usage.firsts.is_task_input(path):
             self._guards.saw_write(path, in_place=in_place)
+
+    def _adding(self, path: str) -> None:
+        if self._usage.firsts.is_task_input(path) and not exists(path) and self._is_own(path):
+            self._guards.saw_addition(path)
+
+    def _stop_if_replaced(self, path: str) -> None:
+        if self._is_own(path) and os.path.isfile(path):
+            self._disk.originals.stop_if_replaced()
 
     def _is_own(self, path: str) -> bool:
         """Whether a resumed run is to undo the script's changes to a path."""
@@ -298,9 +325,8 @@ class Watcher:
             is_new = not exists(name.real)
             if is_new and self._is_own(name.real):
                 self._guards.saw_folder(name.real, found)
+                self._adding(name.real)
             self._note(How.WRITE if is_new else How.READ, name, may_wait=False)
-            if is_new:
-                self._disk.new_folders.add(hash(name.real))
             self._usage.saw_creation(name.real)
             self._disk.saw_folder_made(name.real)
             self._usage.saw_change(name.real)
@@ -322,7 +348,9 @@ class Watcher:
             links = name.route[1] if name.route else ()
             if not (links and os.path.islink(path)):  # type: ignore[arg-type]
                 name = self._look(CONTENTS, path, folder) or name
+                self._stop_if_replaced(name.real)
                 if how is How.WRITE:
+                    self._adding(name.real)
                     self._rewriting(name.real)
                 elif self._is_own(name.real):
                     self._guards.saw_removal(name.real)
@@ -331,17 +359,23 @@ class Watcher:
                 self._note(how, name)
                 self._changing(name.real, leaving=True)
             else:
-                self._note(how, self._unfollowed(path, folder))
+                self._note(how, link := self._unfollowed(path, folder))
+                if link and self._is_own(link.real):
+                    self._guards.saw_unlink(link.real)
+                    self._usage.saw_removal(link.real)
         self._names.forget()
 
     def _rename(self, source: object, target: object, source_folder: int, folder: int) -> None:
         if name := self._look(CONTENTS, source, source_folder):
             self._note(How.REMOVE, moved := self._unfollowed(source, source_folder))
+            self._stop_if_replaced(name.real)
+            self._usage.saw_move(name.real)
+            if is_input := self._usage.firsts.is_task_input(name.real):
+                self._changing(name.real, leaving=False)
             if moved and (goal := self._unfollowed(target, folder)):
                 self._looks.before_move(moved.real, goal.real)
-                if self._is_own(moved.real) and not self._usage.firsts.is_task_input(moved.real):
-                    self._guards.saw_move(moved.real, goal.real)
-            self._usage.saw_use(uses.MOVE, name.real)
+                if self._is_own(moved.real):
+                    self._guards.saw_move(moved.real, goal.real, is_input=is_input)
             self._changing(name.real, leaving=False)
         self._remove(target, folder, how=How.WRITE)
 
@@ -351,6 +385,11 @@ class Watcher:
 
     def _symlink(self, path: object, folder: int) -> None:
         self._restamp(path, folder, How.WRITE)
+        if (name := self._unfollowed(path, folder)) and self._is_own(name.real):
+            self._usage.saw_mkdir(name.real, is_strict=True)
+            if not exists(name.real):
+                self._guards.saw_folder(name.real, Found.FAIL)
+                self._adding(name.real)
         self._names.forget()
 
     def _changing(self, path: str, *, leaving: bool) -> None:
@@ -364,11 +403,26 @@ class Watcher:
                 if leaving:
                     self._snapshots.forget(path)
         self._usage.firsts.note_write(path)
+        if is_folder(path):
+            self._usage.firsts.note_gone(path)
         self._usage.saw_change(path)
 
     def _map(self, descriptor: int, access: int) -> None:
         if descriptor >= 0 and access in (mmap.ACCESS_DEFAULT, mmap.ACCESS_WRITE):
             self._snapshots.mapped.add(os.fstat(descriptor).st_ino)
+
+    def _see_named(self, arguments: tuple[Any, ...]) -> None:
+        """A program is likely to look for, and may change, the paths in its command."""
+        is_popen = len(arguments) == 4 and isinstance(arguments[2], str | bytes | PurePath)
+        folder = os.fsdecode(arguments[2]) if is_popen else ""
+        words = Counter(_words(arguments[:2])[:_MAX_PASSED])
+        edits = any(map(_IN_PLACE.search, words))
+        for word, count in words.items():
+            name = self._name(_plain_part(os.path.join(folder, word)))
+            if name and self._is_own(name.real):
+                self._usage.firsts.note_look(name.real + "/" * ("*" in word))
+                is_edited = (edits or count > 1) and not os.access(name.real, os.X_OK)
+                self._guards.saw_named(name.real, is_edited=is_edited)
 
     def _spawn(self, arguments: tuple[Any, ...]) -> None:
         """Another program may use any file, but a scratch file only if it is told the path."""
@@ -381,7 +435,9 @@ class Watcher:
         self._publisher.staging.hide()
         self._publisher.dates.date_own_files()
         if not uses.is_importing():
+            self._disk.originals.stop_if_replaced()
             self._usage.saw_use(uses.RUN, "")
+            self._see_named(arguments)
             self._guards.saw_lasting_work()
         self._usage.saw_change("")
         self._names.forget()

@@ -1,0 +1,237 @@
+"""A resumed run finds its inputs as the job first found them, or stops and changes nothing."""
+
+import os
+import re
+import shutil
+import subprocess
+
+import pytest
+
+from tests.files.test_second_runs import AFTER_MODEL, BEFORE, Study
+from tests.support.scripts import write_files
+
+TASKS = """
+@task
+def convert(raw: ReadFile, out: WriteFile):
+    Path(out).write_text(Path(raw).read_text().upper())
+
+@task
+def advance(old: ReadFile, new: WriteFile):
+    Path(new).write_text(Path(old).read_text() + "+")
+
+@task
+def save(text, out: WriteFile):
+    os.makedirs(os.path.dirname(out) or ".", exist_ok=True)
+    Path(out).write_text(text.upper())
+
+@task
+def join(folder: ReadDir):
+    return " ".join(path.read_text() for path in sorted(Path(folder).iterdir()))
+
+"""
+RAW = {"in/a": "one", "in/b": "two"}
+EACH = 'for name in "ab":\n    raw = f"in/{name}"\n    '
+CONSUMERS = {
+    "removed": EACH + "convert(raw, name); os.remove(raw)",
+    "moved-over": EACH + 'shutil.move(raw, "input"); convert("input", name)',
+    "listed": 'for raw in sorted(glob.glob("in/*")):\n'
+    '    shutil.move(raw, "input"); convert("input", raw[-1])',
+    "read-by-the-script": EACH + "text = open(raw).read(); os.remove(raw); save(text, name)",
+    "filed": EACH + 'convert(raw, name); shutil.move(raw, "m")',
+    "folder": EACH + 'convert(raw, name)\nos.rename("in", "done"); os.mkdir("in")',
+    "replaced-by-a-program": EACH + 'convert(raw, name); os.system(f"echo used > {raw}")',
+}
+
+
+@pytest.fixture
+def study(cluster, tmp_path):
+    return Study(cluster.runner, tmp_path)
+
+
+@pytest.mark.parametrize("way", CONSUMERS)
+def test_inputs_that_the_script_uses_up_are_there_for_each_resume(way, study):
+    write_files(study.work, RAW)
+    study.fail(lines := TASKS + CONSUMERS[way])
+    study.fail(lines)
+    for name in "ab":
+        (study.work / name).unlink()
+    study.run(lines)
+    assert study.files().items() >= {"a": "ONE", "b": "TWO"}.items()
+    assert {"one", "two"}.isdisjoint(study.files().get(raw) for raw in RAW)
+
+
+def test_an_input_too_large_to_keep_is_not_replaced_before_its_output_is_there(study):
+    for raw, text in RAW.items():
+        write_files(study.work, {f"{raw}/data": text})
+        os.truncate(study.work / raw / "data", 2**28 + 1)
+    lines = """
+for name in "ab":
+    os.rename(f"in/{name}", "input")
+    save(open("input/data").read(3), name)
+    shutil.rmtree("input")
+os._exit(9)"""
+    study.run(TASKS + lines, status=9)
+    assert study.files() == BEFORE | {"a": "ONE", "b": "TWO"}
+
+
+RESTARTS = {
+    "renamed": 'os.rename("balance", "old"); advance("old", "balance")',
+    "copied-by-a-shell": 'os.system("cat bal* > old"); advance("old", "balance")',
+    "read-by-a-program": 'os.system("sh -s < m/copy"); advance("old", "balance")',
+    "edited-by-a-program": 'os.system("printf + >> balance"); read("balance")',
+    "new-link": 'os.symlink("balance", f"in{year}"); deposit(f"in{year}")',
+    "moved": 'shutil.move("balance", "m/restart"); model("m"); shutil.move("m/restart", "balance")',
+    "linked": 'shutil.copy("latest", f"{year}"); deposit(f"{year}")\n'
+    '    os.remove("latest"); os.symlink(f"{year}", "latest")',
+}
+
+
+@pytest.mark.parametrize("way", RESTARTS)
+def test_a_restart_file_that_is_handed_on_is_advanced_once(way, study):
+    (study.work / "latest").symlink_to("balance")
+    write_files(study.work, {"m/copy": "cat balance > old"})
+    study.fail(lines := f"{TASKS}for year in range(2):\n    {RESTARTS[way]}")
+    study.run(lines)
+    assert (study.work / "latest").read_text() == "0++"
+
+
+CHANGES = {
+    "renamed": 'write("c"); barrier(); os.rename("c", "in/c")',
+    "appended": 'print("written", end="", file=open("in/c", "a"))',
+    "by-a-task": 'write("in/a"); join("in")',
+    "by-the-script": 'Path("in/a").write_text("written")',
+    "added": 'Path("in/c").write_text("written")',
+}
+
+
+@pytest.mark.parametrize("how", CHANGES)
+def test_a_folder_that_a_task_read_is_as_it_was(how, study):
+    write_files(study.work, RAW)
+    study.fail(lines := f'{TASKS}print(join("in"))\n{CHANGES[how]}')
+    assert study.run(lines).stdout == "one two\n"
+    assert "written" in study.files().values()
+
+
+@pytest.mark.parametrize("test", ['not os.path.exists("new")', '"new" not in os.listdir()'])
+def test_a_folder_that_a_task_made_does_not_make_the_script_skip_the_rest(test, study):
+    lines = f'{TASKS}if {test}:\n    save("a", "new/a")\n    %s\n    save("b", "new/b")'
+    study.fail(lines % "barrier(); raise NameError")
+    study.run(lines % "pass")
+    assert study.files() == BEFORE | {"new/a": "A", "new/b": "B"}
+
+
+def test_an_input_that_the_user_deletes_stays_away(study):
+    study.fail(lines := 'for path in glob.glob("bal*"): deposit(path)')
+    (study.work / "balance").unlink()
+    study.run(lines)
+    assert (study.files(), study.saved()) == ({"m/restart": "0"}, ["balance=0"])
+
+
+@pytest.mark.parametrize("command", ["chmod -R g+w m", "touch m/*"])
+def test_new_modes_or_times_in_a_folder_do_not_repeat_its_update(command, study):
+    study.fail('model("m")')
+    subprocess.run(command, shell=True, cwd=study.work, check=True)
+    mode = (study.work / "m/restart").stat().st_mode
+    study.run('model("m")')
+    assert (study.files(), (study.work / "m/restart").stat().st_mode) == (AFTER_MODEL, mode)
+
+
+@pytest.mark.parametrize("edited", ["days 0\nyear 0+ more", "days 7\nyear 0+"])
+@pytest.mark.parametrize(
+    ("line", "path"), [('deposit("balance")', "balance"), ('model("m")', "m/restart")]
+)
+def test_an_edit_that_leaves_the_update_in_stops_the_resume(line, path, edited, study):
+    write_files(study.work, {path: "days 0\nyear 0"})
+    study.fail(line)
+    write_files(study.work, {path: edited})
+    refusal = study.run(line, status=1).stderr
+    assert study.files()[path] == edited
+    shutil.move(re.search(r"original back from (\S+),", refusal)[1], study.work / path)
+    study.run(line)
+    assert study.files()[path] == "days 0\nyear 0+"
+
+
+COUNT = """
+@task
+def count(path: ReadWriteFile):
+    Path(path).write_text(str(int(Path(path).read_text()) + 1))
+count("balance")"""
+
+
+def test_so_does_another_jobs_update(study):
+    study.fail(COUNT)
+    study.run(COUNT, "--job", study.work.parent.name)
+    assert "twice" in study.run(COUNT, status=1).stderr
+    assert study.files()["balance"] == "2"
+
+
+def test_a_change_between_two_of_the_jobs_updates_is_not_undone(study):
+    lines = """
+other = subprocess.Popen("read go; printf B >> balance", shell=True, stdin=subprocess.PIPE)
+deposit("balance"); barrier()
+other.communicate(b"\\n")
+deposit("balance")"""
+    study.fail(lines)
+    assert "another program" in study.run(lines, status=1).stderr
+    assert study.files()["balance"] == "0+B+"
+
+
+def test_a_small_original_whose_stash_has_gone_comes_from_the_ledger(study):
+    study.fail('deposit("balance")')
+    (stash,) = study.home.glob("originals/*/.tessel-*/")
+    shutil.rmtree(stash)
+    study.run('deposit("balance")')
+    assert study.files()["balance"] == "0+"
+
+
+def test_a_task_that_reads_a_pending_file_has_not_used_what_the_last_run_left(study):
+    lines = """
+@task
+def peek(_):
+    return os.path.exists("balance") and open("balance").read()
+
+@task
+def stall():
+    time.sleep(0.5)
+
+print(open("balance").read())
+%s
+print(sync(peek(None)))"""
+    study.fail(lines % 'write("balance"); barrier()')
+    assert study.run(lines % 'stall(); write("balance")').stdout == "0\nwritten\n"
+
+
+def test_a_row_whose_marker_was_never_written_is_there_once(study):
+    lines = """
+for member in "abcd":
+    if not os.path.exists(f"done-{member}"):
+        subprocess.run(["true"])
+        with open("rows", "a") as rows:
+            print(member, file=rows)
+        if member == "%s":
+            raise NameError
+        Path(f"done-{member}").touch()"""
+    for last in "bc":
+        study.run(lines % last, status=1)
+    study.run(lines % "")
+    assert study.files()["rows"].split() == list("abcd")
+
+
+UNEVEN = """
+@task
+def wait(path: ReadWriteFile):
+    while not os.path.exists(untracked("../go")):
+        time.sleep(0.01)
+    Path(path).write_text(Path(path).read_text() + "+")
+
+wait("m/restart"); deposit("balance"); sync("balance")
+"""
+
+
+@pytest.mark.parametrize(("options", "balance"), [((), "0+"), (("--fresh",), "0++")])
+def test_a_fresh_run_asks_before_it_starts_from_files_of_two_moments(options, balance, study):
+    study.run(UNEVEN + "raise KeyboardInterrupt", status=130)
+    (study.work / "../go").touch()
+    assert "m/restart" in study.run(UNEVEN, "--fresh", status=1).stderr
+    study.run(UNEVEN, *options)
+    assert study.files() == {"m/restart": "0+", "balance": balance}
