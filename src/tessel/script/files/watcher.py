@@ -245,6 +245,10 @@ class Watcher:
         if name := self._look(ITSELF, path):
             if flags & _WRITING:
                 self._stop_if_replaced(name.real)
+            folder = name.real.rpartition("/")[0]
+            is_above_pending = bool(flags & os.O_CREAT and folder) and folder in self._table.below
+            if is_above_pending and not self._hidden.exists(folder):
+                self._look(ITSELF, folder)  # Tasks are making it.
             if flags & os.O_APPEND and not name.real.startswith(self._scratch.root):
                 self._usage.saw_append(name.real)
                 if self._is_own(name.real):
@@ -288,7 +292,8 @@ class Watcher:
         return uses.is_scripts(path)
 
     def _restamp(self, path: object, folder: int | None, how: How = How.READ) -> None:
-        if name := self._look(ITSELF, path, folder):
+        # A folder's new mode may shut out what tasks have yet to put there.
+        if name := self._look(CONTENTS if how is How.CHMOD else ITSELF, path, folder):
             self._note(how, name)
             self._usage.saw_change(name.real)
 
