@@ -161,32 +161,26 @@ def test_a_lent_input_that_another_program_changes_stops_the_job(cluster, tmp_pa
     assert "/in has changed since a call took it" in outcome.stderr
 
 
-def test_a_job_keeps_more_than_its_stores_hold_and_resumes_without_running_again(tmp_path):
+def test_published_files_stay_on_the_nodes_whatever_becomes_of_them(tmp_path):
     lines = """
-for number in range(100):
-    sync(write(f"out{number}", number))
-hold()
-barrier()  # A node that comes for a file while it is being moved would ask the master for it.
-print([digest(f"out{number}") for number in range(0, 100, 10)])
+for number in range(10):
+    write(f"out{number}", number)
+barrier()
+time.sleep(1)  # For the master to look at its loans.
+for number in range(10):
+    with open(f"out{number}", "ab") as file:
+        file.write(b"a note")
+if input():
+    raise KeyboardInterrupt
 """
     write_files(work := tmp_path / "work", {SCRIPT: PRELUDE + lines})
-    (tmp_path / "hold").touch()
-    with running_cluster(tmp_path / "cluster", options=("--store-size", "100MB")) as cluster:
-        with cluster.runner.start(work) as running:
-            running.wait_for((work / "out99").exists, "the last file")
-            stored = lambda: sum(node["stored_bytes"] for node in cluster.status()["nodes"])  # noqa: E731
-            wait_until(lambda: stored() < 50 * MB, "the stores to be freed")
-            running.interrupt()
-            running.wait()
+    with running_cluster(tmp_path / "cluster", options=("--store-size", "60MB")) as cluster:
+        assert cluster.runner.run(work, stdin="stop").status == 130
         (work / "out3").unlink()
-        (work / "out10").write_bytes(b"x" * (2 * MB + 10))
-        (tmp_path / "hold").unlink()
-        actual = cluster.runner.run(work)
+        actual = cluster.runner.run(work, stdin="\n")
     write_files(tmp_path / "expected", {SCRIPT: PRELUDE + lines})
-    assert_same(ORACLE.run(tmp_path / "expected"), actual)
-    assert actual.report["skipped"] == 100
-    assert actual.report["executed"] == 10 + 2
-    assert actual.report["script_file_bytes"] == 0
+    assert_same(ORACLE.run(tmp_path / "expected", stdin="\n"), actual)
+    assert actual.report["executed"] == 0 and "runs again" not in actual.stderr, str(actual)
 
 
 def test_published_files_stay_on_nodes_that_fall_silent_for_a_while(tmp_path):
@@ -220,7 +214,7 @@ for number in range(20):
     write(f"once{{number}}", number)
 barrier()
 if input():
-    time.sleep(1)  # The master frees what is over its allowance four times a second.
+    time.sleep(1)  # For the master to look at its loans.
     os._exit(9)
 """
     write_files(work := tmp_path / "work", {SCRIPT: PRELUDE + lines})

@@ -1,12 +1,12 @@
-"""The user's own files as the bytes of large inputs, and of outputs that have been published.
+"""The user's own files as the bytes of large inputs, and of published outputs that the stores lack.
 
 A *lent* extent is a file and a short tail. It is in no store and not in the ledger. Nodes read the
 file if they can see it, and ask us otherwise, and either way its checksum says if it has changed.
-Then an output is made again by lineage, and an input stops the job.
+Then an output is made again by lineage, and an input stops the job. No stored version is freed for
+such a file, which is one copy, and the user's to change.
 """
 
 import asyncio
-import math
 import os
 from collections import Counter
 from collections.abc import Callable
@@ -24,9 +24,6 @@ from tessel.wire.nodes import Read, lent_pack
 from tessel.wire.script import Answer
 from tessel.wire.work import Part
 
-# The stores keep the latest published files, in case the script's disk is lost or its user moves
-# them: this much if nodes share that disk, and in any case only a share of the nodes' room.
-_KEPT_BYTES, _KEPT_SHARE = 2**30, 0.1
 _REVIEW_SECONDS, _POLL_SECONDS = 0.25, 0.02
 
 
@@ -39,14 +36,9 @@ class Loans:
         self._numbers: dict[int, int] = {}  # Of the extents, by version or blob.
         self._versions: dict[int, int] = {}
         self._at: dict[int, int] = {}  # The numbers again, by offset.
-        self._stored: dict[int, int] = {}  # The sizes of versions that the stores have too.
-        self._stored_bytes = 0
         self._evicted: set[int] = set()
         self._checking: set[int] = set()
         self._review_at = 0.0
-        self._most_room = (
-            0  # So that silent nodes, or a disk that fills for a moment, cost nothing.
-        )
 
     def put(self, part: Part, loan: Loan) -> None:
         """Supply the next blob."""
@@ -63,18 +55,14 @@ class Loans:
         elif loan and version > 0 and graph.versions.references[version]:
             size, checksum = graph.versions.size[version], graph.versions.checksum[version]
             is_done = graph.tasks.state[graph.versions.producer[version]] == DONE
-            if checksum and is_done and not (order.is_guess and graph.versions.extent[version]):
-                self._enter(version, self._add(Part(size, checksum)), loan)
-                self._stored[version] = size
-                self._stored_bytes += size
-                if not graph.versions.extent[version]:  # An earlier run has freed it.
-                    self._rely_on(version)
+            if checksum and is_done and not graph.versions.extent[version]:
+                self._enter(version, number := self._add(Part(size, checksum)), loan)
+                graph.versions.extent[version] = number
+                graph.extents.references[number] += 1
 
     async def reclaim(self, order: Reclaim) -> None:
         version, graph = order.version, self._graph
-        if version in self._stored:
-            self._forget(version)
-        elif version > 0:
+        if version > 0:
             while version in self._numbers and self._is_in_use(version):
                 await asyncio.sleep(_POLL_SECONDS)
         elif version in self._numbers and (self._is_in_use(version) or graph.blobs.resuming):
@@ -127,9 +115,6 @@ class Loans:
         """Return the extents to `investigate`."""
         if now >= self._review_at:
             self._review_at = now + _REVIEW_SECONDS
-            self._most_room = max(self._most_room, sum(self._copies.room.values()))
-            share = _KEPT_SHARE * self._most_room if self._most_room else math.inf
-            self._free(min(_KEPT_BYTES if is_shared else math.inf, share))
             self._evict()
         doubted = self._copies.doubted_loans - self._checking
         self._copies.doubted_loans.clear()
@@ -159,7 +144,6 @@ class Loans:
 
     def _forget(self, version: int) -> None:
         graph, number = self._graph, self._numbers.pop(version)
-        self._stored_bytes -= self._stored.pop(version, 0)
         del (
             self._versions[number],
             self._at[graph.extents.offset[number]],
@@ -180,28 +164,6 @@ class Loans:
         if version < 0:
             return graph.blobs.has_readers(version)
         return any(graph.tasks.state[task] < DONE for task in graph.readers(version))
-
-    def _rely_on(self, version: int) -> None:
-        graph, number = self._graph, self._numbers[version]
-        self._stored_bytes -= self._stored.pop(version)
-        old, graph.versions.extent[version] = graph.versions.extent[version], number
-        graph.extents.references[number] += 1
-        if old:
-            graph.extents.release(old)
-
-    def _free(self, allowance: float) -> None:
-        """Have the oldest published versions that no task needs leave the stores."""
-        graph = self._graph
-        for version in list(self._stored) if self._stored_bytes > allowance else ():
-            if self._stored_bytes <= allowance:
-                break
-            if not graph.versions.references[version]:
-                self._forget(version)
-            elif (
-                not self._is_in_use(version)
-                and graph.tasks.state[graph.versions.producer[version]] == DONE
-            ):
-                self._rely_on(version)
 
     def _evict(self) -> None:
         """Nodes give up their copies of a file that has been read, but only once: it may be hot."""
