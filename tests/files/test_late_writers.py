@@ -57,3 +57,22 @@ def test_a_thread_that_was_not_joined_is_awaited(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert [outcome.files.get(name, "  ")[1] for name in "ab"] == [b"whole"] * 2, str(outcome)
+
+
+def test_an_archive_that_a_library_still_holds_is_closed(cluster, tmp_path):
+    body = """
+        import bz2, gzip, lzma, weakref
+
+        @task
+        def save(out: tessel.WriteFile, opener):
+            file = opener(out, "wt")
+            weakref.finalize(gzip, file.close)
+            file.write("rows")
+
+        for opener in gzip.open, bz2.open, lzma.open:
+            save("out", opener)
+            tessel.barrier()
+            print(opener("out", "rt").read())
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "rows\n" * 3, str(outcome)

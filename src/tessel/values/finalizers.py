@@ -7,11 +7,19 @@ is collected before a task starts, and whatever dies from then until its end is 
 
 import gc
 import io
-from collections.abc import Callable
+import sys
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from typing import Any
 
 _BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
+_ARCHIVES = (  # Outermost first, each with its attribute for the file.
+    ("tarfile", "TarFile", "fileobj"),
+    ("zipfile", "ZipFile", "fp"),
+    ("gzip", "GzipFile", "fileobj"),
+    ("bz2", "BZ2File", "_fp"),
+    ("lzma", "LZMAFile", "_fp"),
+)
 _MOST_COLLECTIONS = 8  # A finalizer may make more garbage, even for ever.
 
 
@@ -20,6 +28,18 @@ def flush_open_files() -> None:
         if issubclass(type(item), _BUFFERED):
             with suppress(OSError, ValueError):
                 item.flush()
+
+
+def close_archives(descriptors: Collection[int]) -> None:
+    """Close the standard library's archives on these files, which are unreadable until then."""
+    for module, name, inner in _ARCHIVES:
+        cls = getattr(sys.modules.get(module), name, ())
+        for item in (
+            [item for item in gc.get_objects() if issubclass(type(item), cls)] if cls else ()
+        ):
+            with suppress(AttributeError, OSError, ValueError):  # It is closed, or is in memory.
+                if getattr(item, inner).fileno() in descriptors:
+                    item.close()
 
 
 class Finalizer:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
-from tessel.values.finalizers import flush_open_files
+from tessel.values.finalizers import close_archives, flush_open_files
 from tessel.worker.files.footprint import Change, Kind
 from tessel.worker.files.table import Table
 
@@ -28,13 +28,16 @@ class OpenFiles:
         self.unfinished: dict[str, int] = {}
         self.logs: list[_Log] = []
 
-    def finish(self, is_output: Callable[[str], bool]) -> None:
+    def finish(self, is_output: Callable[[str], bool], is_declared: Callable[[str], bool]) -> None:
         """Write out what Python, C and Fortran hold back."""
         self.unfinished = self._open_outputs(is_output)
         if self.unfinished:
             gc.collect()
         if self.unfinished or self.logs:
             flush_open_files()
+            if declared := [self.unfinished[path] for path in filter(is_declared, self.unfinished)]:
+                close_archives(declared)  # No later task can add to those.
+                flush_open_files()
             self._table.flush_streams()
             self.unfinished = self._open_outputs(is_output)
 

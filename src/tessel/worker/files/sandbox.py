@@ -197,7 +197,7 @@ class Sandbox:
             return path in own or self.is_declared_output(path)
 
         if own or (layout and layout.written) or self._open_files.logs:
-            self._open_files.finish(is_output)
+            self._open_files.finish(is_output, self.is_declared_output)
 
     def _hand_over(self, call: Call, entries: dict[str, Entry], failed: bool) -> None:
         found = footprint.take(self.view, entries)
