@@ -26,8 +26,10 @@ from tessel.values import builtin
 from tessel.values.calls import PackedTask
 from tessel.values.catalog import catalog
 from tessel.values.marks import Ref
+from tessel.wire.script import Report
 
 _IN_ALL = 2048  # Everyone's logs are replayed when this many wait.
+_MOST_OF_A_CALL = 64  # Accumulators.
 
 
 @dataclass(slots=True)
@@ -47,6 +49,8 @@ class Replays:
         self.begun: deque[Batch] = deque()  #: For `script.doubts` to take.
         self._waiting: dict[Cell, Batch] = {}
         self._tasks: dict[tuple[object, int], PackedTask] = {}  # By function and results.
+        #: The latest replays on a whole: the version made, the one updated, and the logs.
+        self._latest: deque[tuple[int, int, slabs.Queue]] = deque(maxlen=_MOST_OF_A_CALL)
         self._logs = 0  # That are waiting.
         self._replayed = 0  # Since everyone's were.
 
@@ -86,6 +90,19 @@ class Replays:
                     self._join(cell, cell.parts)
                 self._replay_whole(cell, len(cell.logs))
 
+    def mend(self, cell: Cell, ticket: int) -> None:
+        """The latest call has raised, and its replay failed with it. Apply what it had added.
+
+        A failed task's inputs are kept, so they can be read again though they were dropped.
+        """
+        for made, old, logs in list(self._latest):
+            if made == cell.version and (last := logs[-1])[0] > ticket:
+                (left,) = self._link.fetch([last[0]], partial=True)
+                if not isinstance(left, Report):
+                    blob = self._link.put([left])
+                    cell.version = self._submit(self._task, old, (), [*logs[:-1], (blob, last[1])])
+                    self._link.drop(blob)
+
     def _is_due(self, cell: Cell) -> bool:
         # An `add` method of the user's must see the globals as they are now.
         if _may_run_users_code(cell) or len(cell.logs) >= slabs.PER_REPLAY:
@@ -101,7 +118,8 @@ class Replays:
         self._logs -= count
         self._replayed += count
         batch = self._waiting.pop(cell)
-        cell.version = self._replay(self._task, cell.version, (), logs)
+        old, cell.version = cell.version, self._replay(self._task, cell.version, (), logs)
+        self._latest.append((cell.version, old, logs))
         for log, _ in logs:
             self._link.drop(log)
         batch.replay = cell.version - 1
@@ -117,10 +135,16 @@ class Replays:
         self, task: PackedTask, version: int, more: tuple[object, ...], logs: slabs.Queue
     ) -> int:
         """Submit a task that updates a version from others. Return the version that replaces it."""
+        made = self._submit(task, version, more, logs)
+        self._link.drop(version)
+        return made
+
+    def _submit(
+        self, task: PackedTask, version: int, more: tuple[object, ...], logs: slabs.Queue
+    ) -> int:
         self._output.before_call()
         read, sites = zip(*logs, strict=True)
         ticket = task.submit(sites[0], (Ref(version), *more, *map(Ref, read)), writes=(version,))
-        self._link.drop(version)
         if len(set(sites)) > 1:
             self._sites.of_replays[ticket] = array.array("i", sites)
         self.submitted += 1
