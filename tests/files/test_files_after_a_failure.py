@@ -1,5 +1,7 @@
 """A failed run leaves the files from before the failure, however long they take to make again."""
 
+import re
+
 import pytest
 
 from tests.support.scripts import SCRIPT, write_files
@@ -38,7 +40,9 @@ def test_the_last_version_before_a_failure_is_waited_for(cluster, tmp_path, is_s
     (hold := tmp_path / "hold").touch()
     write_files(work := tmp_path / "work", {SCRIPT: SOURCE, "restart": "last month's"})
     with cluster.runner.start(work) as running:
-        running.wait_for(lambda: "Ctrl-C skips that" in running.stderr, "the notice")
+        # Now and then the version is still stored, and then the error comes with no notice.
+        running.wait_for(lambda: re.search("Ctrl-C skips|blew up", running.stderr), "the notice")
+        is_skipped &= "Ctrl-C skips" in running.stderr
         running.interrupt() if is_skipped else hold.unlink()
         outcome = running.finish()
     hold.unlink(missing_ok=True)

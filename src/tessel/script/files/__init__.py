@@ -34,6 +34,7 @@ homes      where a job's journals are, and its lock
 stashes    where old files wait
 leases     a run's right to change files
 recovery   undoing what earlier runs did
+edits      whether a file that has changed since still holds a run's update
 leftovers  what that displaces, until it is made again or goes back
 uses       what a run did with a path before it wrote it
 replay     whether a second run sees an original or a leftover

@@ -66,9 +66,6 @@ class Disk:
         self.made_ahead: set[str] = set()  #: The same, for folders of paths that are only shown.
         #: Folders made for outputs by a run that died unseen. The user may have added to them.
         self.parents_made_earlier: set[str] = set()
-        #: Those that the script has made in this run, by hash. An ensemble may have one for each
-        #: task, so they get no sync of their own.
-        self.new_folders: set[int] = set()
         self.programs = Programs()
         #: Told of a task's write to what the script holds open, or its programs may read.
         self.on_open_file: Callable[[str], None] = lambda path: None

@@ -3,6 +3,7 @@
 The script's hooks do not see what they read, so nothing pending may be left stale in their sight.
 """
 
+import os
 import re
 from contextlib import suppress
 
@@ -12,6 +13,7 @@ from tessel.script.files.hooks import unwatched
 
 _TESSELS = re.compile(r"-m tessel\.|tessel\.script\.files\.sealing|^/bin/sh -c read line; printf")
 _HELPERS = re.compile(r"multiprocessing\.(resource_tracker|forkserver)|loky\.backend\.resource_t")
+_PIPELINE_SECONDS = 0.05  # The other commands of the script's pipeline start with it.
 
 
 class Programs:
@@ -26,11 +28,23 @@ class Programs:
             with unwatched:
                 commands = [(child, _command(child)) for child in psutil.Process().children()]
                 users = [(child, text) for child, text in commands if not _TESSELS.search(text)]
-                if any(_is_working(child, text) for child, text in users):
+                if any(_is_working(child, text) for child, text in users) or _has_orphans():
                     return True
             # A fork server starts workers with no event here.
             self._may_run = any("forkserver" in text for _, text in users)
         return False
+
+
+def _has_orphans() -> bool:
+    """A program that a shell has left in the background stays in the script's process group."""
+    group, since = os.getpgrp(), psutil.Process().create_time() + _PIPELINE_SECONDS
+    for pid in psutil.pids():
+        with suppress(psutil.Error, OSError):
+            if os.getpgid(pid) == group and (process := psutil.Process(pid)).create_time() > since:
+                is_orphan = (parent := process.ppid()) == 1 or os.getpgid(parent) != group
+                if is_orphan and _command(process):
+                    return True
+    return False
 
 
 def _command(process: psutil.Process) -> str:
