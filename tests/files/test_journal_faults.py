@@ -11,8 +11,9 @@ import pytest
 from tessel.script.files.journal import Journal
 from tessel.script.files.sealing import seal
 from tessel.script.files.stashes import PLACEHOLDER
+from tests.files.test_second_runs import Study
 from tests.files.test_stopped_runs import finish, start_paused
-from tests.support.scripts import write_files
+from tests.support.scripts import EMBEDDED, write_files
 
 
 @pytest.fixture
@@ -84,19 +85,16 @@ def test_a_folder_that_cannot_be_renamed_is_restored_in_place(journal, tmp_path,
     assert Path(folder, "a").read_text() == Path(item, "a").read_text() == "a"
 
 
-def test_a_journal_of_the_same_epoch_is_not_taken_for_the_runs_own(cluster, tmp_path):
-    """A cluster that is put back from a copy leaves that, as the renaming here does."""
-    work, home = tmp_path / "work", {"TESSEL_HOME": str(tmp_path / "home")}
-    lines = 'append("state", "1"); barrier(); stall(); append("state", "2"); pause()'
-    for _ in range(2):
-        with start_paused(cluster, work, lines, env=home) as running:
-            running.interrupt()
-            running.wait()
-        assert (work / "state").is_file()
-        (tmp_path / "paused").unlink()
-        (log,) = tmp_path.glob("home/originals/*/*.log")
-        shutil.move(log, str(log).replace(".000001.", ".000002."))
-    assert finish(cluster, work, env=home).files["state"][1] == b"012"
+def test_a_cluster_that_is_put_back_from_a_copy_may_use_an_epoch_again(tmp_path):
+    study = Study(EMBEDDED, tmp_path)
+    jobs, backup = study.home / "jobs", tmp_path / "backup"
+    study.fail('deposit("balance")')
+    shutil.copytree(jobs, backup, symlinks=True)
+    study.fail(lines := 'deposit("balance"); deposit("balance")')
+    shutil.rmtree(jobs)
+    backup.rename(jobs)
+    study.run(lines)
+    assert study.files()["balance"] == "0++"
 
 
 def test_a_woken_script_does_not_overwrite_its_successors_file(cluster, tmp_path):

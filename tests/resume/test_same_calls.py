@@ -56,11 +56,13 @@ print(load(path), sync(name(path)).startswith(os.environ["TMPDIR"]))"""
         assert run(lines, TMPDIR=str(folder)) == ("saved True\n", count)
 
 
-@pytest.mark.parametrize(
-    ("name", "text"), [("QUEUE", '"QUEUE"'), ("WINDOW_DAYS", '"WINDOW" + "_DAYS"')]
-)
-def test_a_setting_that_is_named_like_a_logins_variable_counts(name, text, run):
-    lines = f"@task\ndef read(): return os.environ[{text}]\nprint(read())"
+@pytest.mark.parametrize("name", ["QUEUE", "WINDOW_DAYS"])
+def test_a_setting_that_is_named_like_a_logins_variable_counts(name, run):
+    lines = f"""
+assert os.environ.get("QUEUE") != ""
+@task
+def read(): return os.popen("echo ${name}").read()
+print(sync(read()), end="")"""
     assert [run(lines, **{name: value})[0] for value in "12"] == ["1\n", "2\n"]
 
 
