@@ -87,9 +87,12 @@ class GlobalGenerator:
             self.set_seeded(any(value is not None for value in (*args, *kwargs.values())))
 
         seed.__module__, seed.__qualname__ = module, name
+        watchers[id(original)] = seed
         return seed
 
 
+#: What stands in for each function that seeds, by that function's id.
+watchers: dict[int, Any] = {}
 #: Those that are loaded.
 GENERATORS: list[GlobalGenerator] = []
 #: Says whether none of them has moved or been seeded since its `mark`.
@@ -131,7 +134,7 @@ def _watch_numpy(module: ModuleType) -> None:
     generator = GlobalGenerator(module.__name__, twister, address, seed_the_twister)
     generator.watch(module, "seed", "set_state")
     set_bit_generator.__module__ = module.__name__
-    vars(module)["set_bit_generator"] = set_bit_generator
+    vars(module)["set_bit_generator"] = watchers[id(replace)] = set_bit_generator
 
 
 def _watch_numba(helpers: ModuleType) -> None:

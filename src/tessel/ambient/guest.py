@@ -11,6 +11,7 @@ from typing import Any
 from tessel.ambient import data, exits, figures, generators, libraries, patches, state, variables
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
+from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks
 from tessel.values._guard import Guard
@@ -37,6 +38,7 @@ class Guest:
         self._modules = 0
         self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
         self.carried = Carried()
+        self._input = Bait()
         exits.watch()
         self.after_imports()
 
@@ -60,6 +62,7 @@ class Guest:
             guard.expect_same(generators.untouched, True)
             guard.expect_empty(figures.managers)
             guard.expect_empty(exits.handlers)
+            self._input.lay(contents.has_input, guard)
             self._streams = [
                 (str(name), value, pickle.dumps(value))
                 for _, name, value in contents.patches
@@ -74,6 +77,7 @@ class Guest:
 
     def after_task(self) -> None:
         self._check_generators()
+        self._input.check()
         exits.end_task()
         if not self._holds():
             self.state = None

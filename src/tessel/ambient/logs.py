@@ -57,6 +57,17 @@ def describe(can_travel: Callable[[Any], bool]) -> tuple[Any, ...]:
     return described, logging.root.manager.disable, factory if can_travel(factory) else None
 
 
+def selection(described: dict[str, _Setup], threshold: int) -> list[tuple[str, Any]]:
+    """Return what decides which records a task makes, where that differs from a new process."""
+    found: list[tuple[str, Any]] = [("", threshold)] if threshold else []
+    for name, setup in sorted(described.items()):
+        places = tuple(handler for handler in setup.handlers if handler[0] is not None)
+        usual = _Setup(logging.WARNING if name == "root" else logging.NOTSET)
+        if (own := setup._replace(handlers=places, cls=None)) != usual:
+            found.append((name, tuple(own)))
+    return found
+
+
 def restore(described: dict[str, _Setup], threshold: int, factory: Any) -> None:
     while _configured:
         _configure(_configured.pop(), _Setup())

@@ -1,6 +1,7 @@
 """The tables of the process itself. Each travels whole, since every worker's may differ."""
 
 import decimal
+import functools
 import logging
 import os
 import resource
@@ -47,17 +48,46 @@ def _keep_decimal(_: Any, guard: Guard) -> None:
         guard.expect_attribute(context, name, getattr(context, name))
 
 
-def _is_everywhere(category: Any) -> bool:
-    """Filters for a library's warnings come back when a worker imports that library."""
-    if not isinstance(category, type):
-        return False
-    return category.__module__ in ("builtins", "numpy.exceptions") or is_user_class(category)
+class _Named(type):
+    """Stands in a filter for a library's class of warning, which need not be imported for that."""
+
+    def __subclasscheck__(cls, other: type) -> bool:
+        return cls.__name__ in map(_portable, other.__mro__)
+
+
+def _portable(category: Any) -> Any:
+    if type(category) is _Named:
+        return category.__name__
+    if category.__module__ in ("builtins", "numpy.exceptions") or is_user_class(category):
+        return category
+    return f"{category.__module__}:{category.__qualname__}"
+
+
+def _filters() -> list[Any]:
+    return [
+        (action, text, _portable(category), *rest)
+        for action, text, category, *rest in warnings.filters
+        if isinstance(category, type)
+    ]
+
+
+@functools.cache
+def _category(portable: Any) -> Any:
+    return _Named(portable, (Warning,), {}) if type(portable) is str else portable
 
 
 def _set_filters(_: Any, __: str, filters: list[Any]) -> None:
-    libraries_own = [entry for entry in warnings.filters if not _is_everywhere(entry[2])]
+    """Keep those that came with a library which only this process has imported."""
+    libraries_own = [
+        (action, text, category, *rest)
+        for action, text, category, *rest in warnings.filters
+        if action != "error" and type(category) is not _Named
+        if not isinstance(category, type)
+        or (type(name := _portable(category)) is str and (action, text, name, *rest) not in filters)
+    ]
+    wanted = [(action, text, _category(name), *rest) for action, text, name, *rest in filters]
     warnings.resetwarnings()
-    warnings.filters.extend(libraries_own + filters)  # type: ignore[attr-defined]
+    warnings.filters.extend(libraries_own + wanted)  # type: ignore[attr-defined]
 
 
 def _umask() -> int:
@@ -98,7 +128,7 @@ TABLES = Tables(
         ),
         "warnings": Table(
             "warnings",
-            lambda _: {"filters": [each for each in warnings.filters if _is_everywhere(each[2])]},
+            lambda _: {"filters": _filters()},
             _set_filters,
             keep=lambda _, guard: guard.expect_attribute(warnings, "filters", [*warnings.filters]),
         ),

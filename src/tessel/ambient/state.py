@@ -13,6 +13,7 @@ from tessel.ambient import (
     logs,
     patches,
     process,
+    standard_input,
     variables,
     warned,
 )
@@ -28,6 +29,7 @@ EVERYTHING = Tables(
 )
 #: Names of what workers look at after each task: see `ambient.guest`. The script adds to it.
 watched: set[str] = set()
+_USUAL_UMASK = 0o022
 _USUAL_BUFFER_SIZE = 8192
 _USUAL_DECIMAL_REST = -999999, 999999, 1, 0
 _changes = 0
@@ -46,6 +48,7 @@ class Contents(NamedTuple):
     is_recording: bool  #: Whether the script collects warnings.
     libraries: list[str]  #: Importing one may register something that a task needs.
     watched: list[str]
+    has_input: bool  #: Whether text waits on the script's standard input.
 
 
 def make_guard() -> Guard:
@@ -115,6 +118,7 @@ def _capture() -> State:
         warned.is_recording(),
         loaded,
         sorted(watched.union(surveyed)),
+        standard_input.has_text(),
     )
     variables.watch(contents.watched)
     try:
@@ -134,6 +138,11 @@ def _meaning(contents: Contents, own: Snapshot) -> Meaning:
         del errors["call"]
     if errors["bufsize"] == _USUAL_BUFFER_SIZE:  # It sets the order of some sums.
         del errors["bufsize"]
+    effects = []
+    if origin.is_reusable and (umask := own["interpreter", "umask"]) != _USUAL_UMASK:
+        effects.append(("interpreter", "umask", umask))
+    if origin.is_reusable:
+        effects += [("logging", *item) for item in logs.selection(*contents.loggers[:2])]
     return Meaning(
         contents.directory,
         contents.variables,
@@ -142,7 +151,7 @@ def _meaning(contents: Contents, own: Snapshot) -> Meaning:
         precision[:2] if precision[2:] == _USUAL_DECIMAL_REST else precision,
         contents.seeded,
         any(action == "error" for action, *_ in own["warnings", "filters"]),
-        contents.patches,
+        contents.patches + effects if effects else contents.patches,
     )
 
 

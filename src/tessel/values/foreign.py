@@ -17,6 +17,8 @@ from tessel.values.marks import Apply
 
 Function: Any = vars(ctypes)["_CFuncPtr"]
 _Pointer: Any = vars(ctypes)["_Pointer"]
+_USES_ERRNO: int = vars(ctypes)["_FUNCFLAG_USE_ERRNO"]
+_RTLD_DI_ORIGIN, _MAX_PATH_BYTES = 6, 8192
 
 
 def reduce_library(library: ctypes.CDLL) -> tuple[Any, ...]:
@@ -35,7 +37,18 @@ def reduce_function(function: Any) -> tuple[Any, ...]:
 
 
 def _source(library: ctypes.CDLL) -> tuple[Any, ...]:
-    return type(library), *_locate(library._name)
+    name, flags = library._name, library._FuncPtr._flags_
+    if name is not None and "/" in (name := os.fsdecode(name)) and not os.path.isabs(name):
+        name = os.path.join(_folder_of(library._handle), os.path.basename(name))
+    return type(library), *_locate(name), *([True] if flags & _USES_ERRNO else [])
+
+
+@functools.cache
+def _folder_of(handle: int) -> str:
+    """Ask the loader, since the script may have changed its directory after the load."""
+    folder = ctypes.create_string_buffer(_MAX_PATH_BYTES)
+    ctypes.CDLL(None).dlinfo(ctypes.c_void_p(handle), _RTLD_DI_ORIGIN, folder)
+    return os.fsdecode(folder.value)
 
 
 @functools.cache
@@ -80,7 +93,7 @@ def _function(source: tuple[Any, ...], name: str, signature: tuple[Any, ...]) ->
     return function
 
 
-def _load(cls: type, name: str | None, checksum: int | None) -> Any:
+def _load(cls: type, name: str | None, checksum: int | None, uses_errno: bool = False) -> Any:
     if _locate(name)[1] != checksum:
         raise OSError(f"this node's {name} is not the library that the script loaded")
-    return cls(name)
+    return cls(name, use_errno=True) if uses_errno else cls(name)

@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from tessel.values import hooks, singletons
+from tessel.values import hooks, singletons, wrapped
 from tessel.values.errors import CannotTravel
 
 Opener = Callable[..., Any]
@@ -46,6 +46,7 @@ def reduce_locks(combined: Any) -> tuple[Any, ...]:
 
 
 RULES = {
+    **wrapped.RULES,
     "xarray.backends.file_manager.CachingFileManager": reduce_manager,
     "xarray.backends.locks.CombinedLock": reduce_locks,
 }

@@ -50,6 +50,22 @@ def add_library_folders(folders: list[str]) -> None:
     sys.path += [folder for folder in folders if folder not in known]
 
 
+def prefer_library_folders(folders: list[str]) -> None:
+    """Look for packages in the script's folders first, and last on this process's PYTHONPATH."""
+    own = {os.path.abspath(each) for each in os.environ.get("PYTHONPATH", "").split(":") if each}
+    rest = [entry for entry in sys.path if entry not in own]
+    start = next((at for at, entry in enumerate(rest) if _holds_packages(entry)), len(rest))
+    wanted = [folder for folder in folders if _holds_packages(folder)]
+    last = [entry for entry in sys.path if entry in own]
+    sys.path[:] = dict.fromkeys([*rest[:start], *wanted, *rest[start:], *last])
+
+
+def _holds_packages(entry: str) -> bool:
+    return entry.endswith(("/site-packages", "/dist-packages")) or bool(
+        _installed_in(_real_folder(entry))
+    )
+
+
 def _is_in_library_folder(path: str) -> bool:
     return (
         path.startswith(_STANDARD_LIBRARY) or "/site-packages/" in path or "/dist-packages/" in path

@@ -10,6 +10,8 @@ _LOADERS = ("LD_", "GLIBC_TUNABLES", "MALLOC_")
 
 environment = dict(os.environ)
 directory = os.getcwd()
+#: Whether results are kept for later runs, whose logs and files must be as if the tasks had run.
+is_reusable = False
 
 
 def added_variables() -> dict[str, str]:

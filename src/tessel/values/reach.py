@@ -331,7 +331,11 @@ class Reach:
         tables += caches.empty_storage(owners)
         if _ANY_GLOBAL & self.words:
             tables += [owner.names for owner in owners if type(owner) is Namespace]
-        return places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
+        guard = places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
+        for owner in owners:
+            if is_compiled_function(type(owner)) and (frozen := _frozen_by(owner, np.ndarray)):
+                guard.expect_equal(functools.partial(_frozen_by, owner, np.ndarray), frozen)
+        return guard
 
 
 def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
@@ -341,13 +345,22 @@ def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
     return message
 
 
+def _frozen_by(compiled: Any, *kinds: type) -> dict[str, str]:
+    """Describe the globals of these kinds that Numba makes constants of."""
+    function: Any = getattr(getattr(compiled, "_dispatcher", compiled), "py_func", None)
+    names = summarize(function.__code__).globals if function else ()
+    values = ((name, function.__globals__.get(name)) for name in names)
+    return {
+        name: repr(value) if type(value) in ATOMS else str(codec.checksum(value.tobytes()))
+        for name, value in values
+        if value is not None and type(value) in kinds
+    }
+
+
 def _require_same_constants(key: str, compiled: Any) -> None:
     """Numba keeps the globals that it first compiled with, and each worker compiles in its time."""
-    function = getattr(getattr(compiled, "_dispatcher", compiled), "py_func", None)
-    for name in summarize(function.__code__).globals if function else ():
-        value = function.__globals__.get(name)  # type: ignore[union-attr]
-        constant = type(value) in ATOMS and value is not None
-        if constant and _compiled_with.setdefault((key, name), repr(value)) != repr(value):
+    for name, value in _frozen_by(compiled, np.ndarray, *ATOMS).items():
+        if _compiled_with.setdefault((key, name), value) != value:
             raise TaskMisuse(
                 f"`{name}` has changed since a task first reached {compiled.__name__}, which Numba"
                 " may have compiled with the old value. Pass it as an argument, or define the"

@@ -15,23 +15,35 @@ from pathlib import Path
 from types import ModuleType
 
 from tessel.values import origin
-from tessel.values.modules import add_library_folders, is_user_file, is_user_module, library_folders
+from tessel.values.modules import (
+    add_library_folders,
+    is_user_file,
+    is_user_module,
+    library_folders,
+    prefer_library_folders,
+)
 from tessel.values.nodes import MARSHAL_VERSION
 from tessel.wire.environment import NODES_OWN
 from tessel.wire.work import Setup
 
-_FORMAT = 2
+_FORMAT = 3
+#: These stay the node's even if the user's code names them.
+_NODES_ALONE = re.compile(r"TESSEL_.*|.*_VISIBLE_DEVICES|HOSTNAME|.*TMPDIR|PYTHONHOME")
 #: Those by which math libraries choose their routines.
 _FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
+_VARIABLE = re.compile(r"""["'${]([A-Z][A-Z0-9_]+)\b""")
 _SETTING = re.compile(r"environ(?:\[(?=.*\] =)|\.update\(|\.setdefault\()'?(\w*)")
 
-_script_versions: dict[str, str] = {}
+_versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, where they differ.
 
 
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
-    inherited = {k: v for k, v in origin.environment.items() if not NODES_OWN.fullmatch(k)}
+    named = sorted({*_named_variables(), *borrowed_names()})
+    inherited = {
+        k: v for k, v in origin.environment.items() if k in named or not NODES_OWN.fullmatch(k)
+    }
     payload = (
         _FORMAT,
         _python(),
@@ -39,6 +51,7 @@ def make_setup() -> Setup:
         sorted(set(_libraries())),
         library_folders(),
         inherited | origin.for_workers(),
+        named,
         _processor(),
     )
     return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
@@ -49,7 +62,7 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited, processor = payload
+    python, versions, libraries, folders, inherited, named, processor = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
     if differences := sorted(set(processor) ^ set(_processor())):
@@ -58,18 +71,46 @@ def adopt(setup: Setup) -> None:
             f" {', '.join(differences)}, so floats may differ in their last digits",
             file=sys.stderr,
         )
-    own = {k: v for k, v in os.environ.items() if NODES_OWN.fullmatch(k)}
+    add_library_folders(folders)
+    here = installed()
+    _versions.update((k, (v, here[k])) for k, v in versions.items() if here.get(k, v) != v)
+    prefer_library_folders(folders)
+    own = {k: v for k, v in os.environ.items() if NODES_OWN.fullmatch(k) and k not in named}
     os.environ.clear()
     os.environ.update(inherited | own)
     origin.environment = dict(os.environ)
-    add_library_folders(folders)
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):
             import_quietly(library)
-    here = installed()
-    _script_versions.update((k, v) for k, v in versions.items() if here.get(k, v) != v)
     require_same_packages()
+
+
+def borrowed_names() -> dict[str, str]:
+    """Return variables that would describe a machine, but hold something else, as TEMP=288 does."""
+    found = {name: origin.environment.get(name, "") for name in ("TEMP", "TMP")}
+    return {name: value for name, value in found.items() if value and "/" not in value}
+
+
+def _named_variables() -> set[str]:
+    """Return those of a node's own variables that the user's files name, and so may read."""
+    files = {vars(m).get("__file__") for m in list(sys.modules.values()) if type(m) is ModuleType}
+    script = _script()
+    if is_user_file(str(script)):
+        list(_imports_of(script, script.parent, imported := set[Path]()))
+        files.update(map(str, imported))
+    words: set[str] = set()
+    for file in files:
+        if type(file) is str and file.endswith(".py") and is_user_file(file):
+            with contextlib.suppress(OSError):
+                words.update(_VARIABLE.findall(Path(file).read_text(errors="replace")))
+    return {
+        word for word in words if NODES_OWN.fullmatch(word) and not _NODES_ALONE.fullmatch(word)
+    }
+
+
+def _script() -> Path:
+    return Path(vars(sys.modules["__main__"]).get("__file__") or sys.argv[0])
 
 
 def import_quietly(library: str) -> None:
@@ -83,17 +124,16 @@ def import_quietly(library: str) -> None:
 
 def require_same_packages() -> None:
     """Raise RuntimeError if a package that is loaded here has another version in the script."""
-    if not _script_versions:
+    if not _versions:
         return
     from importlib.metadata import packages_distributions
 
-    here = installed()
     for module, packages in packages_distributions().items():
         for package in map(_normal, packages):
-            if module in sys.modules and package in _script_versions:
+            if module in sys.modules and package in _versions:
                 raise RuntimeError(
-                    f"the script has {package} {_script_versions[package]},"
-                    f" but this node has {package} {here[package]}"
+                    f"the script has {package} {_versions[package][0]},"
+                    f" but this node has {package} {_versions[package][1]}"
                 )
 
 
@@ -129,7 +169,7 @@ def _libraries() -> Iterator[str]:
     for value in list(main.values()):
         if type(value) is ModuleType and not is_user_module(value):
             yield value.__name__
-    script = Path(main.get("__file__") or sys.argv[0])
+    script = _script()
     if is_user_file(str(script)):
         yield from itertools.takewhile(bool, _imports_of(script, script.parent, set()))
 

@@ -5,6 +5,9 @@ child processes write to, is a file in memory whose length is noted at each such
 can be merged in order. They are kept apart because `contextlib.redirect_stdout` in the script must
 catch the first kind only. Events, such as log records, take their turn among the first kind.
 
+A process that outlives its task, as a kept pool's do, still has that file. Each holder of the file
+shares a lock on it, and it is replaced only when there is no other.
+
 For `tessel follow`, that kind is copied to a file in memory too, and the worker's folder has a link
 to each of the two files.
 """
@@ -16,23 +19,25 @@ import io
 import marshal
 import os
 import sys
+import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, cast
 
 from tessel.values import hooks
+from tessel.values.memory_files import memory_file
 from tessel.wire.peeks import CALL_END, DIRECT, PRINTED
 
-# Python's own `os.memfd_create` and its constants are missing from conda's builds.
 _libc = ctypes.PyDLL(None)
-_CLOSE_ON_EXEC, _ALLOW_SEALING, _ADD_SEALS, _SEAL_SHRINK = 1, 2, 1033, 2
+_ADD_SEALS, _SEAL_SHRINK = 1033, 2
 _MAX_COPIED_BYTES = 2**20  # Between calls.
+#: The events of a forked process that outlive it, line by line.
+_LASTING = ("log",)
 
 
 def _memory_file() -> int:
-    file: int = _libc.memfd_create(b"stdout", _CLOSE_ON_EXEC | _ALLOW_SEALING)
-    if file < 0:
-        raise OSError("no file could be made for the output of tasks")
+    file = memory_file(b"stdout")
+    fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
     return file
 
 
@@ -60,14 +65,19 @@ class Capture:
             os.symlink(f"/proc/{os.getpid()}/fd/{descriptor}", folder / name)
         self._copied = 0  # Bytes.
         self._writes: list[tuple[int, Any]] = []  # With the file's length at the time.
-        self._file = self._new_file()
+        self._file = self._taken = 0  # The file behind descriptor 1, and how much of it is sent.
+        self._new_file()
         self._flush_c = _libc.fflush
         self._stream = self._new_stream()
         # Workers share a pipe, so each line must be one write, even with PYTHONUNBUFFERED.
         with contextlib.suppress(ValueError):  # An import has detached it.
             cast(Any, sys.__stderr__).reconfigure(line_buffering=True, write_through=False)
         self._forked = False
-        os.register_at_fork(after_in_child=lambda: setattr(self, "_forked", True))
+        self._told, self._heard = -1, 0  # A file of forked processes' events, and how much is read.
+        self._hearing = threading.RLock()
+        os.register_at_fork(
+            before=self._before_fork, after_in_child=lambda: setattr(self, "_forked", True)
+        )
         hooks.tell, hooks.has_just_told = self._tell, self._has_just_told
 
     def take(self) -> bytes:
@@ -79,21 +89,22 @@ class Capture:
             sys.stderr.flush()  # A line with no end. `suppress` would cost more than this does.
         except Exception:
             pass
-        length = os.lseek(self._file, 0, os.SEEK_END)
-        if not length and not self._writes:
+        os.dup2(self._file, 1)  # The task may have pointed it elsewhere.
+        length = self._position()
+        if length == self._taken and not self._writes:
             return b""
         return marshal.dumps(self._merge(length), 2)
 
     def _merge(self, length: int) -> list[Any]:
         """Return pieces that come from the descriptor and from `sys.stdout` by turns."""
-        direct = b""
-        if length:
-            with open(self._file, "rb") as file:
-                file.seek(0)
-                direct = file.read()
-            self._file = self._new_file()
+        direct, taken = b"", self._taken
+        while more := os.pread(self._file, length - taken - len(direct), taken + len(direct)):
+            direct += more
+        if direct:
+            self._move_on(length)
         pieces, start = [], 0
-        for position, text in self._writes:
+        for place, text in self._writes:
+            position = max(start, place - taken)
             pieces += [direct[start:position], text if type(text) is tuple else bytes(text)]
             start = position
         self._writes.clear()
@@ -105,17 +116,38 @@ class Capture:
         return [*pieces, direct[start:]]
 
     def _tell(self, *event: Any) -> None:
-        self._writes.append((os.lseek(self._file, 0, os.SEEK_END), event))
+        if not self._forked:
+            self._writes.append((self._position(), event))
+        elif event[0] in _LASTING:
+            os.write(self._told, marshal.dumps((self._position(), event)))
+
+    def _before_fork(self) -> None:
+        if self._told < 0:
+            self._told = _memory_file()
+
+    def _position(self) -> int:
+        """Return the file's length, once the events of forked processes have their places."""
+        if self._told >= 0 and not self._forked:
+            with self._hearing:
+                start, size = self._heard, os.fstat(self._told).st_size
+                events = io.BytesIO(os.pread(self._told, size - start, start))
+                with contextlib.suppress(EOFError):
+                    while True:
+                        self._writes.append(marshal.load(events))
+                        self._heard = start + events.tell()
+        return os.lseek(self._file, 0, os.SEEK_END)
 
     def _has_just_told(self, ending: list[Any]) -> bool:
+        length = self._position()
         position, event = self._writes[-1] if self._writes else (0, None)
         is_last = type(event) is tuple and event[-1] is ending
-        return is_last and position == os.lseek(self._file, 0, os.SEEK_END)
+        return is_last and position == length and not self._forked
 
     def _write(self, data: Any) -> int:
-        if self._forked:  # A child of the task has no other way back.
+        # A child of the task has no other way back, and the task may have redirected it.
+        if self._forked or not os.path.samestat(os.fstat(1), self._status):
             return os.write(1, data)
-        writes, position = self._writes, os.lseek(self._file, 0, os.SEEK_END)
+        writes, position = self._writes, self._position()
         if not writes or writes[-1][0] != position or type(writes[-1][1]) is tuple:
             writes.append((position, bytearray()))
         text = writes[-1][1]
@@ -124,13 +156,27 @@ class Capture:
         self._copied += os.write(self._copy, data)
         return len(text) - before
 
-    def _new_file(self) -> int:
+    def _move_on(self, length: int) -> None:
+        """Start a new file, unless another process may yet write to this one."""
+        again = os.open(f"/proc/self/fd/{self._file}", os.O_RDWR | os.O_APPEND)
+        os.dup2(again, 1)
+        os.close(self._file)
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(again, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if os.lseek(again, 0, os.SEEK_END) == length:
+                self._new_file()
+                os.close(again)
+                return
+        fcntl.flock(again, fcntl.LOCK_SH)
+        self._file, self._taken = again, length
+
+    def _new_file(self) -> None:
         file = _memory_file()
-        fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
+        fcntl.flock(file, fcntl.LOCK_SH)
         # Opening /dev/stdout for writing would otherwise wipe what was printed before.
         fcntl.fcntl(file, _ADD_SEALS, _SEAL_SHRINK)
         os.dup2(file, 1)
-        return file
+        self._file, self._taken, self._status = file, 0, os.fstat(file)
 
     def _new_stream(self) -> io.TextIOWrapper:
         stream = io.TextIOWrapper(

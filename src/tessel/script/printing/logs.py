@@ -10,17 +10,21 @@ import functools
 import io
 import logging
 import os
+import sys
 from collections.abc import Collection, Iterable
 from typing import Any
 
 from tessel.ambient import logs
 from tessel.script.files import hooks
 from tessel.script.printing.output import Output
+from tessel.script.printing.streams import Guarded
 from tessel.values import hooks as value_hooks
+from tessel.values.modules import is_user_class
 
 _LOOKS = ("open", "os.remove", "os.rename", "tessel.stat", "tessel.lstat")
 _LISTINGS = ("os.listdir", "os.scandir", "shutil.rmtree")
 _MEMORIES = (list, collections.deque, io.StringIO)
+_USUAL = {*vars(logging.Handler()), "handle", "close", "stream"}
 
 
 class Logs:
@@ -30,7 +34,8 @@ class Logs:
         self._stems: set[str] = set()
         self._folders: set[str] = set()
         logs.on_handler = self._adopt
-        output.on_close = self._close_finished
+        self._guarded: list[Guarded] = []
+        output.on_close = self._end
         output.listeners["log"] = self._take_records
 
     def _take_records(
@@ -70,13 +75,40 @@ class Logs:
         # With two locks, `logging.shutdown` would take them in one order and a replay in the other.
         handler.lock = self._output.lock
         if isinstance(handler, logging.FileHandler):
-            if not self._folders:
-                self._listen()
-            path = os.path.realpath(handler.baseFilename)
-            self._stems.add(_stem(path))
-            self._folders.add(os.path.dirname(path))
+            self._watch_path(handler.baseFilename)
         else:  # It may print, to whatever `sys.stdout` is when its turn comes.
             value_hooks.before_redirect = self._output.drain
+            for value in held:
+                if isinstance(value, io.IOBase) and value not in (sys.stdout, sys.stderr):
+                    self._guarded.append(Guarded(value, self._output.before_use))
+                    if type(name := getattr(value, "name", None)) is str and os.path.isfile(name):
+                        self._watch_path(name)
+        if has_memory or is_user_class(type(handler)):
+            self._watch_attributes(handler)
+
+    def _watch_path(self, name: str) -> None:
+        if not self._folders:
+            self._listen()
+        path = os.path.realpath(name)
+        self._stems.add(_stem(path))
+        self._folders.add(os.path.dirname(path))
+
+    def _watch_attributes(self, handler: logging.Handler) -> None:
+        """Wait before a look at what a handler counts or collects."""
+        cls, wait = type(handler), self._output.before_use
+
+        def look(handler: logging.Handler, name: str) -> Any:
+            if name not in _USUAL and name in object.__getattribute__(handler, "__dict__"):
+                wait()
+            return cls.__getattribute__(handler, name)
+
+        names = {"__module__": cls.__module__, "__qualname__": cls.__qualname__, "__slots__": ()}
+        handler.__class__ = type(cls.__name__, (cls,), names | {"__getattribute__": look})
+
+    def _end(self) -> None:
+        self._close_finished()
+        while self._guarded:
+            self._guarded.pop().release()
 
     def _close(self, handler: logging.Handler) -> None:
         """Closing takes a lock that the script may hold while it waits, so no replay does it."""

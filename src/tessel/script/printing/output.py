@@ -13,6 +13,7 @@ Other effects take their turn in the same queue: a task's *events*, such as its 
 script's *actions*. They are *replayed* on whichever thread finds them due.
 """
 
+import contextlib
 import marshal
 import math
 import os
@@ -24,13 +25,14 @@ import time
 from collections import deque
 from collections.abc import Callable, Collection
 from functools import partial
+from posix import dup, dup2, stat  # Those in `os` are watched.
 from typing import Any, Protocol
 
 from tessel.script.files import hooks
 from tessel.script.link import Link
-from tessel.script.printing import redirect
 from tessel.script.printing.overflow import Overflow
 from tessel.script.printing.redirect import Redirect
+from tessel.script.printing.streams import Guarded, watch_descriptor
 from tessel.script.printing.withheld import Withheld
 from tessel.values._guard import file_length
 from tessel.values.origin import FORTRAN_UNBUFFERED
@@ -91,6 +93,7 @@ class Output:
         self._void: set[int] = set()
         self._raised = 0, 0  # The last failure that the script met, and the spool's length then.
         self._stream: Any = None  # Where tasks' `sys.stdout` leads, if not to descriptor 1.
+        self._guarded = Guarded(None, self.before_use)
         self._error: OSError | None = None
         self._closed = False
         self._abandoned = 0  # Tasks below this ticket were left running by an interrupt.
@@ -98,7 +101,9 @@ class Output:
         self._handlers: dict[str, hooks.Handler] = {
             **dict.fromkeys(hooks.SPAWNS, self._before_child),
             **dict.fromkeys(("builtins.input", "builtins.breakpoint"), lambda _: self.drain()),
+            "open": self._before_open,
         }
+        watch_descriptor(self.before_use)
         hooks.listen(self._handlers)
 
     def before_call(self) -> None:
@@ -234,6 +239,11 @@ class Output:
             self.release(self._raised[0])
         self.drain()
 
+    def before_use(self) -> None:
+        """The same before a stream is used, unless that is for showing what is due."""
+        if not self._is_showing():
+            self.drain_past_failure()
+
     def write_in_turn(self, stream: Any, text: str) -> None:
         with self.lock:
             if self._is_due() or self.is_replaying() or stream is not self._stream:
@@ -265,9 +275,29 @@ class Output:
             self._give_back()
             self._closed = True
         self.on_close()
-        redirect.unguard(self._stream)
+        self._guarded.release()
         if type(sys.stdout) is Redirect:
             sys.stdout = sys.stdout._stream
+
+    def _is_showing(self) -> bool:
+        return self.lock._is_owned() or hooks.unwatched.depth > 0  # type: ignore[attr-defined]
+
+    def _take_text(self, stream: Any, text: str) -> bool:
+        """Give a turn to what the script writes to the redirected stream itself."""
+        if is_taken := not (self._is_showing() or self._is_due()):
+            self.write_in_turn(stream, text)
+        return is_taken
+
+    def _before_open(self, event: tuple[Any, ...]) -> None:
+        """Wait if it is /dev/stdout by any name, or a file that `sys.stdout` leads to."""
+        files = [os.fstat(self._spool)] if self._diverted else self._guarded.statuses
+        if files and not isinstance(event[0], int):
+            try:
+                status = stat(event[0])
+            except (OSError, ValueError, TypeError):
+                return
+            if any(os.path.samestat(status, file) for file in files):
+                self.drain_past_failure()
 
     def _idle(self) -> bool:
         return self._settled >= self._link.next_ticket and not self._held()
@@ -296,9 +326,9 @@ class Output:
             self._flush()
             with self.lock:
                 self._advance()
-                redirect.unguard(self._stream)
+                self._guarded.release()
                 self._stream = stream
-                redirect.guard(stream, self.drain)
+                self._guarded = Guarded(stream, self.before_use, partial(self._take_text, stream))
         if stream is None:
             self._divert()
         elif stream is current:
@@ -309,14 +339,14 @@ class Output:
         self._flush()
         with self.lock:
             if not self._is_spool(1):
-                os.dup2(1, self._real, inheritable=False)
-                os.dup2(self._spool, 1)
+                dup2(1, self._real, inheritable=False)
+                dup2(self._spool, 1)
             self._diverted = True
 
     def _start(self) -> None:
         with hooks.unwatched, tempfile.TemporaryFile("ab+", buffering=0) as file:
             self._spool = os.open(f"/proc/self/fd/{file.fileno()}", os.O_RDWR | os.O_APPEND)
-        self._real = os.dup(1)
+        self._real = dup(1)
         os.putenv(FORTRAN_UNBUFFERED, "1")
         if self._base and self._base.isatty():
             self._base.isatty = lambda: True  # type: ignore[method-assign]
@@ -327,13 +357,14 @@ class Output:
 
     def _give_back(self) -> None:
         if self._diverted and self._is_spool(1):
-            os.dup2(self._real, 1)
+            dup2(self._real, 1)
         self._diverted = False
 
     def _enqueue(self, item: Item) -> None:
         self._queue.append((self._link.next_ticket, item))
         if len(self._queue) > _MAX_QUEUED and not self._held():
-            self._link.wait(self._queue[_MAX_QUEUED // 2][0] - 1)
+            with contextlib.suppress(IndexError):  # Another thread has shown most of it since.
+                self._link.wait(self._queue[_MAX_QUEUED // 2][0] - 1)
 
     def _before_child(self, _: tuple[Any, ...]) -> None:
         """A child that shares standard output gets the real one, when its turn has come."""

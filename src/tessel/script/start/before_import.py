@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from tessel.ambient import compiled, data, patches
-from tessel.ambient.generators import GENERATORS
+from tessel.ambient.generators import GENERATORS, watchers
 from tessel.script.gating import loader, sources
 from tessel.script.gating.notices import changed_table
 
@@ -30,6 +30,8 @@ def catch_up(script: ast.Module, next_line: int) -> None:
                 compiled.note_call(getattr(node.func, "attr", "") or getattr(node.func, "id", ""))
                 if node.args or node.keywords:
                     _note_if_seeding(function)
+        names = vars(module)  # It may have imported `seed` by name.
+        names |= {name: watchers[id(item)] for name, item in names.items() if id(item) in watchers}
 
 
 def _note_if_seeding(function: Any) -> None:

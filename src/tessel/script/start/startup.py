@@ -26,6 +26,7 @@ def fix_hash_seed() -> None:
 
 def start_session(options: RunOptions) -> "Session":
     started = time.perf_counter()
+    _fill_standard_descriptors()
 
     from tessel.launch import masters
     from tessel.launch.embedded import check_home, kept_limit
@@ -49,9 +50,21 @@ def start_session(options: RunOptions) -> "Session":
 
     from tessel.script.session import Session
     from tessel.script.start import software
+    from tessel.values import origin
+    from tessel.values.setup import borrowed_names
 
+    origin.is_reusable = options.reuse
+    for name, value in borrowed_names().items():
+        job.software[f"variable:{name}".encode()] = os.fsencode(value)
     job.software.update(software.survey(options.script, is_thorough=options.reuse))
     return Session(options, job, embedded, master, started)
+
+
+def _fill_standard_descriptors() -> None:
+    """Or else a socket would take the number of a closed one, and be printed to."""
+    while (nothing := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(nothing, True)
+    os.close(nothing)
 
 
 def options_from_environment(

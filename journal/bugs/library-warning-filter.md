@@ -1,0 +1,13 @@
+# A filter for a library's warning did not travel
+
+**Found by** a model-run review of the code.
+
+**How it showed.** A task returned a number where the warning should have been an error.
+
+**Cause.** All such filters were taken for those that the library sets.
+
+**Fix.** They travel with the name of their class, which needs no import.
+
+**Test.** `tests/ambient/cases/differences.txt`
+
+**Cost.** None.
