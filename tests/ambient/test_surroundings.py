@@ -1,5 +1,6 @@
 """What a run takes from the way that it, and its cluster, were started."""
 
+import os
 import subprocess
 import sys
 from collections import deque
@@ -112,3 +113,29 @@ def test_a_queue_that_drains_meanwhile_needs_no_wait(monkeypatch):
     # Asking for failures takes the lock, which the thread that shows the queue holds.
     output.Output._enqueue(SimpleNamespace(_queue=queue, _link=link, _held=queue.clear), 0)
     assert waits == []
+
+
+def test_a_tasks_program_adds_to_dev_stdout(cluster, tmp_path):
+    source = """
+@task
+def report():
+    subprocess.run("echo a; echo b > /dev/stdout; echo c", shell=True, check=True)
+report()
+"""
+    outcome = cluster.runner.run(script(tmp_path, source))
+    assert outcome.stdout == "a\nb\nc\n", str(outcome)
+
+
+def test_names_need_not_be_utf8(tmp_path):
+    name = os.fsdecode(b"M\xfcller")
+    script(tmp_path / name, "@task\ndef f():\n    time.sleep(1)\n    return 42\nprint(sync(f()))\n")
+    outcome = PYTHON.run(tmp_path, f"{name}/{SCRIPT}", args=[name])
+    assert (outcome.status, outcome.stdout) == (0, "42\n"), str(outcome)
+
+
+def test_a_notice_that_nothing_reads_is_dropped():
+    source = "from tessel.script.link import _print_notice; _print_notice('waiting'); print(1)"
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "wb") as dead:
+        assert subprocess.check_output([sys.executable, "-c", source], stderr=dead) == b"1\n"

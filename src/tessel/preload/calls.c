@@ -24,11 +24,22 @@
 
 /* Opening. */
 
+/* Whether a path names the file that collects what tasks print. Like a pipe, that only grows. */
+static bool is_printed(const char *path) {
+    char output[PATH_MAX];
+    return path &&
+           (!strcmp(path, "/dev/stdout") || !strcmp(path, "/dev/fd/1") ||
+            !strcmp(path, "/proc/self/fd/1")) &&
+           descriptor_path(1, output) >= 0 && !strncmp(output, "/memfd:stdout", 13);
+}
+
 static int open_in_view(int at, const char *path, int flags, mode_t mode) {
     Place place;
     bool is_lent = false;
     if (prepare_open(&place, at, path, flags, &is_lent) < 0)
         return -1;
+    if (is_printed(path))
+        flags = (flags & ~O_TRUNC) | O_APPEND;
     int file =
         KERNEL(openat, at, place.path, is_lent ? flags & ~(O_ACCMODE | O_CREAT) : flags, mode);
     if (is_lent && file >= 0)
@@ -76,11 +87,13 @@ static FILE *checked(FILE *stream, const Place *place) {
 
 FILE *fopen(const char *path, const char *mode) {
     Place place;
+    mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
     return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(fopen)(place.path, mode), &place);
 }
 
 FILE *freopen(const char *path, const char *mode, FILE *stream) {
     Place place;
+    mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
     return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(freopen)(place.path, mode, stream), &place);
 }
 ALIAS(fopen64, fopen);

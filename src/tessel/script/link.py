@@ -8,6 +8,7 @@ Those threads, finalizers and the collector can run between any two steps of a c
 only queues, and objects that have a lock of their own. All else is for the session's lock's holder.
 """
 
+import contextlib
 import functools
 import itertools
 import os
@@ -21,6 +22,8 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
+from msgspec.structs import replace
+
 from tessel.launch.masters import Master
 from tessel.script._batch import Batch
 from tessel.script.drops import Drops, take_all
@@ -30,11 +33,12 @@ from tessel.store.parts import Buffer, make_part, read_private
 from tessel.wire import script as wire
 from tessel.wire.files import Lend, Loan, Reclaim, Small, Stage, Staged
 from tessel.wire.framing import Channel, Message
-from tessel.wire.insight import Observe, Snapshot
+from tessel.wire.insight import Doing, Observe, Snapshot
 from tessel.wire.job_names import Wanted
 from tessel.wire.peeks import Find, Layer, Layers
 from tessel.wire.script import BY_POSITION, INPUT_BYTES, Region, Report, Summary
 from tessel.wire.sizes import format_size
+from tessel.wire.wording import as_text
 from tessel.wire.work import Define, Kind, Part, Setup
 
 DEFAULT_WINDOW_BYTES = 768 * 10**6
@@ -55,7 +59,14 @@ class JobStopped(BaseException):
 
 
 def _print_notice(text: str) -> None:
-    print(f"tessel: {text}", file=sys.stderr, flush=True)
+    """A stream that is closed, or that nothing reads, is no reason to stop the job."""
+    line = f"tessel: {text}\n"
+    with contextlib.suppress(OSError, ValueError):
+        if sys.stderr is not sys.__stderr__:
+            print(line, end="", file=sys.stderr, flush=True)
+        elif sys.stderr:  # What its buffer kept would fail again at the exit.
+            sys.stderr.flush()
+            os.write(sys.stderr.fileno(), line.encode(sys.stderr.encoding, "backslashreplace"))
 
 
 def _open(value: bytes | Region | Report | int, reports: dict[int, Report]) -> Value:
@@ -164,7 +175,7 @@ class Link(Batch):
 
     def site(self, file: str, line: int) -> int:
         """Introduce a line that calls tasks, and return its number."""
-        return self._send(wire.Site(file, line))
+        return self._send(wire.Site(as_text(file), line))
 
     def put(self, buffers: Sequence[Buffer]) -> int:
         """Snapshot the joined buffers as a blob, and return its number, to be dropped in time."""
@@ -285,6 +296,8 @@ class Link(Batch):
 
     def observe(self, message: Observe) -> None:
         """Tell the master's observer something."""
+        if isinstance(message, Doing):
+            message = replace(message, site=as_text(message.site))
         self._send(message)
 
     def fence(self) -> None:

@@ -92,6 +92,7 @@ class Reach:
         self._queue: collections.deque[str] = collections.deque()
         self._modules: dict[str, bool] = {}  # Those in use as objects. True: any attribute may be.
         self._passed: set[str] = set()
+        self._imported: set[str] = set()  # The user's modules that functions import.
         self._meaning: list[Any] = []
         self._digesting = True
         naming_all, catalog.naming_all = catalog.naming_all, True
@@ -185,6 +186,7 @@ class Reach:
             for module in imports.import_own(name, level, wanted, package):
                 if is_user_module(module):
                     self._meet(catalog.add(module, module.__name__))
+                    self._imported.add(module.__name__)
                 else:
                     self.libraries.add(module.__name__)
         if _ANY_MODULE & summary.words:
@@ -332,6 +334,8 @@ class Reach:
         if _ANY_GLOBAL & self.words:
             tables += [owner.names for owner in owners if type(owner) is Namespace]
         guard = places.make_guard([(catalog.objects[k], name) for k, name in self.static], tables)
+        for name in self._imported:
+            guard.keep_entry(sys.modules, name)
         for owner in owners:
             if is_compiled_function(type(owner)) and (frozen := _frozen_by(owner, np.ndarray)):
                 guard.expect_equal(functools.partial(_frozen_by, owner, np.ndarray), frozen)

@@ -51,8 +51,8 @@ def make_setup() -> Setup:
         sorted(set(_libraries())),
         library_folders(),
         inherited | origin.for_workers(),
-        named,
         _processor(),
+        named,
     )
     return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
 
@@ -62,7 +62,7 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited, named, processor = payload
+    python, versions, libraries, folders, inherited, processor, named = payload
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
     if differences := sorted(set(processor) ^ set(_processor())):

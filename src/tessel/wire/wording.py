@@ -31,6 +31,11 @@ def some_of(names: list[str], most: int = 10) -> str:
     return ", ".join(names[:most]) + (f" and {len(names) - most:,} more" if names[most:] else "")
 
 
+def as_text(name: str) -> str:
+    """Spell out the bytes of a name that are not UTF-8, so that a message can carry it."""
+    return name.encode(errors="backslashreplace").decode()
+
+
 def harmless(text: str) -> str:
     """Return text that may come from a user in a form that cannot steer the terminal."""
     return text if text.isprintable() else repr(text)

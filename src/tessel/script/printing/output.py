@@ -280,7 +280,9 @@ class Output:
             sys.stdout = sys.stdout._stream
 
     def _is_showing(self) -> bool:
-        return self.lock._is_owned() or hooks.unwatched.depth > 0  # type: ignore[attr-defined]
+        """Say whether this is Tessel at work, or a forked process, to which nothing is owed."""
+        is_locked: bool = self.lock._is_owned()  # type: ignore[attr-defined]
+        return is_locked or hooks.unwatched.depth > 0 or os.getpid() != self._process
 
     def _take_text(self, stream: Any, text: str) -> bool:
         """Give a turn to what the script writes to the redirected stream itself."""

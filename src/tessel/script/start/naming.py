@@ -11,6 +11,7 @@ from tessel.script.start.options import RunOptions
 from tessel.wire import job_names
 from tessel.wire.job_names import Folder, Wanted
 from tessel.wire.renames import identity_of
+from tessel.wire.wording import as_text
 
 _TITLE_START = 1000  # What is kept of a title that is too long.
 
@@ -24,7 +25,7 @@ def wanted_by(options: RunOptions) -> Wanted:
         is_named=options.job is not None,
         moved_from=bytes(options.moved_from.resolve()) if options.moved_from else None,
         reuse=options.reuse,
-        script="" if options.job else shlex.quote(os.path.realpath(options.script)),
+        script="" if options.job else as_text(shlex.quote(os.path.realpath(options.script))),
     )
 
 
@@ -53,6 +54,7 @@ def _notify(text: str) -> None:
 
 def _title(options: RunOptions) -> str:
     title = options.job or shlex.join([os.path.realpath(options.script), *options.arguments])
+    title = as_text(title)
     if len(title) > _TITLE_START:  # As for `study.py data/*.nc`. Others are spared the imports.
         import hashlib
 
