@@ -22,6 +22,8 @@ from tessel.wire.heads import Member, NodeStatus
 from tessel.wire.nodes import pack_epoch
 from tessel.wire.work import LARGE_BYTES
 
+_LATE_SECONDS = 10.0  # The master that finishes a job may dial again before it ends.
+
 log = logging.getLogger(__name__)
 
 
@@ -46,6 +48,7 @@ class Node:
         self._jobs: dict[str, JobData] = {}
         self._orphans: dict[str, Orphans] = {}  # Of those jobs.
         self._finished: set[str] = set()
+        self._erased: dict[str, tuple[float, int, wire.Position]] = {}  # When, and their marks.
         self._sessions: dict[Line, Session] = {}
         self._caretakers: dict[Line, JobData] = {}
         self._sent_bytes = 0  # By jobs that have finished.
@@ -157,6 +160,8 @@ class Node:
                 self._report(self._sessions.values())  # The next tick may be too late.
 
     def _attach(self, line: Line, attach: wire.Attach) -> None:
+        if attach.setup is not None:
+            self._reopen(attach.job)
         data = self._data(attach.job)
         if data is None or attach.node != self._name:
             line.close()
@@ -197,6 +202,14 @@ class Node:
             )
             self._report([self._sessions[line]])
 
+    def _reopen(self, job: str) -> None:
+        """A master long after a job's end has it from old records, as the mark will tell it."""
+        if job in self._erased and self._now - self._erased[job][0] > _LATE_SECONDS:
+            _, epoch, position = self._erased.pop(job)
+            self._finished.remove(job)
+            if data := self._data(job):
+                data.obey(epoch, position)
+
     def _report(self, sessions: Iterable[Session]) -> None:
         self._measure_room()
         for session in sessions:
@@ -233,7 +246,12 @@ class Node:
             self._disconnect(data)
             self._sent_bytes += data.transfers.sent_bytes
             data.transfers.stop()
-            data.shelf.disk.destroy(done)
+
+            def erased() -> None:
+                self._erased[job] = self._now, data.epoch, data.position
+                done()
+
+            data.shelf.disk.destroy(erased)
 
 
 def _reply(line: Line, request: int, data: bytes | None) -> None:
