@@ -106,7 +106,12 @@ class _Peek:
             copy = f"{folder}/copy"
             if found and found.layers:
                 await self._build(found, Shelf(Disk(Path(folder, "packs"))), copy)
-            elif os.path.isfile(path):  # It has had its turn.
+            elif os.path.isfile(path):  # It has had its turn, if any task writes it.
+                if found and os.lstat(path).st_ctime < self._job.opened:
+                    raise ClusterError(
+                        f"{path} is from before this run. If a task writes it, declare it with"
+                        " WriteFile, to have it ahead of its turn"
+                    )
                 shutil.copy2(path, copy)
             elif os.path.isdir(path):
                 raise ClusterError(f"no one task is writing the folder {path}; name a file in it")
