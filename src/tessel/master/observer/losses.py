@@ -123,7 +123,9 @@ class Losses:
         if span.is_first:
             self._charge((Cause.START, "", ""), (handling + delay) * share)
         elif fetched + sum([extent.size for extent in unit.extents]) >= LARGE_BYTES:
-            self._charge(self._blame(Cause.STORING, task), handling * share)
+            # Between units that do little else, a worker waits for its node to store the last.
+            lost = handling + delay if running < handling else handling
+            self._charge(self._blame(Cause.STORING, task), lost * share)
         elif running < _SHORT_SECONDS * len(unit.tasks):
             self._charge(self._blame(Cause.SHORT_TASKS, task), (handling + delay) * share)
         if running * share - useful > 1e-9:
