@@ -79,6 +79,7 @@ RESTARTS = {
     "copied-by-a-shell": 'os.system("cat bal* > old"); advance("old", "balance")',
     "read-by-a-program": 'os.system("sh -s < m/copy"); advance("old", "balance")',
     "edited-by-a-program": 'os.system("printf + >> balance"); read("balance")',
+    "shown-by-a-program": 'read("balance"); os.system("cat balance"); deposit("balance")',
     "new-link": 'os.symlink("balance", f"in{year}"); deposit(f"in{year}")',
     "moved": 'shutil.move("balance", "m/restart"); model("m"); shutil.move("m/restart", "balance")',
     "linked": 'shutil.copy("latest", f"{year}"); deposit(f"{year}")\n'
@@ -166,8 +167,9 @@ def test_so_does_another_jobs_update(study):
 
 
 def test_a_change_between_two_of_the_jobs_updates_is_not_undone(study):
+    write_files(study.work, {"other.sh": "printf B >> balance"})
     lines = """
-other = subprocess.Popen("read go; printf B >> balance", shell=True, stdin=subprocess.PIPE)
+other = subprocess.Popen("read go; sh other.sh", shell=True, stdin=subprocess.PIPE)
 deposit("balance"); barrier()
 other.communicate(b"\\n")
 deposit("balance")"""

@@ -215,6 +215,8 @@ class Guards:
         )
         is_plain = is_read and os.path.isfile(path) and os.access(path, os.W_OK)
         rewrites = self.rewrites
+        if is_plain and self._originals.replay:  # Earlier runs noted no use after this one.
+            self._originals.replay.saw_pending(path)
         is_decided = path in rewrites.kept or path in rewrites.stood
         if is_plain and not is_decided and rewrites.is_first(path):
             rewrites.affords(path, at_any_size=False)
