@@ -205,7 +205,10 @@ class Waiter:
                     for future in pending:
                         if future._tessel_version:
                             self.objects.adopt(future)
-                    self._update_cells(self.objects.cells_behind(pending), partial=True)
+                    cells = self.objects.cells_behind([*pending, *objects])
+                    for cell in cells:
+                        self.submitter.replays.mend(cell, ticket)
+                    self._update_cells(cells, partial=True)
             raise
         values = list(map(value_of, futures))
         return tuple(values) if type(result) is tuple else values[0]
