@@ -19,7 +19,7 @@ import random
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePath
-from types import CodeType
+from types import CodeType, SimpleNamespace
 from typing import Any
 
 from xxhash import xxh3_64_intdigest as hash64
@@ -28,6 +28,7 @@ from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
+from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
 
 __tessel__ = None  # A cached function may return futures through this module.
@@ -115,8 +116,6 @@ class _Watched:
             digests = made, made if _files_opened() != opens else _digest(tuple(self._settings()))
         finally:
             hooks.tell("filled", key, repr(arguments), digests)
-        if hooks.in_worker:
-            _streams.extend((self.cache, stream, _digest(stream)) for stream in _streams_in(result))
         return result
 
     def _settings(self) -> Iterator[Any]:
@@ -190,8 +189,18 @@ class _Copy(_Watched):
     _spare: Any = None  # The checksum and bytes of the running task's spare entries.
     _opened: tuple[int, Any] = 0, None  # The last such checksum that was needed, and its cache.
 
+    def __init__(self, cache: Any, inner: Any) -> None:
+        super().__init__(cache, inner)
+        #: By id, each result that a task has made here, and its parts as they were then.
+        self.kept: dict[int, tuple[Any, list[tuple[Any, object]]]] = {}
+
+    def _clear(self) -> None:
+        super()._clear()
+        self.kept.clear()
+
     def load(self, entries: Any) -> None:
         Cache.cache_clear(self.cache)
+        self.kept.clear()
         self._spare = None
         if type(entries) is not list:  # There are none, or they cannot travel.
             return
@@ -207,6 +216,24 @@ class _Copy(_Watched):
         if self._spare is not None:
             with contextlib.suppress(_Missing):
                 return self._spare_cache()(*args, **kwargs)
+        result = self._compute(args, kwargs)
+        if len(self.kept) > 1.25 * self.cache.cache_info().currsize:
+            self.forget_evicted()
+        if marks := [(part, _mark(part)) for part in parts(result)]:
+            self.kept[id(result)] = result, marks
+            _keeping.add(self)
+        return result
+
+    def forget_evicted(self) -> None:
+        present = set(map(id, _parts(self.cache)[1].values()))
+        self.kept = {key: kept for key, kept in self.kept.items() if key in present}
+
+    def changed(self) -> list[Any]:
+        """Return the parts of its entries that are not as they were made."""
+        marks = (pair for _, pairs in self.kept.values() for pair in pairs)
+        return [part for part, mark in marks if _mark(part) != mark]
+
+    def _compute(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         if self.cache.cache_info().currsize >= _MAX_FILLS_TOLD:
             return super()._fill(*args, **kwargs)
         before = hooks.compiled_state()
@@ -227,7 +254,7 @@ class _Copy(_Watched):
 
 
 _known: dict[int, Any] = {}  # By the cache's id.
-_streams: list[tuple[Any, Any, int | None]] = []  # With the cache and digest of each.
+_keeping: set[_Copy] = set()  # Those that have kept something that can change.
 
 
 def decorate(decorator: Callable[[Any], Any], function: Any) -> Any:
@@ -275,15 +302,24 @@ def may_hold_compiled_state() -> bool:
 
 
 def end_task() -> None:
-    """Raise if the task drew from a generator that lives only in this worker's cache."""
-    drawn = [cache for cache, stream, digest in _streams if _digest(stream) != digest]
-    if drawn:
-        while _streams:
-            Cache.cache_clear(_streams.pop()[0])
+    """Raise if the task changed something that lives only in this worker's cache."""
+    for copy in [copy for copy in _keeping if copy.changed()]:
+        copy.forget_evicted()
+        if not (changed := copy.changed()):
+            continue
+        for each in _keeping:
+            Cache.cache_clear(each.cache)
+            each.kept.clear()
+        name = copy.cache.__name__
+        if any(map(is_stream, changed)):
+            raise TaskMisuse(
+                f"the task draws from a random generator that the cache of {name}"
+                " keeps, and tasks that run at once cannot share one stream. Pass each task a seed,"
+                " and use numpy.random.default_rng(seed) in it"
+            )
         raise TaskMisuse(
-            f"the task draws from a random generator that the cache of {drawn[0].__name__}"
-            " keeps, and tasks that run at once cannot share one stream. Pass each task a seed,"
-            " and use numpy.random.default_rng(seed) in it"
+            f"the task changed a {type(changed[0]).__name__} that the cache of {name} keeps, which"
+            " the script and other tasks would never see. Change a copy, or remove the cache"
         )
 
 
@@ -339,12 +375,39 @@ def _is_constant(value: Any) -> bool:
     )
 
 
-def _streams_in(value: Any) -> list[Any]:
-    inside = value.values() if type(value) is dict else getattr(value, "__dict__", {}).values()
-    items = value if type(value) in (list, tuple) else inside
+def is_stream(value: Any) -> bool:
     numpy = sys.modules.get("numpy.random")  # It is slow to import.
-    kinds = (random.Random, numpy.Generator, numpy.RandomState) if numpy else random.Random
-    return [item for item in (value, *items) if issubclass(type(item), kinds)]
+    names = ("Generator", "RandomState", "BitGenerator", "SeedSequence") if numpy else ()
+    return issubclass(type(value), (random.Random, *(getattr(numpy, name) for name in names)))
+
+
+def parts(value: Any) -> list[Any]:
+    """Return the containers, arrays and generators in a value, outside libraries' other objects."""
+    array = getattr(sys.modules.get("numpy"), "ndarray", ())
+    found, seen, unvisited = [], set(), [value]
+    while unvisited:
+        cls = type(item := unvisited.pop())
+        if cls in ATOMS or id(item) in seen:
+            continue
+        seen.add(id(item))
+        is_writable = issubclass(cls, array) and item.flags.writeable
+        if cls is list or cls is dict or is_writable or is_stream(item):
+            found.append(item)
+        if issubclass(cls, dict):
+            unvisited += dict.values(item)
+        elif issubclass(cls, list | tuple):
+            unvisited += item
+        elif (cls is SimpleNamespace or is_user_class(cls)) and cls.__dictoffset__:
+            unvisited += object.__getattribute__(item, "__dict__").values()
+    return found
+
+
+def _mark(part: Any) -> object:
+    from tessel.values.outlines import outline  # Not earlier: it imports this module.
+
+    if is_stream(part):
+        return _digest(part)
+    return outline(part if type(part) in (list, dict) else part.__array__())
 
 
 def _digest(value: Any) -> int | None:

@@ -1,8 +1,8 @@
 """Telling a task's change to a value from the traces that merely reading it can leave.
 
 This runs only when a value's encoding has changed. It compares the value with an untouched copy,
-and passes over caches: `cached_property`, the lazily filled private attributes of libraries, the
-entries that a `defaultdict` makes, and a library's own rearranging of equal contents.
+and passes over caches: `cached_property`, the lazily filled private attributes of libraries, and a
+library's own rearranging of equal contents.
 """
 
 import collections
@@ -16,6 +16,7 @@ from typing import Any
 import numpy as np
 
 from tessel.values import arrays, codec, definitions, reducers
+from tessel.values.caches import is_stream, parts
 from tessel.values.encoder import in_order
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
@@ -61,7 +62,7 @@ class _Comparison:
         if isinstance(old, type | ModuleType):
             return None if old.__name__ == new.__name__ else ""
         if isinstance(old, collections.defaultdict):
-            return self._entries(dict(old), self._without_defaults(old, new))
+            return self._entries(dict(old), dict(new))
         found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
         found = self._newly_set(old, new) if found is None else found
         return None if found is None or _library_finds_equal(old, new) else found
@@ -82,14 +83,6 @@ class _Comparison:
             return next((f"[{key!r}]" for key in old.keys() ^ new.keys()), "")
         return self._first(
             (f"[{k!r}]", a, b) for (k, a), b in zip(old.items(), new.values(), strict=True)
-        )
-
-    def _without_defaults(self, old: Any, new: Any) -> dict[Any, Any]:
-        items = list(new.items())
-        kept, added = items[: len(old)], items[len(old) :]
-        factory = new.default_factory
-        return dict(
-            kept + [i for i in added if not factory or self.values(factory(), i[1]) is not None]
         )
 
     def _closures(self, old: Any, new: Any) -> str | None:
@@ -122,7 +115,7 @@ class _Comparison:
         return self._first(
             (f".{name}", old.get(name, _ABSENT), new.get(name, _ABSENT))
             for name in old | new
-            if not is_cache(cls, str(name), old.get(name))
+            if not is_cache(cls, str(name), old.get(name)) or _is_stream(cls, old, new, name)
         )
 
     def _reduced(self, old: Any, new: Any) -> str | None:
@@ -147,6 +140,11 @@ def _settle(reduction: Any) -> Any:
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
 
 
+def _is_stream(cls: type, old: dict[Any, Any], new: dict[Any, Any], name: Any) -> bool:
+    """A generator in a `cached_property` is no cache: each worker would start it anew."""
+    return name not in old and is_user_class(cls) and any(map(is_stream, parts(new.get(name))))
+
+
 def is_cache(cls: type, name: str, before: Any) -> bool:
     descriptor = next((vars(c)[name] for c in cls.__mro__ if name in vars(c)), None)
     if before is None and type(descriptor).__name__.lower().replace("_", "") == "cachedproperty":
@@ -155,6 +153,8 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
         return False
     if cls.__module__ in ("types", "argparse"):  # Bags for the user's own attributes.
         return False
+    if cls.__module__.startswith("matplotlib.") and name in ("_isinit", "_cid_gen"):
+        return True  # A colormap makes its table at first use, and pickling moves that counter.
     if name == "_name":
         return False
     return name.startswith("_") and (before is None or "cache" in name or name == "_sharedmask")
@@ -178,6 +178,11 @@ def _library_finds_equal(old: Any, new: Any) -> bool:
     if home.startswith("pandas") and hasattr(old, "iloc"):
         same_labels = difference(_pandas_labels(old), _pandas_labels(new)) is None
         return same_labels and bool(old.equals(new))
+    if home.startswith("pandas") and hasattr(old, "asi8"):  # Dates, which keep their fields.
+        same_labels = difference(_date_labels(old), _date_labels(new)) is None
+        return same_labels and _same_items(old.asi8, new.asi8)
+    if home.startswith("cftime") and hasattr(old, "calendar"):  # So do these.
+        return repr(old) == repr(new)
     if home.startswith("xarray") and hasattr(old, "identical"):
         same_labels = difference(_xarray_labels(old), _xarray_labels(new)) is None
         return same_labels and bool(old.identical(new))
@@ -190,6 +195,10 @@ def _pandas_labels(frame: Any) -> object:
     """Return what `equals` passes over."""
     axes = [([*axis.names], str(axis.dtype), getattr(axis, "freqstr", None)) for axis in frame.axes]
     return axes, frame.attrs, frame.name if frame.ndim == 1 else None
+
+
+def _date_labels(dates: Any) -> object:
+    return str(dates.dtype), getattr(dates, "freqstr", None), getattr(dates, "name", None)
 
 
 def _xarray_labels(value: Any) -> object:

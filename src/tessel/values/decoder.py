@@ -157,9 +157,12 @@ class Decoder:
         number = self._reserve()
         value = self.value(node[1])(*(arguments := self.each(node[2])))
         before = None
+        withheld: dict[str, bytes | None] = {}
         if number in self.targets and value is not self.targets[number]:
             before = reducers.attributes(self.targets[number])
+            withheld = _withheld(self.targets[number], before)
             reducers.reset(_require_class(self.targets[number], type(value)), value)
+            _keep_what_the_class_supplied(self.targets[number], type(value), before)
             value = self.targets[number]
         self.objects[number] = value
         state, items, pairs, setter = self.each(node[3:])
@@ -173,6 +176,9 @@ class Decoder:
             _require_made_from(value, arguments)
         if before and is_user_class(type(value)):
             _restore_local_attributes(value, before)
+        if before and withheld and type(state) is dict:
+            kept = {n: before[n] for n, sent in withheld.items() if sent == _tree(state.get(n))}
+            reducers.set_attributes(value, reducers.attributes(value) | kept)
         return value
 
     def _apply(self, node: Node) -> Any:
@@ -197,6 +203,14 @@ def _require_class(target: Any, cls: type) -> Any:
     return target
 
 
+def _keep_what_the_class_supplied(target: Any, made: type, before: dict[str, Any]) -> None:
+    """A maker may give a subclass that holds some attributes itself, as pint's has its registry."""
+    if type(target) is not made:
+        names = [name for name in before if hasattr(made, name) and not hasattr(type(target), name)]
+        kept = {name: before[name] for name in names}
+        reducers.set_attributes(target, kept | reducers.attributes(target))
+
+
 def _require_made_from(value: Any, arguments: list[Any]) -> None:
     """Check that a compiled object, which was filled in place, took on all of its new state."""
     trees = [Encoder().each(parts) for parts in (reducers.reduce(value)[1], arguments)]
@@ -205,6 +219,25 @@ def _require_made_from(value: Any, arguments: list[Any]) -> None:
             f"a task changed a {type(value).__qualname__}, which cannot be brought up to date in"
             " place. Have the task return a new one"
         )
+
+
+def _withheld(value: Any, attributes: dict[str, Any]) -> dict[str, bytes | None]:
+    """Return the blanks that a class of the user's sends in place of some of its attributes."""
+    cls = type(value)
+    if not is_user_class(cls) or reducers.is_transparent(cls) or hasattr(cls, "__setstate__"):
+        return {}
+    state = value.__getstate__()
+    return {
+        name: tree
+        for name, item in (state.items() if type(state) is dict else ())
+        if name in attributes and item is not attributes[name] and (tree := _tree(item))
+    }
+
+
+def _tree(item: Any) -> bytes | None:
+    """Encode an atom or an empty container."""
+    is_blank = type(item) in ATOMS or (type(item) in (list, dict, set, tuple) and not item)
+    return marshal.dumps(item, MARSHAL_VERSION) if is_blank else None
 
 
 def _restore_local_attributes(value: Any, before: dict[str, Any]) -> None:

@@ -28,6 +28,7 @@ SKIPPED = ()  #: Takes the number of an object that an encoder did not visit; se
 _STOPPED = Ref(0)
 _SMALL = 1024
 _times_shared: Counter[type] = Counter()
+_times_parts_shared: Counter[type] = Counter()
 
 
 def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]:
@@ -62,7 +63,43 @@ def members(*roots: Any, stop: Callable[[Any], bool] | None = None) -> list[Any]
         or (isinstance(value, np.ndarray) and value.base is not None)
         or _has_finalizer[type(value)]
     ]
+    if any(_library[type(value)] in SEALING_LIBRARIES for value in inside):
+        inside = []  # So that its references are not counted.
+        parts = _shared_parts(kind, list(filter(_has_identity, _walk(roots, refer).objects)))
+        listed = list({id(value): value for value in [*listed, *parts]}.values())
     return [*roots, *(value for value in [*listed, *stopped.values()] if id(value) not in given)]
+
+
+def _shared_parts(kind: type, objects: list[Any]) -> list[Any]:
+    """Return the parts of frames and datasets that a write changes for whoever else has them."""
+    held = parts = {id(part) for value in objects for part in _open_parts(value)}
+    if parts and _times_parts_shared[kind] < TRIALS:
+        held = confirmed(lambda: parts & (_held_outside(objects) | _with_other_views(objects)))
+        _times_parts_shared[kind] += bool(held)
+    return [value for value in objects if id(value) in held]
+
+
+def _open_parts(value: Any) -> list[Any]:
+    """Return those that are not copied on a write. `ds[name]` has the dataset's own variable."""
+    cls = type(value)
+    if _library[cls] == "pandas" and hasattr(cls, "mgr_locs"):  # A block.
+        is_alone = type(value.values) is np.ndarray and not value.refs.has_reference()
+        return [value.values] if is_alone and not value.values.dtype.hasobject else []
+    if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):
+        return []
+    notes = [part for part in (value._attrs, value._encoding) if type(part) is dict]
+    return [value, *notes]
+
+
+def _with_other_views(objects: list[Any]) -> set[int]:
+    """Return the ids of the views whose base has some other holder."""
+    views = [value for value in objects if type(value) is np.ndarray and value.base is not None]
+    ours = Counter(id(view.base) for view in views)
+    return {id(view) for view in views if sys.getrefcount(view.base) > 1 + ours[id(view.base)]}
+
+
+def _has_identity(value: Any) -> bool:
+    return not issubclass(type(value), WITHOUT_IDENTITY)
 
 
 @ByClass

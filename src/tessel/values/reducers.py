@@ -312,7 +312,8 @@ def _fill_object_array(value: np.ndarray, state: tuple[list[Any], dict[str, Any]
     items, plain = state[0], np.ndarray.view(value, np.ndarray)
     # `np.array` would look inside items that are sequences.
     flat = np.fromiter(items, object) if plain.dtype == object else np.array(items, plain.dtype)
-    plain[...] = flat.reshape(plain.shape)
+    if plain.flags.writeable:  # The script's own may not be, and then keeps its items.
+        plain[...] = flat.reshape(plain.shape)
     set_attributes(value, state[1])
 
 

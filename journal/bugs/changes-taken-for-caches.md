@@ -1,0 +1,20 @@
+# A task's changes were taken for caches
+
+**Found by** a model-run test of values in memory.
+
+**How it showed.** Members drew the same numbers from a generator in a `cached_property` or a `functools.cache`. A
+`defaultdict` lacked the keys that tasks had looked up.
+
+**Cause.** New cached values and default entries were excused. Of a function's cache, only generators one level down
+were checked.
+
+**Fix.** All three are refused. A worker checks every generator, array, list and dict in what its caches keep, after
+each task.
+
+**Test.** In `tests/script/cases/shortcuts.txt`: `generator-in-a-cached-property`, `cached-seeds-are-spawned`,
+`cached-array-is-scaled`. Also `default-dict-gains-a-key` in `tests/conformance/cases/misbehaving.txt`.
+
+**Cost.** Those checks. Scripts are refused in which the change did no harm. An array in a new `cached_property` is
+still not checked.
+
+**Rejected.** Computing the property again to compare: that repeats its side effects.
