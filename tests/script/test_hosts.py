@@ -88,3 +88,16 @@ def test_type_checkers_see_a_tasks_own_signature(tmp_path):
     outcome = Runner((sys.executable, "-m", "mypy", "--cache-dir=/dev/null")).run(tmp_path)
     assert 'float"' in outcome.stdout.splitlines()[0], str(outcome)
     assert 'script.py:6: error: Argument 1 to "step" has incompatible type' in outcome.stdout
+
+
+def test_script_that_ipython_runs(cluster, tmp_path):
+    (tmp_path / "job.py").write_text(
+        "import tessel\n@tessel.task\ndef run():\n    pass\nprint(run() is None)\n"
+    )
+    shell = """
+from IPython.core.interactiveshell import InteractiveShell
+InteractiveShell.instance().run_cell("%run job.py\\n%run job.py")
+"""
+    runner = python(cluster, "-c")
+    outcome = runner.run(tmp_path, shell, env={"IPYTHONDIR": str(tmp_path / "ipython")})
+    assert (outcome.status, outcome.stdout) == (0, "True\nTrue\n"), str(outcome)

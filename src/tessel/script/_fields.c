@@ -24,6 +24,27 @@ static PyObject *real_type(PyObject *module, PyObject *instance) {
     return real == NULL && PyErr_Occurred() ? NULL : Py_NewRef(real ? real : cls);
 }
 
+/* The collector is paused, since its callbacks would let other threads see the real type. */
+static PyObject *as_real(PyObject *module, PyObject *const *args, Py_ssize_t count) {
+    if (count != 2) {
+        return PyErr_Format(PyExc_TypeError, "expected an object and a function");
+    }
+    PyTypeObject *trap = Py_TYPE(args[0]);
+    PyObject *real = real_type(module, args[0]);
+    if (real == NULL) {
+        return NULL;
+    }
+    int was_enabled = PyGC_Disable();
+    Py_SET_TYPE(args[0], (PyTypeObject *)real);
+    PyObject *answer = PyObject_CallOneArg(args[1], args[0]);
+    Py_SET_TYPE(args[0], trap);
+    if (was_enabled) {
+        PyGC_Enable();
+    }
+    Py_DECREF(real);
+    return answer;
+}
+
 static PyObject *tuple_of(Py_ssize_t *numbers, int count) {
     PyObject *tuple = PyTuple_New(count);
     for (int at = 0; tuple != NULL && at < count; at++) {
@@ -52,6 +73,7 @@ static PyObject *is_writeable(PyObject *module, Array *array) {
 
 static PyMethodDef functions[] = {
     {"real_type", real_type, METH_O},
+    {"as_real", (PyCFunction)(void (*)(void))as_real, METH_FASTCALL},
     {"array_layout", (PyCFunction)array_layout, METH_O},
     {"array_base", (PyCFunction)array_base, METH_O},
     {"is_writeable", (PyCFunction)is_writeable, METH_O},

@@ -5,7 +5,6 @@ A call costs nothing here, and a wait only notes its line. The progress thread s
 
 import linecache
 import sys
-import threading
 from types import FrameType
 from typing import Any
 
@@ -13,6 +12,7 @@ from tessel.script import advice
 from tessel.script.files import hooks
 from tessel.script.gating import sources
 from tessel.script.link import Link
+from tessel.script.threads import is_own_thread
 from tessel.wire.insight import Cell, Doing, Snapshot
 
 _RUNNING, _AT_END, _IDLE = Doing(), Doing("end"), Doing("idle")
@@ -49,7 +49,7 @@ class Activity:
         self._doing = self._between_waits = _IDLE
 
     def _on_wait(self, for_window: bool) -> None:
-        if _is_own_thread():
+        if is_own_thread():
             return
         if (frame := _waiting_frame()) is None:
             self._doing = _AT_END
@@ -67,12 +67,8 @@ class Activity:
             self._doing = Doing("results", site, repeats, self._advice.get(site))
 
     def _on_resume(self) -> None:
-        if not _is_own_thread():
+        if not is_own_thread():
             self._doing = self._between_waits
-
-
-def _is_own_thread() -> bool:
-    return threading.current_thread().name.startswith("tessel")
 
 
 def _waiting_frame() -> FrameType | None:

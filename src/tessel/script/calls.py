@@ -29,9 +29,11 @@ from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
 from tessel.script.renaming.plan import is_fixed, unwrap
 from tessel.script.renaming.trap import is_plain_index
+from tessel.script.returned_arguments import Operands, is_discarded, require_kept
 from tessel.script.returned_paths import returned_path
 from tessel.script.sharing import twins
 from tessel.script.sites import Site, Sites
+from tessel.script.start.hosted import ipython
 from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
 from tessel.values import builtin
@@ -82,7 +84,9 @@ class Line:
         "is_usual",
         "key",
         "may_name_output",
+        "operands",
         "path",
+        "places",
         "results",
         "returned",
         "returns_any",
@@ -104,7 +108,9 @@ class Line:
         self.key, self.site, self.submit, self.home = key, site, submit, home
         self.shape = shape
         self.results, self.returns_any = prepared.results, bool(prepared.returned)
-        places = {name: at for name, at in shape.keys.items() if type(at) in (int, str)}
+        self.places = places = {
+            name: at for name, at in shape.keys.items() if type(at) in (int, str)
+        }
         #: Where the argument is that the task returns, and those that it compares.
         self.returned = places.get(prepared.returned_array or "")
         is_read = all(use.key != self.returned for use in shape.objects)
@@ -112,6 +118,11 @@ class Line:
             self.returned is not None and is_read and seems_to_write(site.function)
         )
         code = getattr(site.function, "__code__", None)
+        self.operands = None  #: If it returns that only as long as `+=` keeps an array.
+        if code and prepared.returned_array and not prepared.returned:
+            self.operands = Operands(code, prepared.returned_array)
+            # It may not change what it reads, so there the operator must make a new object.
+            self.returned = None if is_read else self.returned
         #: Whether it returns what it only reads, unless it raises.
         self.is_check = bool(self.returned is not None and is_read and code and may_raise(code))
         self.path = returned_path(site.function, shape) if self.results == 1 else None
@@ -119,6 +130,17 @@ class Line:
         self.compared = [places[name] for name in prepared.compared if name in places]
         is_watched = self.compared or self.tells_twins
         self.is_usual = self.results == 1 and self.returned is None and not is_watched
+
+
+def _keeps_array(line: Line, operands: Operands, args: Any, kwargs: Any) -> bool | None:
+    function: Any = line.site.function
+    code, values = function.__code__, {}
+    for name in operands.names:
+        if (at := line.places.get(name)) is not None:
+            values[name] = unwrap((args if type(at) is int else kwargs)[at])
+        elif name not in (*code.co_varnames, *code.co_freevars) and name in function.__globals__:
+            values[name] = unwrap(function.__globals__[name])
+    return operands.keep_the_array(values)
 
 
 class Caller:
@@ -135,6 +157,7 @@ class Caller:
         self._way, self._packer = functools.cache(waiter.submitter.way), waiter.submitter.packer
         self._identity = Form(self._packer.task(builtin.identity), 1, Shape({}))
         self._nothing = Form(self._packer.task(builtin.nothing), 1, Shape({}))
+        self._require_kept = Form(self._packer.task(require_kept), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files = Labels(link), open_files
         self._helpers, self._has_noticed = 0, False
@@ -169,7 +192,8 @@ class Caller:
             if line.is_usual:
                 result = make_future(ticket + 1)
             else:
-                result = self._finish(line, ticket, args, kwargs)
+                result, is_unknown = self._finish(line, ticket, args, kwargs, caller)
+                must_wait |= is_unknown
             if self._open_files.paths and not is_helper:
                 self._open_files.after_call(site, ticket)
             self.last_call = perf_counter()
@@ -222,15 +246,17 @@ class Caller:
             self._waiter.release([part])
         return True
 
-    def _finish(self, line: Line, ticket: int, args: Any, kwargs: Any) -> Any:
-        """Return the result of a call that needs more than one new future."""
+    def _finish(
+        self, line: Line, ticket: int, args: Any, kwargs: Any, caller: FrameType
+    ) -> tuple[Any, bool]:
+        """Return the result of a call that needs more than one new future, and whether to wait."""
         for place in line.compared:
             if type(given := (args if type(place) is int else kwargs)[place]) not in ATOMS:
                 self._waiter.aliases.note_compared(unwrap(given), line.site.number)
         if line.tells_twins:
             self._waiter.aliases.note_teller()
         if line.results > 1:
-            return tuple(map(make_future, range(ticket + 1, ticket + 1 + line.results)))
+            return tuple(map(make_future, range(ticket + 1, ticket + 1 + line.results))), False
         result = make_future(ticket + 1)
         if line.returned is not None:
             argument = unwrap((args if type(line.returned) is int else kwargs)[line.returned])
@@ -238,14 +264,24 @@ class Caller:
                 pass  # Whoever gets it may open that file, and so must come after this call.
             elif line.is_check and is_fixed(argument):
                 pass  # A copy will do, and whoever gets that meets the exception.
-            elif line.returns_any or native.real_type(argument) is np.ndarray:
-                result = self._verdict(result, line.site) if line.is_check else result
+            elif line.returns_any:
+                if line.is_check:
+                    result = self._verdict(self._nothing, line.site, result)
                 set_value(result, argument)
-        return result
+            elif native.real_type(argument) is np.ndarray and line.operands is not None:
+                if (is_kept := _keeps_array(line, line.operands, args, kwargs)) is not True:
+                    if is_discarded(caller, line.site.name):
+                        return result, False
+                    if is_kept is False:
+                        return result, True
+                    names = line.site.name, line.operands.parameter
+                    result = self._verdict(self._require_kept, line.site, result, argument, *names)
+                set_value(result, argument)
+        return result, False
 
-    def _verdict(self, result: Future, site: Site) -> Future:
-        """Return a future that holds nothing, and fails if this one does."""
-        ticket, _, _ = self._way(self._nothing, site)((result,), {})
+    def _verdict(self, check: Form, site: Site, *args: object) -> Future:
+        """Return a future that holds nothing, and fails if the check or one of its inputs does."""
+        ticket, _, _ = self._way(check, site)(args, {})
         self._helpers += 1
         self._waiter.submitter.verdicts.add(ticket + 1)
         return make_future(ticket + 1)
@@ -277,7 +313,7 @@ class Caller:
         site = self._sites.find(caller, task.name)
         site.function = task.function
         if loader.is_ungated(caller):
-            if loader.has_script:
+            if loader.has_script or ipython():
                 site.is_direct = site.may_wait = True
                 advice = "its calls wait. Import tessel at the script's top, or use `tessel run`."
             else:

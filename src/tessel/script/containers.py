@@ -17,13 +17,14 @@ from typing import Any
 from tessel.script import native
 from tessel.script._future import is_plain_data
 from tessel.script.future import PENDING, Future, get_value, get_version
+from tessel.script.gating._hooks import reaches_stand_ins
 from tessel.script.gating.sources import is_users
 from tessel.values.by_class import ByClass
 from tessel.values.nodes import ATOMS
 
 _NUMBERS = ATOMS - {str, bytes}
 _DICT_VIEWS: tuple[type, ...] = (type({}.keys()), type({}.values()), type({}.items()))
-_NESTED_OBJECTS = 100
+_FEW_OBJECTS = 100
 LEAF, _LIST, _DICT, _TUPLE, INSTANCE, _VIEW, _SET, PATH = range(8)
 _SHAPES: list[tuple[Any, int]] = [(list, _LIST), (collections.deque, _LIST), (dict, _DICT)]
 _SHAPES += [(tuple, _TUPLE), (_DICT_VIEWS, _VIEW), (set, _SET), (frozenset, _SET)]
@@ -72,28 +73,29 @@ def _fields(instance: object) -> dict[str, Any]:
 class Search:
     """What waits inside some values. After those are resolved, `add` finds what was behind them."""
 
-    def __init__(self, *, paths: bool, thorough: bool = True) -> None:
-        """Unless `thorough`, only so many objects inside other objects are looked into.
-
-        One node of a graph may lead to all the rest, and a script may hand each to a library.
-        """
+    def __init__(self, *, paths: bool) -> None:
         self.futures: list[Future] = []
         self.trapped: list[object] = []
         self.paths: list[Any] = []
         self.met_future = False
         self._skipped = _NUMBERS if paths else ATOMS
-        self._wants_paths, self._is_thorough = paths, thorough
-        self._nested_left = sys.maxsize if thorough else _NESTED_OBJECTS
+        self._wants_paths = paths
         self.entered: dict[int, object] = {}
         self._filled: dict[int, object] = {}
         self._unfilled: list[tuple[Any, int]] = []  # With the kind of each.
 
     def add(self, items: Iterable[Any]) -> None:
-        unvisited = [(items, False)]
+        # One node of a graph may lead to all the rest, and a script may hand each to a library.
+        rest = self._enter(items, _FEW_OBJECTS)
+        if rest and reaches_stand_ins(rest, self._wants_paths):
+            self._enter(rest, sys.maxsize)
+
+    def _enter(self, items: Iterable[Any], most_objects: int) -> list[object]:
+        """Look inside so many of the user's objects, and return the others that were met."""
+        unvisited, rest = [items], []
         skipped, entered = self._skipped, self.entered
         while unvisited:
-            items, is_nested = unvisited.pop()
-            for item in items:
+            for item in unvisited.pop():
                 cls = type(item)
                 if cls in skipped:
                     continue
@@ -102,21 +104,21 @@ class Search:
                     if item._tessel_version or (value := item._tessel_value) is PENDING:
                         self.futures.append(item)
                     elif type(value) not in skipped:
-                        unvisited.append(((value,), is_nested))
+                        unvisited.append((value,))
                 elif cls in native.real_types:
                     self.trapped.append(item)
                 elif (kind := _kind[cls]) == PATH:
                     if self._wants_paths:
                         self.paths.append(item)
                 elif kind and id(item) not in entered:
-                    if is_nested and kind == INSTANCE:
-                        self._nested_left -= 1
-                        if self._nested_left < 0:
-                            continue
+                    if kind == INSTANCE and (most_objects := most_objects - 1) < 0:
+                        rest.append(item)
+                        continue
                     entered[id(item)] = item
                     inside = _contents(item, kind)
                     if not skipped.issuperset(map(type, inside)):
-                        unvisited.append((inside, is_nested or kind == INSTANCE))
+                        unvisited.append(inside)
+        return rest
 
     def finish_with(self, futures: list[Future]) -> bool:
         """Search these futures' values now, and return whether that is the end of them.
@@ -128,7 +130,7 @@ class Search:
             return False
         if is_plain_data(values, not self._wants_paths):
             return True
-        inner = Search(paths=self._wants_paths, thorough=self._is_thorough)
+        inner = Search(paths=self._wants_paths)
         inner.add(values)
         if inner.met_future or inner.trapped:
             return False

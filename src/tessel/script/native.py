@@ -15,6 +15,7 @@ from typing import Any
 from tessel.script._calling import set_type as set_type
 from tessel.script._fields import array_base as array_base
 from tessel.script._fields import array_layout as array_layout
+from tessel.script._fields import as_real as as_real
 from tessel.script._fields import is_writeable as is_writeable
 from tessel.script._fields import real_type as real_type
 from tessel.script._fields import real_types as real_types

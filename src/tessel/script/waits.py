@@ -72,9 +72,7 @@ class Waiter:
             self.update([items], [], partial=explicit)
             if type(number := get_value(items)) in _NUMBERS and not get_version(items):
                 return number if items is value else (number,)
-        search = Search(
-            paths=paths and (self._files.has_pending or not explicit), thorough=explicit
-        )
+        search = Search(paths=paths and (self._files.has_pending or not explicit))
         if not (type(items) is list and self._sync_results(items, search, explicit)):
             search.add((value,))
         while search.futures or search.trapped:
@@ -184,11 +182,13 @@ class Waiter:
         pairs = list(zip(cells, values, strict=True))
         # Writes to one array lie on top of each other, so if one is missing, none can be applied.
         spoilt = {r.block for cell, value in pairs if type(value) is Report for r in cell.regions}
+        sound = [
+            (cell, value)
+            for cell, value in pairs
+            if not (isinstance(value, Report) or any(r.block in spoilt for r in cell.regions))
+        ]
         with self.aliases.releasing():
-            for cell, value in pairs:
-                if isinstance(value, Report) or any(r.block in spoilt for r in cell.regions):
-                    continue
-                self.objects.update(cell, value)
+            self.objects.update(sound)
         return failed
 
     def wait_for_call(self, result: Any, ticket: int, written: list[Any]) -> Any:

@@ -17,7 +17,7 @@ from itertools import starmap
 from types import FunctionType
 from typing import Any, Protocol
 
-from tessel.values import builtin, codec, definitions, hooks, nodes, process, reach
+from tessel.values import builtin, codec, definitions, nodes, process, reach
 from tessel.values._marshal import dumps_within
 from tessel.values._walker import is_flat
 from tessel.values.arrays import INLINE_BYTES
@@ -27,7 +27,7 @@ from tessel.values.errors import CannotTravel
 from tessel.values.holdings import Holdings
 from tessel.values.kinds import parameter_name
 from tessel.values.lifted import is_lifted
-from tessel.values.marks import Blob, Unchanged
+from tessel.values.marks import Blob
 from tessel.values.nodes import Node
 from tessel.values.program import Options, Program, never
 from tessel.values.tables import TableEncoder, stands_alone
@@ -36,7 +36,6 @@ from tessel.wire.work import Kind
 MAX_INLINE_BYTES = 4096
 _HEAVY_RUN = 16
 _PURE = {f"tessel.{function.__name__}" for function in builtin.PURE}
-_LARGE_ARRAY_BYTES = 64 * 1024
 _MAX_BLOBS, _MIN_BLOBS, _MAX_BLOB_BYTES = 256, 8, 2**28
 #: A call's first write, if that is a version, or else the first object in it.
 WRITTEN_VERSION, WRITTEN_OBJECT = (nodes.INPUT, 0, 0), (nodes.SEEN, 0)
@@ -287,19 +286,14 @@ class PackedTask:
         if _all_bytes(map(type, blocks)):
             return _EMPTY
         checksums, written = {}, encoder.written_objects
-        for (number, index, geometry), (_, array) in zip(table, encoder.arrays, strict=True):
+        for (number, index, _), (_, array) in zip(table, encoder.arrays, strict=True):
             block = blocks[index]
             if type(block) is bytes or type(block) is int:
                 continue
             blocks[index] = first + len(blobs)
-            if type(block) is Unchanged:
-                blobs.append(block.blob)
-                continue
             blobs.append(self.packer.blob(block.data, recurring=number >= written))
             if number >= written and encoder.objects[number] is array:
                 checksums[number] = blobs[-1].checksum
-                if len(block) >= _LARGE_ARRAY_BYTES and not _is_sealed(encoder, number):
-                    hooks.large_array(array, Unchanged(blobs[-1], array.dtype, geometry))
         return checksums
 
     def _spill(self, call: list[Any], encoder: TableEncoder, blobs: list[Blob], first: int) -> None:
@@ -341,11 +335,3 @@ def _sealed_checksums(encoder: TableEncoder, call: list[Any], blobs: list[Blob])
             if 0 not in parts:  # That is of memory which the call writes too.
                 checksums[number] = codec.checksum(codec.dumps(parts))
     return checksums
-
-
-def _is_sealed(encoder: Encoder, number: int) -> bool:
-    """Return whether an object is inside a library's, whose compiled code may use it unseen."""
-    return any(
-        number in numbers and type(owner).__module__ not in ("types", "collections", "argparse")
-        for numbers, owner in encoder.sealed
-    )

@@ -23,7 +23,7 @@ from tessel.values import arrays, blanks, definitions, hooks, nodes, patches, re
 from tessel.values._walker import Walker
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.errors import CannotTravel
-from tessel.values.marks import Apply, Blank, Recorder, Slot, Unchanged
+from tessel.values.marks import Apply, Blank, Recorder, Slot
 from tessel.values.modules import find_import, is_user_class, is_user_module
 from tessel.values.nodes import ATOMS, Node
 
@@ -68,7 +68,7 @@ class Encoder(Walker):
         return done
 
     def tabulate(self, sharing_below: int | None = None) -> tuple[ArrayTable, list[Any]]:
-        """Return the array table and the blocks, where an `Unchanged` stands for its block.
+        """Return the array table and the blocks.
 
         With `sharing_below`, only memory that an object with a lower number uses stays shared.
         """
@@ -82,9 +82,7 @@ class Encoder(Walker):
         blocks: list[Any] = []
         for index, (number, array) in enumerate(self.arrays):
             if index not in together:
-                geometry, block = (
-                    (array.geometry, array) if type(array) is Unchanged else arrays.pack(array)
-                )
+                geometry, block = arrays.pack(array)
                 table[index] = number, len(blocks), geometry
                 blocks.append(block)
             elif table[index] is None:
@@ -100,9 +98,6 @@ class Encoder(Walker):
         raise CannotTravel(f"it is a {type(value).__qualname__} that is made from itself")
 
     def _substitute(self, value: Any, mark: Any) -> Node:
-        if type(mark) is Unchanged:
-            self.arrays.append((self.number(value, id(value)), mark))
-            return nodes.ARRAY, len(self.arrays) - 1, self._dtype(mark.dtype)
         node = self.node(mark)
         self.numbers[id(value)] = self.numbers[id(mark)]
         self.sealed.append((range(0), value))  # Keeps its id in use.

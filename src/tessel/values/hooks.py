@@ -14,9 +14,6 @@ original_code: Callable[[CodeType], CodeType] = lambda code: code  # noqa: E731
 #: variables that their functions set.
 survey: Callable[[], tuple[list[str], list[str]]] = lambda: ([], [])  # noqa: E731
 
-#: Told of each large read array that a call had to hash, with an `Unchanged` mark for it.
-large_array: Callable[[Any, Any], None] = lambda array, mark: None  # noqa: E731
-
 #: Drops the script side's references to objects that the script no longer has.
 let_go: Callable[[], None] = lambda: None  # noqa: E731
 

@@ -59,16 +59,6 @@ class Blob:
         self._drop(self.version)
 
 
-class Unchanged:
-    """A read array that still is as an earlier call sent it, so that it needs no hashing."""
-
-    __slots__ = ("blob", "checksum", "dtype", "geometry")
-
-    def __init__(self, blob: Blob, dtype: np.dtype, geometry: tuple[Any, ...]) -> None:
-        self.blob, self.dtype, self.geometry = blob, dtype, geometry
-        self.checksum = blob.checksum  #: What `arrays.content_hash` gave for the array.
-
-
 def can_blank(value: Any) -> bool:
     """Return whether unwritten items of a blank like `value` could be told from written ones."""
     if type(value) is not np.ndarray:

@@ -85,9 +85,6 @@ class Unsynced:
             self._traps.arm(answer)
         return answer
 
-    def is_current(self, array: object) -> bool:
-        return False
-
     def _lift(self) -> None:
         for instance, _ in self._objects.values():
             disarm(instance)
@@ -97,7 +94,7 @@ class Unsynced:
             file, caller = frame.f_code.co_filename, frame.f_back
             is_library = not sources.is_users(file) and not is_tessel_file(file)
             if is_library and caller and sources.is_users(caller.f_code.co_filename):
-                search = Search(paths=False, thorough=False)
+                search = Search(paths=False)
                 search.add(list(frame.f_locals.values()))
                 for instance in search.trapped:
                     if id(instance) in self._objects:

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import Any, Self
 
 from tessel.script.files import _compiled, commands
+from tessel.script.threads import is_own_thread
 from tessel.values import _audit
 
 Handler = Callable[[tuple[Any, ...]], object]
@@ -47,7 +48,7 @@ class _Unwatched(threading.local):
     """Inside `with unwatched`, and on Tessel's own threads, nothing is reported."""
 
     def __init__(self) -> None:
-        self.depth = int(threading.current_thread().name.startswith("tessel"))
+        self.depth = int(is_own_thread())
 
     def __enter__(self) -> None:
         self.depth += 1

@@ -123,6 +123,8 @@ static Hook hooks[] = {
     HOOK("haystack", unless_holding, STAND_IN, SEQUENCE),
     HOOK("returned", unless_leaving, STAND_IN, CONTAINER),
     HOOK("yielded", unless_leaving, STAND_IN, ENTERED),
+    HOOK("delegated", unless_holding, STAND_IN | ITERATOR, ENTERED),
+    HOOK("index", unless_holding, FUTURE, CONTAINER),
     HOOK("pair", pair, JOINS),
     HOOK("compared", pair, 0),
     HOOK("beside", beside),
@@ -143,6 +145,16 @@ static PyObject *holds_stand_ins(PyObject *module, PyObject *item) {
     return holds < 0 ? NULL : PyBool_FromLong(holds);
 }
 
+static PyObject *reaches_stand_ins(PyObject *module, PyObject *args) {
+    PyObject *item;
+    int or_text;
+    if (!PyArg_ParseTuple(args, "Op", &item, &or_text)) {
+        return NULL;
+    }
+    int found = may_reach(item, STAND_IN | (or_text ? TEXT : 0));
+    return found < 0 ? NULL : PyBool_FromLong(found);
+}
+
 static PyObject *begin(PyObject *module, PyObject *unused) {
     has_begun = 1;
     Py_RETURN_NONE;
@@ -151,6 +163,7 @@ static PyObject *begin(PyObject *module, PyObject *unused) {
 static PyMethodDef functions[] = {
     {"forget", forget, METH_O},
     {"holds_stand_ins", holds_stand_ins, METH_O},
+    {"reaches_stand_ins", reaches_stand_ins, METH_VARARGS},
     {"begin", begin, METH_NOARGS},
     {NULL},
 };

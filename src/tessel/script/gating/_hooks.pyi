@@ -25,5 +25,8 @@ def forget(_: object, /) -> None:
 def holds_stand_ins(item: object, /) -> bool:
     """Return False only if there is surely no future or trapped object in it."""
 
+def reaches_stand_ins(item: object, or_text: bool, /) -> bool:
+    """The same, but it never gives up on what is deep or has cycles. Text may be a path."""
+
 def begin() -> None:
     """From now on stand-ins and pending paths may exist."""

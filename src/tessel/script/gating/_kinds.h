@@ -152,3 +152,43 @@ static inline int may_hold(PyObject *item, int wanted, int entered, Py_ssize_t s
     }
     return 1;
 }
+
+static int push(PyObject *item, void *unvisited) {
+    int kind = recall(&of_classes, Py_TYPE(item));
+    int is_leaf = PyFloat_CheckExact(item) || PyLong_CheckExact(item) ||
+                  (kind >= 0 && !(kind & (STAND_IN | ENTERED | TEXT)));
+    return is_leaf ? 0 : PyList_Append(unvisited, item);
+}
+
+/* Return whether an item is met for the first time, or -1. One with a single holder must be. */
+static int is_new(PyObject *item, PyObject *seen) {
+    if (Py_REFCNT(item) <= 2) {
+        return 1;
+    }
+    Py_ssize_t before = PySet_GET_SIZE(seen);
+    PyObject *key = PyLong_FromVoidPtr(item);
+    int status = key ? PySet_Add(seen, key) : -1;
+    Py_XDECREF(key);
+    return status < 0 ? -1 : PySet_GET_SIZE(seen) > before;
+}
+
+/* Do as `may_hold`, to any depth and through cycles. */
+static int may_reach(PyObject *start, int wanted) {
+    PyObject *seen = PySet_New(NULL), *unvisited = seen ? PyList_New(0) : NULL;
+    int found = unvisited ? PyList_Append(unvisited, start) : -1;
+    while (!found && PyList_GET_SIZE(unvisited)) {
+        Py_ssize_t last = PyList_GET_SIZE(unvisited) - 1;
+        PyObject *item = PyList_GET_ITEM(unvisited, last);
+        Py_SET_SIZE(unvisited, last);
+        int kind = kind_of(item);
+        if (kind < 0 || kind & wanted || (wanted & TEXT && PyDict_Check(item))) {
+            found = kind < 0 ? -1 : 1;
+        } else if (kind & ENTERED && PyObject_IS_GC(item) && (found = is_new(item, seen)) > 0) {
+            found = Py_TYPE(item)->tp_traverse(item, push, unvisited);
+        }
+        Py_DECREF(item);
+    }
+    Py_XDECREF(unvisited);
+    Py_XDECREF(seen);
+    return found;
+}

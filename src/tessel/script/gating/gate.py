@@ -6,8 +6,10 @@ if it cannot rule a stand-in out, so each function must also leave plain values 
 """
 
 import contextlib
+import dis
 import functools
 import gc
+import inspect
 import itertools
 import sys
 import tempfile
@@ -18,7 +20,7 @@ from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import applying, engine, native
-from tessel.script.future import Future, is_settled
+from tessel.script.future import Future, is_settled, pending_version
 from tessel.script.future import value_of as known
 from tessel.script.gating import _hooks, kinds, loader, notices, originals, text
 from tessel.script.gating._hooks import holds_stand_ins
@@ -43,6 +45,8 @@ _CONVERSIONS = frozenset(
     f"__{name}__"
     for name in "array bool bytes complex float format fspath hash index int repr str".split()  # noqa: SIM905
 )
+#: Iterators that give what a function returns.
+_CALLING = map, itertools.starmap, type(iter(int, 0))
 _LOOK_AHEAD = 65536
 _NESTED_ITERATORS = 32  # A script may wrap one a million times, and each time is a call.
 #: The user's generators that a library was given. Compiled code has no frame to tell it by.
@@ -129,19 +133,44 @@ def returned(item: Any) -> Any:
 
 
 def yielded(item: Any) -> Any:
-    frame = sys._getframe(1)
-    is_callback = (caller := frame.f_back) is not None and NAME not in caller.f_globals
-    if is_callback or (_lent and any(each.gi_frame is frame for each in _lent)):
-        return deep(item)
-    return item
+    return deep(item) if _yields_to_library(sys._getframe(1)) else item
+
+
+def delegated(items: Any) -> Any:
+    """Return what to `yield from`, so that its items are treated as if each had been yielded."""
+    is_suspendable = hasattr(items := iter(items), "send")
+    return items if is_suspendable else (yielded(item) for item in items)
+
+
+def _yields_to_library(frame: types.FrameType) -> bool:
+    while not (_lent and any(each.gi_frame is frame for each in _lent)):
+        if (caller := frame.f_back) is None or NAME not in caller.f_globals:
+            return caller is not None
+        if not _is_delegating(caller):
+            return False
+        frame = caller
+    return True
+
+
+def _is_delegating(frame: types.FrameType) -> bool:
+    if not frame.f_code.co_flags & inspect.CO_GENERATOR:
+        return False
+    code, at = frame.f_code.co_code, frame.f_lasti
+    while dis.opname[code[at]] == "CACHE":
+        at -= 2
+    return dis.opname[code[at]] == "SEND"
+
+
+def index(key: Any) -> Any:
+    """A library looks inside a list or dict that it gets as an index."""
+    return known(key) if type(key) is Future else deep(key)
 
 
 def look_ahead(run: list[Any], items: Iterator[Any]) -> Iterator[Any]:
     """Yield values, but let a run of calls start together before waiting for the first."""
     while run:
-        # Only a future that nothing else names is sure not to be written by a later call.
-        is_pending = type(run[-1]) is Future and not is_settled(run[-1])
-        if not is_pending or sys.getrefcount(run[-1]) > 2 or len(run) >= _LOOK_AHEAD:
+        # A later call may write a future that has another name, or that stands for an argument.
+        if not pending_version(run[-1]) or sys.getrefcount(run[-1]) > 2 or len(run) >= _LOOK_AHEAD:
             yield from deep(run)
             run = []
         count = len(run)
@@ -231,7 +260,7 @@ def _lend(item: Any) -> Any:
         elif id(type(part)) in kinds.ITERATORS or type(part) is tuple:
             seen.add(id(part))
             unvisited += (inside := gc.get_referents(part))
-            may_give_futures |= type(part) is map and any(map(_may_call_tasks, inside))
+            may_give_futures |= type(part) in _CALLING and any(map(_may_call_tasks, inside))
         else:
             may_give_futures |= holds_stand_ins(part)
     return map(deep, item) if may_give_futures else item

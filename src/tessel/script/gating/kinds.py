@@ -42,12 +42,18 @@ _STAND_IN = FUTURE | TRAP
 _LIBRARY = _STAND_IN | CONTAINER | OBJECT | ITERATOR
 _CONTAINERS = (list, dict, collections.deque, collections.defaultdict, collections.OrderedDict)
 _PLAIN = frozenset(map(id, (*_CONTAINERS, object, tuple, types.SimpleNamespace, types.ModuleType)))
+_REVERSIBLE: list[Any] = [{}, {}.values(), {}.items(), collections.deque()]
+_REVERSIBLE += [collections.OrderedDict()]
 ITERATORS = frozenset(
     map(
         id,
         (
             *(map, filter, zip, enumerate, reversed, itertools.chain, itertools.islice),
             *(type(iter([])), type(iter(())), type(reversed([])), types.GeneratorType),
+            *(itertools.zip_longest, itertools.product, itertools.pairwise, itertools.starmap),
+            *(itertools.combinations, itertools.repeat, itertools.cycle, type(iter(int, 0))),
+            *(type(iter(items)) for items in (set[int](), *_REVERSIBLE)),
+            *(type(reversed(items)) for items in _REVERSIBLE),
         ),
     )
 )

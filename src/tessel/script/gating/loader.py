@@ -19,7 +19,7 @@ from tessel.script.gating.originals import FUTURE_FLAGS
 from tessel.script.gating.path_flow import asks_times
 from tessel.script.gating.rewrite import rewrite
 from tessel.script.gating.syntax import NAME, hook_name, imported_names
-from tessel.values import hooks
+from tessel.values import after_import, hooks
 from tessel.values.modules import is_user_module
 
 _ungated: set[CodeType] = set()  # Code that was already loaded when the gate came.
@@ -135,6 +135,13 @@ def gate_imports() -> None:
     finders: list[Any] = sys.meta_path
     finders.insert(finders.index(importlib.machinery.PathFinder), _Finder())
     importlib.machinery.SourceFileLoader.create_module = _gate_loader  # type: ignore[method-assign,assignment]
+    after_import.once("numpy", _begin_census)
+
+
+def _begin_census(_: object) -> None:
+    from tessel.script.renaming.census import census
+
+    census()
 
 
 def _gate_loader(loader: Any, spec: importlib.machinery.ModuleSpec) -> types.ModuleType | None:

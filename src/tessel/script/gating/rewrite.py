@@ -7,10 +7,11 @@ Each change passes a value through a hook of `_hooks`:
     a += b             a += beside[a:b]
     x[i] = a           target[x][i] = a
     x[i] += a          updated[x][i] += a
-    a is b, x[b]       known[a] is known[b], x[known[b]]
+    a is b, x[b]       known[a] is known[b], x[index[b]]
     a == b             compared[a:b] == -compared
     a in b             known[a] in haystack[b]
     return a, yield a  return returned[a], yield yielded[a]
+    yield from a       yield from delegated[a]
     match a:           match deep[a]:
 
 Plain code cannot tell. Each expression is still evaluated once and in its order, a hook gives a
@@ -111,7 +112,9 @@ class _Rules:
         elif isinstance(node, ast.Slice):
             node.lower = node.lower and self._known(node.lower)
             node.upper = node.upper and self._known(node.upper)
-        return self._known(node)
+        elif isinstance(node, ast.ListComp | ast.Dict | ast.DictComp):
+            return self._checked("index", node)
+        return self._known(node, "index")
 
     def Call(self, node: ast.Call) -> None:
         name = getattr(node.func, "attr", "") or getattr(node.func, "id", "")
@@ -190,6 +193,9 @@ class _Rules:
 
     def Yield(self, node: ast.Yield) -> None:
         node.value = node.value and self._checked("yielded", node.value)
+
+    def YieldFrom(self, node: ast.YieldFrom) -> None:
+        node.value = self._checked("delegated", node.value)
 
     def GeneratorExp(self, node: ast.GeneratorExp) -> None:
         node.elt = self._checked("yielded", node.elt)

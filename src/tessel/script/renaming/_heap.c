@@ -10,19 +10,40 @@
 
 static PyObject *get_objects, *get_referents, *current_frames;
 
+/* When a trace function returns, Python unbinds each variable that its frame's copy lacks. */
+static int is_any_thread_tracing(void) {
+    PyThreadState *thread = PyInterpreterState_ThreadHead(PyInterpreterState_Get());
+    while (thread != NULL && !thread->tracing) {
+        thread = PyThreadState_Next(thread);
+    }
+    return thread != NULL;
+}
+
+/* Other names, which `exec` has set, have no home but the copy. */
+static int forget_variables(PyObject *copy, PyCodeObject *code) {
+    for (Py_ssize_t at = 0; at < PyTuple_GET_SIZE(code->co_localsplusnames); at++) {
+        PyObject *name = PyTuple_GET_ITEM(code->co_localsplusnames, at);
+        int is_there = PyDict_Contains(copy, name);
+        if (is_there < 0 || (is_there && PyDict_DelItem(copy, name) < 0)) {
+            return -1;
+        }
+    }
+    return 0;
+}
+
 static int add_variables(PyObject *found, PyFrameObject *frame) {
     PyCodeObject *code = PyFrame_GetCode(frame);
-    int is_function = code->co_flags & CO_OPTIMIZED;
-    Py_DECREF(code);
-    if (!is_function) {
+    Py_DECREF(code); /* The frame has it too. */
+    if (!(code->co_flags & CO_OPTIMIZED)) {
         return 0;
     }
     PyObject *variables = PyFrame_GetLocals(frame);
     PyObject *values = variables ? PyMapping_Values(variables) : NULL;
     int status = values ? PyList_SetSlice(found, PY_SSIZE_T_MAX, PY_SSIZE_T_MAX, values) : -1;
     /* Before 3.13 this is a copy that the frame keeps, and it would keep them alive. */
-    if (status == 0 && PyDict_CheckExact(variables) && Py_REFCNT(variables) == 2) {
-        PyDict_Clear(variables);
+    if (status == 0 && PyDict_CheckExact(variables) && Py_REFCNT(variables) == 2 &&
+        !is_any_thread_tracing()) {
+        status = forget_variables(variables, code);
     }
     Py_XDECREF(values);
     Py_XDECREF(variables);

@@ -1,10 +1,13 @@
 """Finds every array that shares memory with a given one.
 
-The collector cannot see arrays, and an array does not know its views. So the first time that a task
-writes an array, the heap is searched once, and from then on `_births` lists each new array.
-Views are filed by the object that owns their memory. Scripts that write no array pay nothing.
+The collector cannot see arrays, an array does not know its views, and no search reaches what a
+running line has only half evaluated. So `_births` lists each new array, from when both NumPy and
+the gate are loaded, and the heap is searched for those that are older. Views are filed by the
+object that owns their memory.
 """
 
+import ctypes
+import functools
 import gc
 from collections.abc import Iterator
 from typing import Any
@@ -12,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script import _births, native
-from tessel.script.renaming import _heap
+from tessel.script.renaming import _heap, pointers
 
 _SLACK = 1000
 
@@ -41,6 +44,14 @@ class Census:
         # By an owner's id. Some of the views are dead, and other arrays may have their addresses.
         self._views: dict[int, set[int]] = {}
         self._room = _SLACK  # How many more may be filed before the dead ones are dropped.
+        self._watch_new_classes()
+
+        def on_new_class(cls: Any, /, **options: Any) -> None:
+            if _births.watch(cls):
+                self._watched.add(cls)
+            super(np.ndarray, cls).__init_subclass__(**options)  # type: ignore[misc]
+
+        set_on_arrays("__init_subclass__", classmethod(on_new_class))
 
     def take_views(self, owner: object) -> list[Any]:
         """Return the live views of `owner`'s memory that are new or were given back."""
@@ -82,6 +93,16 @@ class Census:
         self._subclasses = self._count_subclasses()
 
 
+census = functools.cache(Census)
+
+
+def set_on_arrays(name: str, attribute: object) -> None:
+    """Set an attribute of `np.ndarray` itself, which Python refuses to do."""
+    (names,) = gc.get_referents(vars(np.ndarray))
+    names[name] = attribute
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(np.ndarray))
+
+
 def _family(cls: type) -> Iterator[type]:
     yield cls
     children: list[type] = type.__subclasses__(cls)
@@ -93,6 +114,7 @@ def search_heap(classes: set[type]) -> list[Any]:
     """Return the instances of these classes that anything in the process refers to."""
     classes = classes | {trap for trap, real in native.real_types.items() if real in classes}
     found: dict[int, Any] = {}
+    pointers.thaw()
     inside = _heap.referents()
     seen: set[int] = set()
     while inside:

@@ -18,7 +18,6 @@ from typing import Any
 import numpy as np
 
 from tessel.script import _births, native
-from tessel.script.containers import is_users_class
 from tessel.script.gating import sources
 from tessel.script.renaming import flats, pointers
 from tessel.script.renaming.census import owner_of, search_heap
@@ -27,7 +26,6 @@ from tessel.script.sites import Site
 from tessel.values import hooks
 from tessel.values.garbage import TRIALS, confirmed
 from tessel.values.members import has_lent_its_dict
-from tessel.values.pages import is_private_map
 from tessel.values.reducers import own_dict
 
 _BUFFER_REFERENCES = 3  # The array's, and two while they are being counted.
@@ -38,6 +36,7 @@ _RECORDS_AND_ITERATORS = np.void, np.record, np.nditer
 
 def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bool:
     """`blocks` has the ids of the owners of memory that is being written already."""
+    pointers.thaw()
     if site.has_escapes or any(map(_is_over_a_file, members)):
         return True
     if confirmed(lambda: any(_is_lent(item, blocks) for item in members)):
@@ -79,32 +78,6 @@ def _gained_references(site: Site, members: list[object]) -> bool:
     more = confirmed(count_if_more)
     site.most_references = more or site.most_references
     return bool(more)
-
-
-def can_guard(arrays: list[object], owner: object) -> bool:
-    """Say whether traps on these arrays would see every write, and upset no library.
-
-    Compiled code may check the type of an array that it finds inside one of its own objects.
-    """
-    if not is_array(owner) and type(owner) is not bytes and not is_private_map(owner):
-        return False
-    holders = gc.get_referrers(*arrays)
-    plain = [
-        h for h in holders if type(h) in (dict, list, tuple) and "__builtins__" not in _keys(h)
-    ]
-    outer = gc.get_referrers(*plain)
-    return not any(pointers.is_pointer[type(h)] for h in holders) and not any(
-        _is_librarys(type(h)) for h in holders + outer
-    )
-
-
-def _keys(holder: object) -> Any:
-    return holder if type(holder) is dict else ()
-
-
-def _is_librarys(cls: type) -> bool:
-    package = cls.__module__.partition(".")[0]
-    return not (package == "tessel" or package in sys.stdlib_module_names or is_users_class(cls))
 
 
 def _has_array_pointers(arrays: list[Any]) -> bool:

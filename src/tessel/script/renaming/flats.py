@@ -4,14 +4,12 @@ Neither the collector nor an allocator sees those iterators, and a search of the
 written array would be slow. So in a script that may use one, the attribute itself takes note.
 """
 
-import ctypes
 import functools
-import gc
 from typing import Any
 
 import numpy as np
 
-from tessel.script.renaming.census import owner_of, search_heap
+from tessel.script.renaming.census import owner_of, search_heap, set_on_arrays
 
 _MAX_NOTED = 100_000
 _owners: set[int] = set()  # By id. Some have died, or their iterators have.
@@ -32,8 +30,7 @@ def _search() -> list[Any]:
 
 @functools.cache
 def _watch() -> None:
-    (names,) = gc.get_referents(vars(np.ndarray))
-    attribute = names["flat"]
+    attribute = vars(np.ndarray)["flat"]
 
     def take(array: Any) -> Any:
         if len(_owners) > _MAX_NOTED + 2 * living[0]:
@@ -42,5 +39,4 @@ def _watch() -> None:
         return attribute.__get__(array)
 
     living = [len(_search())]
-    names["flat"] = property(take, attribute.__set__, doc=attribute.__doc__)
-    ctypes.pythonapi.PyType_Modified(ctypes.py_object(np.ndarray))
+    set_on_arrays("flat", property(take, attribute.__set__, doc=attribute.__doc__))

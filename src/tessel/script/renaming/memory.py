@@ -168,13 +168,11 @@ class _Intervals:
 
 
 class Block:
-    __slots__ = ("_by_layout", "_by_period", "owner", "trapped", "unchanged")
+    __slots__ = ("_by_layout", "_by_period", "owner", "trapped")
 
     def __init__(self, owner: object) -> None:
         self.owner = owner
         self.trapped: dict[int, Held] = {}
-        #: Arrays that were snapshotted and not touched since: what stands for each in a call.
-        self.unchanged: dict[Layout, Any] = {}
         self._by_layout: dict[Layout, Region] = {}
         self._by_period: dict[int, _Intervals] = {}
 

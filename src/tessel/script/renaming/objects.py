@@ -9,9 +9,9 @@ The table keeps its objects alive, so ids are never reused and no object dies wh
 lets go of those that nothing else refers to. No task and no argument depends on when it runs.
 """
 
-import collections
+import itertools
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
@@ -20,20 +20,16 @@ from tessel.script import native
 from tessel.script.future import PENDING, Future, set_value, set_version
 from tessel.script.layout import overwrite
 from tessel.script.renaming.cell import Cell, Held
-from tessel.script.renaming.census import Census, owner_of
-from tessel.script.renaming.escapes import can_guard
+from tessel.script.renaming.census import Census, census, owner_of
 from tessel.script.renaming.memory import Block, Region, is_array
 from tessel.script.renaming.trap import Traps, disarm
-from tessel.values.codec import Buffer
+from tessel.values.codec import Buffer, decode, is_bare
 
 if TYPE_CHECKING:
     from tessel.script.sharing.aliases import Aliases
 
 _FIRST_SWEEP = 8
 _SWEEP_UNIT_BYTES = 2**20
-#: Hashing this much takes about as long as making sure that an array can be trapped.
-_WORTH_TRAPPING_BYTES = 2**27
-_MAX_COUNTED = 4096
 
 
 class Objects:
@@ -43,12 +39,12 @@ class Objects:
         """`release` brings a trapped object up to date, by way of `cells_behind` and `update`."""
         self.held: dict[int, Held] = {}
         self.blocks: dict[int, Block] = {}  #: By the id of their owner.
-        self.release = release
+        self._release = release
+        self._owners: set[int] = set()  # By id: those of the arrays that are being decoded into.
         self.aliases: Aliases  #: It sets this itself.
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
         self._census: Census | None = None
-        self._hashed: collections.Counter[int] = collections.Counter()  # Bytes, by checksum.
         self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
 
     def add(self, cell: Cell, members: list[object]) -> None:
@@ -61,7 +57,6 @@ class Objects:
             cell.members.append(held)
         for region in cell.regions:
             block = self.watch(members[region.index])
-            block.unchanged.clear()
             for older in block.overlapping(region):
                 if older.cell is not cell:
                     older.cell.covered = True
@@ -73,50 +68,34 @@ class Objects:
         if self._room < 0:
             self.sweep()
 
+    def release(self, instance: object) -> None:
+        if id(instance) in self._owners:
+            with self._lock:  # Only the thread that decodes finds it there once it has the lock.
+                if id(instance) in self._owners:
+                    disarm(instance)  # Decoding may look at the base of a view.
+                    return
+        self._release(instance)
+
     def references_to(self, key: int) -> int:
         return (key in self.held) + (key in self.blocks)
 
-    def note_hashed(self, array: Any, mark: Any) -> None:
-        """Trap a large read array that keeps being passed, so that later calls need not hash it."""
-        if len(self._hashed) > _MAX_COUNTED:
-            self._hashed.clear()
-        region = Region(array)
-        self._hashed[mark.checksum] += region.high - region.low
-        if self._hashed[mark.checksum] < _WORTH_TRAPPING_BYTES:
-            return
-        block = self.watch(array)
-        if can_guard([held.instance for held in block.trapped.values()], block.owner):
-            block.unchanged[region.layout] = mark
-            self._room -= (region.high - region.low) // _SWEEP_UNIT_BYTES
-            del self._hashed[mark.checksum]
-        else:
-            self._hashed[mark.checksum] = -16 * _WORTH_TRAPPING_BYTES
-            self._close_if_idle(block)
-
-    def is_current(self, array: object) -> bool:
-        held = self.held.get(id(array))
-        return held is not None and held.block is not None and not held.block.is_written
-
     def watch(self, array: object) -> Block:
         """Trap every array that shares an owner with this one."""
-        self._census = self._census or Census()
+        self._census = census()
         owner = owner_of(array)
         block = self.blocks.get(id(owner)) or self.blocks.setdefault(id(owner), Block(owner))
-        for view in array, owner, *self._census.take_views(owner):
-            if id(view) not in block.trapped and is_array(view):
-                held = block.trapped[id(view)] = self._hold(view)
+        views = [array, owner, *self._census.take_views(owner)]
+        while new := {id(v): v for v in views if id(v) not in block.trapped and is_array(v)}:
+            for key, view in new.items():
+                held = block.trapped[key] = self._hold(view)
                 held.block = block
                 self.aliases.note_trapped(view)
+            views = self._census.take_views(owner)  # Another thread may have made more meanwhile.
         return block
 
     def peek(self, instance: object, name: str | None, look: Callable[[Any], Any]) -> Any:
         with self._lock:
-            held, trap = self.held.get(id(instance)), type(instance)
-            disarm(instance)
-            try:
-                answer = look(instance)
-            finally:
-                native.set_type(instance, trap)
+            held, answer = self.held.get(id(instance)), native.as_real(instance, look)
             if held is not None:
                 if name and name not in held.peeked:
                     held.peeked |= {name}
@@ -161,8 +140,17 @@ class Objects:
         self.sweep()
         return self.cells_behind([held.instance for held in self.held.values()])
 
-    def update(self, cell: Cell, data: Buffer) -> None:
-        """Write a cell's version into its objects, and take the cell out of the table."""
+    def update(self, versions: Sequence[tuple[Cell, Buffer]]) -> None:
+        """Write cells' versions into their objects, and take the cells out of the table.
+
+        Ordinary arrays are filled first, behind their traps, so that other threads wait for that.
+        """
+        plain = (pair for pair in versions if pair[0].is_plain)
+        filled = {cell for cell, _ in itertools.takewhile(lambda pair: _fill(*pair), plain)}
+        for cell, data in versions:
+            self._update(cell, data, is_filled=cell in filled and cell.is_plain)
+
+    def _update(self, cell: Cell, data: Buffer, *, is_filled: bool) -> None:
         from_cell = [held for held in cell.members if held is not None]
         into = [_receiver(held) for held in cell.members]
         blocks = {region.block for region in cell.regions}
@@ -171,20 +159,22 @@ class Objects:
         if cell.is_plain and into[0] is None and self.aliases.is_involved(cell.version, data):
             # The script has the memory though not the array, and may change it under a copy.
             into[0] = cell.regions[0].block.view(cell.regions[0])
-        # Decoding may look at the base of a view, which must not set off its trap.
-        owners = [(block.owner, type(block.owner)) for block in blocks]
-        for instance in *into, *(block.owner for block in blocks):
+        for instance in into:
             disarm(instance)
+        outer, self._owners = self._owners, {id(block.owner) for block in blocks}
         try:
-            group = self.aliases.decode(cell.version, data, into)
-            _overwrite_unnamed(cell, group)
+            group = self.aliases.decode(cell.version, data, into, is_filled=is_filled)
+            if not is_filled:
+                _overwrite_unnamed(cell, group)
         except BaseException:
             for held in from_cell:
                 self._hold(held.instance)
             raise
         finally:
-            for owner, trap in owners:
-                native.set_type(owner, trap)
+            for held in filter(None, map(self.held.get, self._owners)):
+                if held.cell is not cell:
+                    self._traps.arm(held.instance)
+            self._owners = outer
         for held in from_cell:
             if type(held.instance) is Future:
                 set_value(held.instance, group[held.index])
@@ -198,7 +188,6 @@ class Objects:
     def touch(self, instance: object) -> None:
         """Give the script an array that no pending write overlaps. It may change it now."""
         if (held := self.held.get(id(instance))) is not None and (block := held.block) is not None:
-            block.unchanged.clear()
             self._let_go(held)
             self._close_if_idle(block)
 
@@ -280,7 +269,7 @@ class Objects:
             self._retire(cell)
 
     def _close_if_idle(self, block: Block) -> None:
-        if not block.is_written and not block.unchanged:
+        if not block.is_written:
             for held in list(block.trapped.values()):
                 if held.cell is None:
                     self._let_go(held)
@@ -303,6 +292,20 @@ def _has_logs(held: Held) -> bool:
 
 def _receiver(held: Held | None) -> object:
     return None if held is None or type(held.instance) is Future else held.instance
+
+
+def _fill(cell: Cell, data: Buffer) -> bool:
+    """Write an ordinary array's memory, unless the task changed more than its items."""
+    group, window = decode(data), cell.regions[0].window
+    if not is_bare(group) or _form(group[0]) != _form(window):
+        return False
+    if window.flags.writeable:
+        window[...] = group[0]
+    return True
+
+
+def _form(array: Any) -> object:
+    return array.shape, array.dtype, array.flags.writeable
 
 
 def _overwrite_unnamed(cell: Cell, group: list[Any]) -> None:

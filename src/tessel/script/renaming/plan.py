@@ -23,14 +23,14 @@ from tessel.script.future import PENDING, Future, pending_version
 from tessel.script.layout import Layout
 from tessel.script.modes import Mode
 from tessel.script.renaming.cell import Cell, Held
-from tessel.script.renaming.memory import Region, assembled, is_array, layout_of
+from tessel.script.renaming.memory import Block, Region, assembled, is_array, layout_of
 from tessel.script.renaming.objects import Objects
 from tessel.script.renaming.passing import passing_views
 from tessel.script.renaming.trap import disarm
-from tessel.values import hooks
 from tessel.values.builtin import identity
 from tessel.values.by_class import ByClass
 from tessel.values.definitions import last
+from tessel.values.errors import CannotTravel
 from tessel.values.marks import Apply, Blank, Recorder, Ref, can_blank
 from tessel.values.members import members
 
@@ -93,9 +93,8 @@ class Reader:
         self.continued: Cell | None = None  #: Or its only write, if it needed no plan.
         self.is_replaced = False  #: Whether the task gets a blank for that.
         self.lent: list[tuple[object, type]] = []  #: Arrays to trap again after the call.
-        self.hashed: list[tuple[object, object]] = []  #: Large arrays, and their marks.
+        self.hashed = False
         self._objects, self._held = objects, objects.held
-        hooks.large_array = lambda array, mark: self.hashed.append((array, mark))
 
     def refer(self, item: Any) -> Any:
         if self.plan is not None:
@@ -131,15 +130,11 @@ class Reader:
             native.set_type(array, trap)
         self.plan = self.continued = None
         self.lent.clear()
-        while self.hashed:
-            self._objects.note_hashed(*self.hashed.pop())
 
     def _refer_to_memory(self, held: Held) -> Any:
         assert held.block is not None
         if native.real_type(held.instance) is np.ndarray:
             layout = layout_of(held.instance)
-            if layout in held.block.unchanged:
-                return held.block.unchanged[layout]
             if (cell := held.block.exactly(layout)) is not None and not cell.logs:
                 return Ref(cell.version)
         wanted = Region(held.instance)
@@ -176,6 +171,20 @@ def pending_under(held: Held, wanted: Region) -> list[Region]:
     if regions and not (wanted.is_plain and all(region.is_plain for region in regions)):
         raise NeedsRelease([held.instance])
     return regions
+
+
+def _refuse_overlapping_objects(regions: list[Region]) -> None:
+    """Arrays of objects travel item by item, so a task would get two that share nothing."""
+    block = Block(None)
+    for region in regions:
+        if region.layout.dtype.hasobject and region.writeable:
+            if block.overlapping(region):
+                raise CannotTravel(
+                    "it has an array of dtype object and a view of that, which a task would get as"
+                    " two copies; keep a copy or the indices in place of the view",
+                    "a written argument",
+                )
+            block.add(region)
 
 
 class Plan:
@@ -268,6 +277,7 @@ class Plan:
             if is_array(instance) and (region := Region(instance)).high:
                 region.cell, region.index = cell, index
                 cell.regions.append(region)
+        _refuse_overlapping_objects(cell.regions)
         self._occupy(cell.regions)
         self.writes.append(group + self._records)
         self._records = []

@@ -34,6 +34,12 @@ class _Watch:
         self._limit = -1  # With more targets than this, most are gone, and the heap is searched.
         self._callback = functools.partial(uninterrupted, on_collection)
 
+    def thaw(self) -> None:
+        """Undo the script's `gc.freeze`, which hides objects from every search."""
+        if gc.get_freeze_count():
+            gc.unfreeze()
+            self._limit = -1
+
     def point_into(self, containers: Sequence[object]) -> bool:
         if self._callback not in gc.callbacks:
             gc.callbacks.append(self._callback)
@@ -64,4 +70,5 @@ def _targets_of(pointers: list[object]) -> set[int]:
     return set(map(id, gc.get_referents(*pointers)))
 
 
-point_into = _Watch().point_into
+_watch = _Watch()
+point_into, thaw = _watch.point_into, _watch.thaw

@@ -6,6 +6,8 @@ class is unrelated, C code that checks types fails or takes a general path, and 
 memory. A few questions whose answers no task changes are answered without waiting.
 """
 
+import functools
+import operator
 import types
 from collections.abc import Callable
 from typing import Any, Protocol
@@ -26,10 +28,10 @@ class Keeper(Protocol):
         """Bring the object up to date and disarm it."""
 
     def peek(self, instance: object, name: str, look: Callable[[Any], Any]) -> Any:
-        """Return `look(instance)`, which reads none of the object's contents."""
+        """Return `look(instance)`, which reads none of the object's contents.
 
-    def is_current(self, array: object) -> bool:
-        """Say whether an array is trapped only to notice a change."""
+        Other threads may run, and find no trap, unless `look` is compiled code.
+        """
 
 
 def disarm(instance: object) -> None:
@@ -80,11 +82,13 @@ class Traps:
             if name == "__class__":
                 return real
             if is_array and (name in _LAYOUT or name == "T"):
-                return self._keeper.peek(instance, name, lambda array: getattr(array, name))
+                return self._keeper.peek(instance, name, operator.attrgetter(name))
             method = _defined(real, name) if is_ordinary else None
             if type(method) is types.FunctionType and _stays(method, name):
                 # A task, or a method of the user's that may only call tasks.
-                return self._keeper.peek(instance, name, lambda _: method.__get__(instance, real))
+                return self._keeper.peek(
+                    instance, name, functools.partial(types.MethodType, method)
+                )
             return getattr(self._unwrap(instance), name)
 
         return get
@@ -93,17 +97,10 @@ class Traps:
         peek = self._keeper.peek
 
         def get_item(array: Any, index: Any) -> Any:
-            def look(real: Any) -> Any:
-                if _gives_view(index, real.ndim) or (
-                    _is_item(index)
-                    and real.dtype.kind not in "VO"
-                    and self._keeper.is_current(real)
-                ):
-                    return real[index]
-                return _ABSENT
-
-            found = peek(array, "shape", look)
-            return self._unwrap(array)[index] if found is _ABSENT else found
+            if not _gives_view(index, len(native.array_layout(array)[1])):
+                return self._unwrap(array)[index]
+            parts = index if type(index) is tuple else (index,)
+            return peek(array, "shape", operator.itemgetter(tuple(map(_plain_slice, parts))))
 
         def iterate(array: Any) -> Any:
             return (array[row] for row in range(len(array)))
@@ -132,8 +129,12 @@ def is_plain_index(part: object) -> bool:
     return type(part) is int or type(part) is slice or issubclass(type(part), np.integer)
 
 
-def _is_item(index: Any) -> bool:
-    return all(type(part) is int for part in (index if type(index) is tuple else (index,)))
+def _plain_slice(part: Any) -> Any:
+    """Ask a slice's bounds for their numbers now, since that may run any code."""
+    if type(part) is not slice:
+        return part
+    bounds = part.start, part.stop, part.step
+    return slice(*(operator.index(at) if hasattr(type(at), "__index__") else at for at in bounds))
 
 
 def _gives_view(index: Any, dimensions: int) -> bool:

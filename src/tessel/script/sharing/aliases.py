@@ -211,15 +211,24 @@ class Aliases:
             return data[0] != codec.ATOM_FORM[0]
         return version in self._written and data[0] != codec.ARRAY_FORM[0]
 
-    def decode(self, version: int, data: codec.Buffer, into: Sequence[Any] = ()) -> list[Any]:
-        """Do as `codec.decode`, for a version that the script syncs."""
+    def decode(
+        self, version: int, data: codec.Buffer, into: Sequence[Any] = (), *, is_filled: bool = False
+    ) -> list[Any]:
+        """Do as `codec.decode`, for a version that the script syncs.
+
+        With `is_filled`, `into` is one ordinary array or None, whose memory is up to date already.
+        """
         if not self.is_involved(version, data):
-            return codec.decode(data, into)
+            return [*into] if is_filled else codec.decode(data, into)
         keeper = self._keeper
         if version < self._link.next_ticket:  # A `put` is above.
             self._last_synced = max(self._last_synced, version)
         healed: list[int] = []
-        group, objects = codec.load(data, into, self._stand_ins(version, data, into, healed))
+        stand_ins = self._stand_ins(version, data, into, healed)
+        if is_filled and into[0] is not None:
+            group = objects = [*into]
+        else:
+            group, objects = codec.load(data, into, stand_ins)
         now = self._now()
         if keeper.by_id:
             self._look_around(now)

@@ -283,11 +283,14 @@ class Keeper:
         if block is None:
             return 0
         if block.is_written and (pending := block.overlapping(region := Region(array))):
-            rest = 0 if is_covered(region, pending) else outline(region.window)
+            rest = 0 if is_covered(region, pending) else _hashable(outline(region.window))
             return hash((rest, *((part.cell.version, len(part.cell.logs)) for part in pending)))
-        if (mark := block.unchanged.get(layout := layout_of(array))) is not None:
-            return array_outline(layout.shape, layout.dtype, mark.checksum)
         return self._objects.peek(array, None, outline)
+
+
+def _hashable(found: object) -> object:
+    """The outline of an array of objects has lists in it."""
+    return tuple(map(_hashable, found)) if isinstance(found, list | tuple) else found
 
 
 def _family(kept: Kept) -> list[Kept]:

@@ -20,6 +20,7 @@ from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.writes import Writes
 from tessel.script.link import JobStopped, Link
+from tessel.script.threads import is_own_thread
 from tessel.values import untracked
 from tessel.values.uses import Uses
 from tessel.wire.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
@@ -82,7 +83,7 @@ class Retirer:
 
     def before_waiting(self, version: int, is_fetch: bool) -> None:
         """The script has got past the failures that it saw. A fetch can raise any other."""
-        if threading.current_thread().name.startswith("tessel"):
+        if is_own_thread():
             return
         with self._changed:
             self._waited_past = max(self._waited_past, 0 if is_fetch else version)

@@ -1,0 +1,10 @@
+"""Telling Tessel's own threads from the script's."""
+
+import threading
+
+
+def is_own_thread() -> bool:
+    """The script's may have any name, and may start in one of Tessel's functions, but not both."""
+    thread = threading.current_thread()
+    home = getattr(getattr(thread, "_target", None), "__module__", None)
+    return thread.name.partition("-")[0] == "tessel" and str(home).startswith("tessel.")
