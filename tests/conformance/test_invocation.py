@@ -100,7 +100,8 @@ def test_task_sees_the_index_of_an_array_job(cluster, tmp_path):
         import os, tessel
         @tessel.task
         def look():
-            return os.environ.get("SLURM_ARRAY_TASK_ID"), os.environ.get("SLURM_NODEID") == "script"
+            unnamed = os.environ.get("slurm_nodeid".upper())  # As a library would read it.
+            return os.environ.get("slurm_array_task_id".upper()), unnamed == "script"
         print(*tessel.sync(look()))
     """
     write_files(tmp_path, {SCRIPT: source})
