@@ -234,13 +234,14 @@ class _Copy(_Watched):
         return [part for part, mark in marks if _mark(part) != mark]
 
     def _compute(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        if self.cache.cache_info().currsize >= _MAX_FILLS_TOLD:
-            return super()._fill(*args, **kwargs)
-        before = hooks.compiled_state()
+        is_early = self.cache.cache_info().currsize < _MAX_FILLS_TOLD
+        before = is_early and hooks.compiled_state()
+        hooks.filling(self.cache, 1)
         try:
             return super()._fill(*args, **kwargs)
         finally:
-            self.has_set_up |= hooks.compiled_state() != before
+            hooks.filling(self.cache, -1)
+            self.has_set_up |= is_early and hooks.compiled_state() != before
 
     def _spare_cache(self) -> Any:
         checksum, data = self._spare

@@ -39,3 +39,6 @@ set_aside: Callable[[int], None] = lambda size: None  # noqa: E731
 
 #: In a worker, returns a checksum of what has changed inside the user's compiled libraries.
 compiled_state: Callable[[], int] = int
+
+#: In a worker, told with 1 that a cache is about to be filled, and with -1 that it has been.
+filling: Callable[[Any, int], None] = lambda cache, change: None  # noqa: E731

@@ -149,6 +149,11 @@ class _Rules:
             return
         node.left, node.right = _paired("pair", node.left, node.right, node)
 
+    def Assign(self, node: ast.Assign) -> None:
+        """Python's error for too many values depends on their container's class."""
+        if any(isinstance(target, ast.Tuple | ast.List) for target in node.targets):
+            node.value = self._known(node.value)
+
     def AugAssign(self, node: ast.AugAssign) -> None:
         target = node.target
         self._updated.add(target)
