@@ -1,0 +1,14 @@
+# A sync blanked an attribute of the script's object
+
+**Found by** a model-run test of users' reports.
+
+**How it showed.** Callbacks that `__getstate__` leaves empty were gone after a task wrote the object.
+
+**Cause.** The sync applied the pickled state whole.
+
+**Fix.** An attribute that goes out blank and comes back as the same blank keeps its value, if the class has no
+`__setstate__`.
+
+**Test.** `tests/ambient/cases/differences.txt`
+
+**Cost.** One more call of `__getstate__` at such a sync.
