@@ -111,10 +111,11 @@ CASES = {
     ),
     "temporary-names": (
         """
+        tempfile._name_sequence = iter(['1', '2'])
         with tempfile.TemporaryDirectory(dir='.') as folder:
             sh(f'echo 1 > {folder}/x; mv {folder}/x {tempfile.mkstemp(dir="d")[1]}; rm d/tmp*')
         """,
-        {"d": "LISTED"},
+        {"d": "LISTED", "tmp1": "CLAIMED?"},
         {},
     ),
     "fixed-temporary-name": ("sh('echo 1 > t; unlink t')", {"t": "CLAIMED?"}, {}),

@@ -23,6 +23,7 @@ typedef struct {
     uint32_t state;      /* Since the last clearing. */
     uint32_t first, end; /* The offsets of the call's entries. */
     uint32_t opens;      /* Of paths that are not exempt. */
+    int32_t retaining;   /* How many of the worker's caches are being filled. */
     int32_t fault;       /* See `note_fault`. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
@@ -89,6 +90,8 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
     Entry *entry = find_or_add(name);
     if (!entry)
         return;
+    if (table->retaining && flags & USES)
+        flags |= RETAINED;
     unsigned before = SET(entry->flags, flags | (found ? FOUND : 0));
     if (found && !(before & FOUND)) {
         entry->mode = found->st_mode;
@@ -205,6 +208,8 @@ void tessel_view_keep(void) {
 
 /* Returns how the node's disk has failed the call, or UNSEEN_WRITES, or 0. */
 int tessel_view_fault(void) { return table->fault; }
+
+void tessel_view_retain(int change) { table->retaining += change; }
 
 unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
 

@@ -58,6 +58,7 @@ enum {
     /* With FOLDER, all that the task has met on the disk. More than one means that it changed. */
     NOTHING = 1 << 20,
     NO_FOLDER = 1 << 21,
+    RETAINED = 1 << 22, /* It was used to fill a cache, which later calls will find. */
 };
 
 enum { ROOT_MAX = 1024, FOLLOW = 0, NO_FOLLOW = 1 };

@@ -51,6 +51,11 @@ def identity(status: stat_result) -> Identity:
     return status.st_mode, status.st_size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino
 
 
+def identity_of(path: str) -> Identity | None:
+    status = status_of(path)
+    return status and identity(status)
+
+
 def names_in(folder: str) -> set[str]:
     try:
         return {name for name in os.listdir(folder or "/") if not name.startswith(_OWN_NAMES)}

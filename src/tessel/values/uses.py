@@ -34,6 +34,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     patterns: list[str] = []  #: If any, the digest is only of the names that match one.
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.
+    changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
 
     @property
     def is_listing(self) -> bool:
@@ -58,6 +59,8 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     size: int  #: Of its packed tree.
     start: int = 0  #: Of an append: the size of the file that the task found.
     mtime_ns: int | None = None  #: If it is not just the time of the writing.
+    #: Of a file that the task wrote by its name: the mode of what it found there, or 0.
+    found_mode: int | None = None
 
     @property
     def path(self) -> str:

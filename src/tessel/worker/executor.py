@@ -219,6 +219,8 @@ class Executor:
             self._view.rest()
         if self._undeclared.is_busy:
             self._give(call)
+        if self._undeclared.retained.has_any:
+            self._undeclared.retained.look_again(program.caches)
         result = self._call(program, program.function, args, {})
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)
@@ -243,6 +245,8 @@ class Executor:
             self._view.rest()
         if self._undeclared.is_busy:
             self._give(call)
+        if self._undeclared.retained.has_any:
+            self._undeclared.retained.look_again(program.caches)
         if program.caches and program.dynamic:
             program.clear_stale_caches(codec.dumps((parts[_BOUND], parts[_BLOCKS], call.inputs)))
         blanks.made.clear()

@@ -93,7 +93,7 @@ def _run(folder: str, call: Callable[[], object], prepare: Prepare, named: list[
     outcome = {"result": checksum_all(codec.encode([made]))}
     with view.table:
         outcome["output"] = checksum_all(tree.Packed(printed))
-        for path, kind, private, _ in footprint.take(view, dict(view.table.entries())).changes:
+        for path, kind, private, *_ in footprint.take(view, dict(view.table.entries())).changes:
             is_named = path in named or footprint.is_inside(path, {start, *named})
             if is_named or not footprint.is_inside(path, {temporary, "/tmp"}):
                 is_file = kind is footprint.Kind.FILE

@@ -18,6 +18,7 @@ from tessel.worker.files.table import (
     NO_FOLDER,
     NOTHING,
     REMOVED,
+    RETAINED,
     WRITTEN,
     Entry,
 )
@@ -43,6 +44,7 @@ class Read(NamedTuple):
     path: str
     how: How
     found: Found | None  #: None if nothing was there.
+    is_retained: bool  #: Whether it was used to fill a cache.
 
 
 class Kind(enum.Enum):
@@ -57,6 +59,7 @@ class Change(NamedTuple):
     private: str = ""  #: Where it lies until the call ends.
     #: For a file that an earlier task left open: where this task's addition starts.
     appended_from: int | None = None
+    found_mode: int | None = None  #: See `uses.Write`.
 
 
 class Footprint(NamedTuple):
@@ -89,8 +92,10 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             continue
         how = How(flags % WRITTEN) | (How.CLAIMED if path in own and path not in left else 0)
         how &= How.LISTED if path in above else how
-        if how and not (path in temporary or is_inside(path, temporary)):
-            reads.append(Read(path, how, found))
+        if path in temporary:  # Had a folder been there, the task might have used and removed it.
+            how = How.CLAIMED if how & How.LISTED else How(0)
+        if how and not is_inside(path, temporary):
+            reads.append(Read(path, how, found, bool(flags & RETAINED)))
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
     met = {
@@ -121,7 +126,8 @@ def _made(
         elif S_ISREG(status.st_mode) or S_ISLNK(status.st_mode):
             is_as_given = path in view.given and view.given[path] == tree.signature(private)
             if is_moved_in or not (is_as_given or _is_unchanged_copy(path, private, status, entry)):
-                yield Change(path, Kind.FILE, private)
+                found_mode = entry.found.mode if entry.found else 0
+                yield Change(path, Kind.FILE, private, None, None if is_moved_in else found_mode)
 
 
 def _is_unchanged_copy(path: str, private: str, status: os.stat_result, entry: Entry) -> bool:

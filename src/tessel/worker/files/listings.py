@@ -29,6 +29,10 @@ class Listings:
                 patterns.setdefault(folder, []).append(pattern)
         return patterns
 
+    def add(self, folder: str, patterns: list[str]) -> None:
+        """The worker is listing a folder for the call."""
+        self._listed.update([(folder, each) for each in patterns] or [(folder, None)])
+
     def forget(self) -> None:
         self._listed.clear()
 

@@ -44,7 +44,7 @@ class OpenFiles:
     def follow(self, changes: list[Change]) -> list[Change]:
         """Return what the task did to earlier tasks' open files, and remember its own."""
         later = [change for log in self.logs if (change := _change_of(log))]
-        for path, _, private, _ in changes:
+        for path, _, private, *_ in changes:
             if path in self.unfinished and os.path.isfile(private):
                 os.link(private, place := next(self._places))
                 self.logs.append(_Log(path, place, self.unfinished[path], os.stat(place)))

@@ -16,7 +16,7 @@ from tessel.launch.preload import LIBRARY
 # An entry's flags, as `view.h` explains them. `footprint.How` has the lowest.
 WRITTEN, COPIED, DECLARED, REMOVED, ABSENT = (1 << bit for bit in range(7, 12))
 EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in range(12, 19))
-SHARED, NOTHING, NO_FOLDER = (1 << bit for bit in range(19, 22))
+SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
 GUARDED = 1 << 25
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
@@ -53,6 +53,7 @@ class Table:
         self.state = memoryview(self._memory).cast("I")
         self._library, self._mark = library, library.tessel_view_mark
         self._pause, self.clear = library.tessel_view_pause, library.tessel_view_clear
+        self.retain = library.tessel_view_retain
         self.flush_streams = library.tessel_view_flush
 
     def __enter__(self) -> None:

@@ -7,19 +7,21 @@ import shutil
 import time
 from collections.abc import Iterator
 from stat import S_ISDIR
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
-from tessel.values import sights, tree, untracked
+from tessel.values import hooks, sights, tree, untracked
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.values.tree import Packed, Tree
 from tessel.values.uses import Deed, Read, Uses, name_of, packed_folder
 from tessel.values.wildcards import matching
 from tessel.wire import work
 from tessel.worker.files import footprint
+from tessel.worker.files.claims import Claims
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import Change, Footprint, How, Kind
 from tessel.worker.files.given import Given
 from tessel.worker.files.listings import Listings
+from tessel.worker.files.retained import Retained
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -27,23 +29,23 @@ from tessel.worker.storage import Inputs
 _MAX_HASHED_BYTES, _NEW_SECONDS = 64 * 2**20, 30 * 86_400
 _SLACK_NS = 2 * 10**9  # Between this machine's clock and the times on its own files.
 # In marshalled code, a name follows its length.
-_ASKS_SIZE = re.compile(rb"\x04(\0\0\0)?(tell|seek)|truncate|getsize|st_size|getmtime|st_mtime")
-_GLOBS = re.compile(rb"glob(?!al)|mfdataset")
+_ASKS_SIZE = re.compile(
+    rb"\x04(\0\0\0)?(tell|seek)|truncate|getsize|st_size|getmtime|st_mtime"
+    rb"|(?i:utf[-_]?(8[-_]sig|16|32))"  # These start an empty file with a mark.
+)
+_STARTS_PROGRAMS = re.compile(rb"subprocess|system|[Pp]open")
+_GLOBS, _MAKES_FOLDERS = re.compile(rb"glob(?!al)|mfdataset"), re.compile(rb"mkdir|makedirs")
 
 
 class _Habits(NamedTuple):
     """What a function's code may do that the view cannot tell from something harmless."""
 
     asks_size: bool  #: Of a file that it appends to.
-    wants_no_folder: bool  #: Where it makes one.
+    starts_programs: bool  #: Which may ask for anything.
 
     @classmethod
     def of(cls, code: bytes) -> "_Habits":
-        makes_folders = b"mkdir" in code or b"makedirs" in code
-        return cls(
-            bool(_ASKS_SIZE.search(code)),
-            b"FileExistsError" in code or (makes_folders and b"exist_ok" not in code),
-        )
+        return cls(bool(_ASKS_SIZE.search(code)), bool(_STARTS_PROGRAMS.search(code)))
 
 
 class Undeclared:
@@ -51,7 +53,8 @@ class Undeclared:
         """`places` gives new names for private files."""
         self._view, self._places, self._viewer = view, places, sights.Viewer()
         self._habits: dict[int, _Habits] = {}
-        self._listings = Listings()
+        self._listings, self._claims = Listings(), Claims()
+        self.retained, hooks.filling = Retained(self._listings), self._filling
         self._held: list[str] = []
         self._untracked = 0  # How many of the job's.
         self._taken: Uses | None = None
@@ -62,6 +65,8 @@ class Undeclared:
         self._habits[number] = _Habits.of(kind.code)
         if _GLOBS.search(kind.code):
             self._listings.watch()
+        if _MAKES_FOLDERS.search(kind.code):
+            self._claims.watch()
 
     def begin(self, body: work.Body, inputs: Inputs) -> None:
         self.given, self.is_busy = Given(self._view, body, inputs), bool(body.given)
@@ -75,6 +80,8 @@ class Undeclared:
 
     def end(self) -> None:
         self._listings.forget()
+        self._claims.forget()
+        self.retained.filled.clear()
         while self._held:
             tree.remove(self._held.pop())
 
@@ -96,7 +103,7 @@ class Undeclared:
             self._add_write(uses, change, start)
         above = frozenset().union(*map(with_parents, declared))
         seen: dict[str, Read] = {}
-        patterns = self._listings.take()
+        patterns, claimed = self._listings.take(), self._claims.take()
         for path, read in reads.items():
             if (read.how & How.LISTED and self._sight(read).shape is Shape.FOLDER) or (
                 read.how & How.LISTED and path in made
@@ -104,16 +111,23 @@ class Undeclared:
                 seen[path] = self._listing(read, sorted(patterns.get(path, ())), above)
             elif path not in appended or habits.asks_size or read.how & How.LOOKED:
                 sight = self._sight(read)
-                if path in appended and not habits.asks_size and sight != MISSING:
+                may_ask = habits.asks_size or habits.starts_programs
+                if path in appended and not may_ask and sight != MISSING:
                     sight = Sight(Shape.ANYTHING)
                 seen[path] = Read(name_of(path), sight, self.given.at(path) is not None)
+                if sight.mtime_ns and read.found:
+                    seen[path].changed_ns = read.found.ctime_ns
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent
-                if habits.wants_no_folder or is_tested:
+                if path in claimed or is_tested:
                     seen[path] = Read(name_of(path), MISSING, self.given.at(path) is not None)
                 else:
                     seen[path].or_folder = True
+            elif path in made and path in seen and found.met.get(path) is not Shape.FOLDER:
+                seen[path].or_folder |= self.given.at(path) != FOLDER  # It was moved here.
+        self.retained.note(reads.values(), lambda path: (seen[path].patterns, seen[path].sight))
+        self.retained.filled.clear()
         for path in {
             each.path for each in found.changes if each.kind is Kind.REMOVED
         } - seen.keys():
@@ -130,6 +144,10 @@ class Undeclared:
         uses.reads = list(seen.values())
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True
+
+    def _filling(self, cache: Any, change: int) -> None:
+        self.retained.filled.add(cache)
+        self._view.table.retain(change)
 
     def _sight(self, read: footprint.Read) -> Sight:
         path, found = read.path, read.found
@@ -192,6 +210,7 @@ class Undeclared:
             packed = Packed(private)
             deed = Deed.PUT if start is None else Deed.APPEND
             write = uses.add(path, deed, sights.in_tree(Tree(packed)), packed)
+            write.found_mode = change.found_mode
             is_fresh = self._began_ns - _SLACK_NS < status.st_mtime_ns < time.time_ns() + _SLACK_NS
             write.start, write.mtime_ns = start or 0, None if is_fresh else status.st_mtime_ns
 
@@ -228,5 +247,4 @@ def _time_of(change: Change) -> float:
 
 
 def _is_as_found(read: footprint.Read) -> bool:
-    status = sights.status_of(read.path)
-    return (status and sights.identity(status)) == read.found
+    return sights.identity_of(read.path) == read.found

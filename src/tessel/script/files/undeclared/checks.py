@@ -6,11 +6,12 @@ read is also stale if the path may have changed while the task ran, which ticket
 """
 
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import takewhile
 from os import stat_result
+from stat import S_IWUSR
 from typing import NamedTuple
 
 from tessel.ambient import variables
@@ -101,6 +102,7 @@ class Checker:
         self._past, self._written = past, written
         self._ahead: dict[str, tuple[int, Deed, Sight]] = {}
         self._ahead_in: dict[str, set[str]] = {}
+        self._modes: dict[str, int] = {}  # Of what those writes put in place.
         self._removed: dict[str, int] = {}
         self._restamped: set[str] = set()
         self._on_disk: dict[str, Held] = {}
@@ -117,6 +119,8 @@ class Checker:
                 self._restamped.update([path] if old.digest == write.sight.digest else ())
             self._ahead[path] = ticket, write.deed, write.sight
             self._ahead_in.setdefault(path.rpartition("/")[0], set()).add(path)
+            if write.deed is Deed.PUT:
+                self._modes[path] = uses.content(index).items[0][1]
             if write.deed is Deed.REMOVE:
                 self._removed[path] = ticket
 
@@ -136,7 +140,26 @@ class Checker:
 
     def stale_reads(self, task: Settled) -> list[Stale]:
         reads = task.uses.reads if task.uses else ()
-        return [stale for read in reads if (stale := self._check(read, task.report))]
+        stale = [each for read in reads if (each := self._check(read, task.report))]
+        known = {each.path for each in stale}
+        return stale + [each for each in self._blind_writes(task) if each.path not in known]
+
+    def _blind_writes(self, task: Settled) -> Iterator[Stale]:
+        """Writing a file keeps its mode, obeys it and follows a link, so those are reads too."""
+        if (uses := task.uses) is None:
+            return
+        for index, write in enumerate(uses.writes):
+            if write.deed is not Deed.PUT or write.found_mode is None:
+                continue
+            writer, mode = 0, 0
+            if self.is_written(path := write.path):
+                writer, held = self._at(path, task.report.ticket)
+                mode = 0 if held.sight == MISSING else self._modes.get(path, 0)
+            elif self._written.ticket_of(path) > 0 and (status := sights.status_of(path)):
+                mode = status.st_mode
+            is_harmless = mode & S_IWUSR and mode == uses.content(index).items[0][1]
+            if mode not in (0, write.found_mode) and not is_harmless:
+                yield Stale(path, False, Cause.TASK, [writer] if writer else [])
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
@@ -150,7 +173,7 @@ class Checker:
         if is_restamped and report.floor >= 0 and read.sight.shape is Shape.FILE:
             return Stale(path, False, Cause.TASK, [writer] if writer else [])
         changes = self._past.later(path, ticket)
-        if self._is_same(read.sight, held) or (read.or_folder and held.sight == FOLDER):
+        if self._is_same(read, held, report) or (read.or_folder and held.sight == FOLDER):
             # What is missing, a folder or was given cannot have been mistaken.
             if read.was_given or read.sight.shape in (Shape.MISSING, Shape.FOLDER, Shape.ANYTHING):
                 return None
@@ -209,15 +232,18 @@ class Checker:
         removed = self._removed
         return max(removed.get(step, 0) for step in (path, *parents(path))) if removed else 0
 
-    def _is_same(self, seen: Sight, held: Held) -> bool:
-        sight = held.sight
+    def _is_same(self, read: Read, held: Held, report: Report) -> bool:
+        seen, sight = read.sight, held.sight
         if seen.shape is Shape.ANYTHING:
             return sight not in (MISSING, UNSTEADY)
         if seen.shape is not sight.shape or seen.size != sight.size or seen == UNSTEADY:
             return False
         if seen.digest and sight.digest:
             return seen.digest == sight.digest
-        if seen.mtime_ns == sight.mtime_ns and (seen.mtime_ns or not seen.size):
+        # Since an earlier run, `cp -p` may have put another file of the same size and time there.
+        status = sights.status_of(held.place) if report.floor < 0 and held.place else None
+        is_replaced = status is not None and read.changed_ns not in (0, status.st_ctime_ns)
+        if seen.mtime_ns == sight.mtime_ns and (seen.mtime_ns or not seen.size) and not is_replaced:
             return True
         if not seen.digest or held.place is None:
             return False

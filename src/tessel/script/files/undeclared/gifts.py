@@ -23,7 +23,8 @@ from tessel.wire.script import Redo, Report
 
 _MAX_GIVEN_BYTES = 2**30  # To one task.
 _MAX_LACKING, _MAX_STANDING, _MAX_STANDING_BYTES = 4096, 64, 256 * 2**20  # For one function.
-_MAX_TRIES = 4  # With one path stale, once a task is the oldest.
+# With one path stale, once a task is the oldest: with no other news, and while it gets further.
+_MAX_TRIES, _MAX_FURTHER_TRIES = 4, 64
 _FIX = "Give the task a ReadFile or ReadDir parameter for it"
 _REASONS = {
     Cause.TASK: "which an earlier task writes. To avoid that, declare it in both tasks",
@@ -98,9 +99,10 @@ class Gifts:
 
     def _note_oldest(self, report: Report, stale: list[Stale]) -> None:
         needs = self._needs.setdefault(report.ticket, _Needs())
+        is_further = any((each.path, each.is_listed) not in needs.stale for each in stale)
         for each in stale:
             needs.tries[each.path] += 1
-            if needs.tries[each.path] > _MAX_TRIES:
+            if needs.tries[each.path] > (_MAX_FURTHER_TRIES if is_further else _MAX_TRIES):
                 raise self._refusal(report, each.path, "it keeps changing")
             if each.cause is Cause.TASK and needs.misses[each.path] and report.floor >= 0:
                 self._redo.ordered_sites.append(report.site)

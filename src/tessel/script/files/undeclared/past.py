@@ -71,7 +71,7 @@ class Past:
     def before_change(self, path: str, line: str, *, is_sure: bool = True) -> None:
         """The script is about to change a path."""
         self.stop_watching(path, ticket := self._link.next_ticket)
-        last, unless = (self._changes.get(path) or [None])[-1], _identity(path)
+        last, unless = (self._changes.get(path) or [None])[-1], sights.identity_of(path)
         if last and not last.is_sure and last.unless == unless:
             self._changes[path].pop()  # Nothing came of it.
             self._add(path, last._replace(ticket=ticket, line=line, is_sure=is_sure))
@@ -80,10 +80,10 @@ class Past:
 
     def watch(self, path: str, ticket: int, line: str) -> None:
         """If an open file has changed since last time, earlier calls should have seen another."""
-        if self._watched.get(path) != (_identity(path), line):
+        if self._watched.get(path) != (sights.identity_of(path), line):
             with self._disk.lock:
                 self.stop_watching(path, ticket)
-                self._watched[path] = _identity(path), line
+                self._watched[path] = sights.identity_of(path), line
 
     def stop_watching(self, path: str, ticket: int) -> None:
         if change := self._unannounced(path, ticket):
@@ -99,7 +99,7 @@ class Past:
         if (changes := self._changes.get(path)) and not changes[-1].is_sure:
             changes.pop()
         if path in self._watched:
-            self._watched[path] = _identity(path), self._watched[path][1]
+            self._watched[path] = sights.identity_of(path), self._watched[path][1]
 
     def before_publishing(self, path: str, entry: Entry) -> None:
         """A pending path is about to reach the disk."""
@@ -118,7 +118,7 @@ class Past:
     def later(self, path: str, ticket: int) -> list[Change]:
         """Return the changes to a path since a task was called."""
         changes = [change for change in self._changes.get(path, ()) if change.ticket > ticket]
-        if changes and not changes[-1].is_sure and changes[-1].unless == _identity(path):
+        if changes and not changes[-1].is_sure and changes[-1].unless == sights.identity_of(path):
             changes.pop()
         if path in self._watched:
             self.asked_for.add(path)
@@ -187,7 +187,7 @@ class Past:
         return any(task_name(site.function) in lookers for site in self._sites.by_number)
 
     def _unannounced(self, path: str, ticket: int) -> Change | None:
-        if (watched := self._watched.get(path)) and watched[0] != _identity(path):
+        if (watched := self._watched.get(path)) and watched[0] != sights.identity_of(path):
             return Change(ticket, Held(UNSTEADY), f"some line after {watched[1]}")
         return None
 
@@ -241,8 +241,3 @@ class Past:
                 (siblings := self._changed_in[folder := path.rpartition("/")[0]]).remove(path)
                 if not siblings:
                     del self._changed_in[folder]
-
-
-def _identity(path: str) -> sights.Identity | None:
-    status = sights.status_of(path)
-    return status and sights.identity(status)
