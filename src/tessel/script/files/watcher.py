@@ -244,6 +244,8 @@ class Watcher:
     def _open(self, path: object, flags: int) -> None:
         if name := self._look(ITSELF, path):
             if flags & _WRITING:
+                if os.path.isdir(name.real):
+                    return  # It fails, or `tempfile` is about to make a file in there.
                 self._stop_if_replaced(name.real)
             folder = name.real.rpartition("/")[0]
             is_above_pending = bool(flags & os.O_CREAT and folder) and folder in self._table.below
