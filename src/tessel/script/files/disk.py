@@ -275,6 +275,7 @@ class Disk:
         elif guarded and (exists(path) if is_new else not self._is_as_set_aside(path, old)):
             raise changed_meanwhile(path)
         elif not first.content.items and len(layers) == 1 and not exists(path):
+            self.originals.drop_remade(path)  # Or what an earlier run left there would come back.
             return
         else:
             self._build(path, layers, old, guarded=guarded, is_plain=is_plain)
