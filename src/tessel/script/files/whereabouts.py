@@ -134,7 +134,10 @@ class Whereabouts:
             return None
         if not self._hidden.exists(path):
             return 0 if has_inside else GONE
-        mode = lstat(path).st_mode
+        try:
+            mode = lstat(path).st_mode
+        except OSError:  # Another program has just removed it.
+            return None
         return FOLDER if S_ISDIR(mode) else FILE if S_ISREG(mode) else None
 
     def is_behind_link(self, place: Place) -> bool:
