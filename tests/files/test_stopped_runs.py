@@ -116,7 +116,9 @@ def test_update_is_applied_once_after_a_power_cut(lost_lines, cluster, work, tmp
         kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
     lines = log.read_text().splitlines(keepends=True)
-    log.write_text("".join(lines[: len(lines) - lost_lines]))
+    # A background thread may have added lines of litter, but those are synced before it is made.
+    last = max(at for at, line in enumerate(lines) if '"litter"' not in line)
+    log.write_text("".join(lines[: last + 1 - lost_lines] + lines[last + 1 :]))
     assert finish(cluster, work, env=home).files["state"][1] == b"012"
     assert not list(tmp_path.glob("home/originals/*"))
 
