@@ -23,7 +23,6 @@ from tessel.script.files.run import Run
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.showing import Shower
 from tessel.script.files.snapshots import Snapshots
-from tessel.script.files.spares import Spares
 from tessel.script.files.staging import Staging
 from tessel.script.files.table import Table
 from tessel.script.files.temporaries import Temporaries
@@ -116,7 +115,6 @@ class Files:
         )
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self.temporaries = Temporaries(link, disk)
-        self.spares = Spares(link, table, disk, history)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
         self._watcher = Watcher(
@@ -191,7 +189,10 @@ class Files:
         if len(self._scratch.due) > _MAX_PENDING:
             self._link.wait(self._scratch.due[_MAX_PENDING // 8][0] - 1)
         with self._lock, unwatched:
-            return self._scratch.new(name)
+            is_first, path = self._scratch.root == "\0", self._scratch.new(name)
+            if is_first:  # A task may be given a scratch path with no mode.
+                self.temporaries.track(self._scratch.root.rstrip("/"))
+            return path
 
     def sync(self, path: object) -> None:
         self.sync_many([path])
@@ -341,7 +342,7 @@ class Files:
         hooks.stop_listening(self._doubting)
         self.active = False
         with unwatched:
-            self.spares.close(self._stopped_at)
+            self.temporaries.close()
             self._run.close(finished)
 
     def _doubt_watches(self, _: tuple[Any, ...]) -> None:

@@ -79,8 +79,6 @@ class FirstUses:
 
         `content` is where the old one is.
         """
-        if path in self.only_appended and path in self.updated:
-            return False
         if self._use(path) in (_READ_BY_SCRIPT, _READ_BY_TASK) or path in self.created:
             return True
         if hash(path) in self._first:

@@ -66,12 +66,6 @@ class Journal(Log):
         self.litter(path := f"{folder}/{self.tag}.new")
         return path
 
-    def expect_spare(self, path: str, number: int, *, is_litter: bool) -> str:
-        """Return where to keep a file that is about to go. See `tessel.script.files.spares`."""
-        item = f"{next(self._places(path))}.{number}"
-        self.record("spare", item, "" if is_litter else path)
-        return item
-
     def set_aside(self, path: str) -> bool:
         """Replace the file at `path` by a placeholder. Return False if it cannot be moved."""
         for item in self._places(path):

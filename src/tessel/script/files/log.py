@@ -33,7 +33,7 @@ from tessel.wire.locks import lock_if_supported, no_locks
 _FORMAT = 1
 _IDLE = ("format", "directory", "lease", "end", "append-uses", "own-progress")
 # These need no sync.
-_DISPENSABLE = {"format", "aside", "settled", "touched", "written", "files", "spare", "unspared"}
+_DISPENSABLE = {"format", "aside", "settled", "touched", "written", "files"}
 _DISPENSABLE |= {"marked", "traces", "awaits", "reached"}
 _MAX_NOTICES = 3
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
@@ -51,7 +51,6 @@ class Log:
         #: Paths that the script made. They go away for a resume, whatever is in them by then.
         self.created: set[str] = set()
         self.databases: set[str] = set()  #: Among the originals' paths.
-        self.spares: dict[str, str] = {}  #: Item, and its path: "" if the script made it.
         self.made: set[str] = set()  #: Folders and files with unusual permissions that it created.
         #: Of those two kinds, as this job left them: the last two, as a rename may have been lost.
         self.states: dict[str, list[str]] = {}
@@ -243,10 +242,6 @@ class Log:
             case "settled":
                 self.aside.pop(path, None)
                 self.awaits.pop(path, None)
-            case "spare":
-                self.spares[path] = detail
-            case "unspared":
-                self.spares.pop(path, None)
             case "original":
                 self.originals[path] = detail
                 self.created.discard(path)

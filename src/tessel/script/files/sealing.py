@@ -62,8 +62,6 @@ def _seal(journal: Journal, *, taking_over: bool, finished: bool) -> None:
         journal.put_back(path)
     journal.give_tails_back(journal.tails)
     journal.drop_repeats(journal.uncut, is_cut_short=True)
-    for item, path in journal.spares.items():
-        _return_spare(journal, item, path)
     for path in unedited:
         if not journal.is_accounted_for(path):
             journal.record("changed", path)
@@ -98,15 +96,6 @@ def _note_traces(journal: Journal, paths: set[str]) -> None:
         journal.record("traces", path, traces)
         if journal.file.endswith(".log"):  # A copy of a journal is about to be used up.
             Appenders(path, journal.file).join()
-
-
-def _return_spare(journal: Journal, item: str, path: str) -> None:
-    if not path or not exists(item) or path in journal.originals:
-        tree.remove(item)
-    elif exists(path) or not all(map(is_folder, filter(exists, folders_above(path)))):
-        journal.save_if_other(item, path)
-    else:
-        move_back(item, path)
 
 
 def _is_unedited(journal: Journal, path: str) -> bool:

@@ -1,13 +1,14 @@
-"""Names for the script's `TemporaryDirectory` that recur, so that `--reuse` knows its calls again.
+"""The script's `TemporaryDirectory` folders.
 
-Any name is as good as the random one. A skipped task must leave what it wrote there, declared or
-not, so these folders lie in one that tasks' views follow, unlike the rest of TMPDIR.
+Tasks may use them without declaring it, so they lie in a folder that tasks' views follow, unlike
+the rest of TMPDIR. With `--reuse` their names recur, so that it knows its calls again.
 """
 
 import inspect
 import linecache
 import os
 import tempfile
+import threading
 import weakref
 from collections import Counter
 from functools import cached_property
@@ -28,25 +29,39 @@ class Temporaries:
     def __init__(self, link: Link, disk: Disk) -> None:
         self._link, self._disk = link, disk
         self._made: Counter[bytes] = Counter()  # By the text of the line.
+        self._lock, self._process = threading.Lock(), os.getpid()
 
     def make(self, args: Any, kwargs: Any, caller: FrameType) -> Any:
         folder: Any = tempfile.TemporaryDirectory(*args, **kwargs)
-        if not self._link.is_reusable or type(folder.name) is not str:
+        if os.getpid() != self._process or type(folder.name) is not str:
             return folder
         given = inspect.signature(tempfile.TemporaryDirectory).bind(*args, **kwargs).arguments
         if given.get("dir") is not None or not given.get("delete", True):
             return folder
-        line = linecache.getline(caller.f_code.co_filename, caller.f_lineno).strip().encode()
-        self._made[line] += 1
-        middle = xxhash.xxh3_64_hexdigest(line, self._made[line])
-        name = os.path.basename(
-            f"{given.get('prefix') or 'tmp'}{middle}{given.get('suffix') or ''}"
-        )
-        os.mkdir(path := f"{self._root}/{name}", 0o700)
+        with self._lock:
+            root, (parent, name) = self._root, os.path.split(folder.name)
+            if self._link.is_reusable:
+                line = linecache.getline(caller.f_code.co_filename, caller.f_lineno)
+                self._made[key := line.strip().encode()] += 1
+                middle = xxhash.xxh3_64_hexdigest(key, self._made[key])
+                name = os.path.basename(
+                    f"{given.get('prefix') or 'tmp'}{middle}{given.get('suffix') or ''}"
+                )
+        if os.path.realpath(parent) != os.path.dirname(root):
+            return folder  # The script has chosen another place for temporary files since.
+        os.mkdir(path := f"{root}/{name}", 0o700)
         os.rmdir(folder.name)
         _, cleanup, _, options = folder._finalizer.detach()
         folder.name, folder._finalizer = path, weakref.finalize(folder, cleanup, path, **options)
         return folder
+
+    def track(self, folder: str) -> None:
+        """Have tasks' views follow a folder in TMPDIR."""
+        self._link.tell(Untrack(WATCHED + os.fsencode(folder)))
+
+    def close(self) -> None:
+        """The job has ended. Later folders are left where Python puts them."""
+        self._process = 0
 
     @cached_property
     def _root(self) -> str:
@@ -56,5 +71,5 @@ class Temporaries:
             self._disk.journal.litter(root)
             tree.remove(root)
             os.mkdir(root, 0o700)
-        self._link.tell(Untrack(WATCHED + os.fsencode(root)))
+        self.track(root)
         return root

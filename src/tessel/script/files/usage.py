@@ -56,8 +56,7 @@ class Usage:
         if kind == uses.UPDATE:
             self.firsts.updated.add(path)
             self._note_if_overtaken(path)
-            if self._is_queued_append(path, task):
-                return use
+            self.firsts.only_appended.discard(path)
             for folder in originals.created_around(path):
                 originals.journal.add_uses(folder, [use])
         if originals.lost:
@@ -101,8 +100,7 @@ class Usage:
 
     def saw_update(self, path: str, task: str) -> None:
         """A call updates a path that is at or under one of `updated`."""
-        if self._is_queued_append(path, task):
-            return
+        self.firsts.only_appended.discard(path)
         self._originals.turns[path] = next(self._turns)
         if (use := Use(uses.UPDATE_AGAIN, path, task)) not in self._updates:
             self._updates.add(use)
@@ -204,8 +202,6 @@ class Usage:
         """Keep a file that tasks have read, and that running the script again would not remake."""
         if not self.firsts.is_task_input(path) or self._originals.is_kept(path):
             return
-        if path in self.firsts.only_appended and path in self.firsts.updated and not leaving:
-            return
         started = self._started_ns + clocks.lead(os.path.dirname(path))
         # With no program to make it, a newer file has come from outside.
         is_foreign = leaving and not self.firsts.has_run_programs and os.path.isfile(path)
@@ -223,9 +219,3 @@ class Usage:
             is_own = path in journal.touched or path in journal.changing or is_folder(path)
             if not is_own and path in journal.states and not journal.is_accounted_for(path):
                 journal.record("overtaken", path)
-
-    def _is_queued_append(self, path: str, task: str) -> bool:
-        """Whether a task only adds what the script wrote to a file that it had opened to append."""
-        if not task.startswith("tessel.script.lifting."):
-            self.firsts.only_appended.discard(path)
-        return path in self.firsts.only_appended
