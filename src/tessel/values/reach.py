@@ -19,6 +19,7 @@ import functools
 import itertools
 import linecache
 import logging
+import re
 import sys
 import types
 from collections.abc import Collection, Iterable
@@ -60,6 +61,8 @@ _STATIC_TYPES = (
 #: Tables and caches that Python's own class and function builders make, and no script changes.
 _BOOKKEEPING = ("__dataclass", "__annotations", "__pydantic", "__attrs", "__protocol", "__signa")
 _BOOKKEEPING += ("_member_", "_value2member", "_unhashable_", "_hashable_", "_field_defaults")  # type: ignore[assignment]
+#: Constants beyond this travel as values, since all of a task's code must fit in one message.
+_MAX_STATIC_BYTES = 200 * 2**20
 _PRIVATE_CELLS = {"repr_running", "cache_token"}
 _ANY_GLOBAL = {"globals", "eval", "exec"}
 _ANY_ATTRIBUTE = {"getattr", "hasattr", "vars", "dir", "__dict__", "attrgetter", "getmembers"}
@@ -95,6 +98,7 @@ class Reach:
         self._imported: set[str] = set()  # The user's modules that functions import.
         self._meaning: list[Any] = []
         self._digesting = True
+        self._room = _MAX_STATIC_BYTES
         naming_all, catalog.naming_all = catalog.naming_all, True
         try:
             self._scan(roots)
@@ -170,6 +174,8 @@ class Reach:
         self.compared |= summary.compared
         self.sources[body.code.co_filename] = linecache.getlines(body.code.co_filename)
         names = summary.globals
+        if {"query", "eval"} & summary.words:  # A pandas expression may arrive as an argument.
+            names = names + _names_in_queries(body.code.co_filename)
         if _ANY_GLOBAL.intersection(names) - namespace.names.keys() or (
             "sys" in names and "modules" in summary.words
         ):
@@ -252,7 +258,11 @@ class Reach:
                 _changing.add(place)
             if _stranded.get(place, (ABSENT,))[0] is value is not ABSENT:
                 self._add_static(place, Apply(places.Stranded, _stranded[place][1]))
-            elif place in _changing or not self._is_static(value, owner, name):
+            elif (
+                place in _changing
+                or not self._is_static(value, owner, name)
+                or not self._fits(value)
+            ):
                 self.dynamic[place] = owner, name
                 if self._digesting:
                     self._meaning.append((*place, None))
@@ -280,6 +290,19 @@ class Reach:
             self._meet(key)
             if type(value) is tuple:
                 catalog.make_portable(key)
+
+    def _fits(self, value: Any) -> bool:
+        """Take room in the task's code for a constant, if enough is left."""
+        room, pending = self._room, [value]
+        while pending and room >= 0:
+            cls = type(item := pending.pop())
+            if cls is tuple or cls is frozenset:
+                pending += item
+            if cls is bytes or cls is str or item is not value:
+                room -= 9 + (len(item) if cls is bytes or cls is str else 0)
+        if room >= 0:
+            self._room = room
+        return room >= 0
 
     def _is_static(self, value: Any, owner: Any, name: str) -> bool:
         if type(owner) is CellType:
@@ -395,6 +418,14 @@ def _encode_place(place: PlaceKey, value: Any) -> tuple[bytes | None, list[str]]
 def _encode(value: Any) -> tuple[bytes, list[str]]:
     encoding = codec.Encoding([value])
     return b"".join(encoding.pieces()), encoding.encoder.found
+
+
+def _names_in_queries(file: str) -> list[str]:
+    """Return each `@name` that follows a quote mark on a line of this file or of the script."""
+    script = getattr(sys.modules["__main__"], "__file__", None) or file
+    text = "".join(line for each in (file, script) for line in linecache.getlines(each))
+    quoted = " ".join(re.findall(r"[\"'].*", text))
+    return sorted(set(re.findall(r"(?<!\w)@([A-Za-z_]\w*)", quoted)))
 
 
 def _is_annotated(function: FunctionType) -> bool:
