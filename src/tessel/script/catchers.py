@@ -17,23 +17,63 @@ def catching_line(file: str, line: int) -> int:
 
 @sources.of_recent_text
 def _guarded(file: str) -> list[tuple[int, int, int]]:
-    nodes = [node for node in ast.walk(sources.tree_of(file)) if catches(node)]
+    nodes = [node for node in ast.walk(sources.tree_of(file)) if catches(node, file)]
     return [(n.lineno, n.body[0].lineno, n.body[-1].end_lineno) for n in nodes]  # type: ignore[attr-defined]
 
 
-def catches(node: ast.AST) -> bool:
-    """Say whether a script could go on after an exception in this statement's body."""
-    if isinstance(node, ast.Try | ast.TryStar):
-        return any(
-            getattr(handler.type, "id", None) not in _NEVER_FROM_TASKS
-            and not (isinstance(last := handler.body[-1], ast.Raise) and last.exc is None)
-            for handler in node.handlers
-        )
+def catches(node: ast.AST, file: str) -> bool:
+    """Say whether a script acts on an exception in this statement's body."""
     if isinstance(node, ast.With):
         calls = [item.context_expr for item in node.items]
         names = [ast.unparse(call.func) for call in calls if isinstance(call, ast.Call)]
+        if not _catching_managers(file).isdisjoint(name.rpartition(".")[2] for name in names):
+            return True
         return any("suppress" in name or "raises" in name.lower() for name in names)
-    return False
+    return _has_handler(node)
+
+
+def _has_handler(node: ast.AST) -> bool:
+    return isinstance(node, ast.Try | ast.TryStar) and any(
+        getattr(handler.type, "id", None) not in _NEVER_FROM_TASKS
+        and not (isinstance(first := handler.body[0], ast.Raise) and first.exc is None)
+        for handler in node.handlers
+    )
+
+
+@sources.of_recent_text
+def _catching_managers(file: str) -> set[str]:
+    """Return the names of a file's own context managers that may swallow an exception."""
+    names = set()
+    for node in ast.walk(sources.tree_of(file)):
+        if isinstance(node, ast.FunctionDef) and node.decorator_list:
+            guarded = (each for t in ast.walk(node) if _has_handler(t) for each in ast.walk(t))
+            if any(isinstance(each, ast.Yield) for each in guarded):
+                names.add(node.name)
+        elif isinstance(node, ast.ClassDef):
+            exits = (each for each in node.body if getattr(each, "name", "") == "__exit__")
+            results = (r.value for e in exits for r in ast.walk(e) if isinstance(r, ast.Return))
+            if any(value and getattr(value, "value", True) for value in results):
+                names.add(node.name)
+    return names
+
+
+def has_reached_handler(error: BaseException) -> bool:
+    """Say whether an exception has got as far as a `try` or `with` of the user's, and no further.
+
+    One that Python or a library has swallowed has not.
+    """
+    if (last := error.__traceback__) is None:
+        return False
+    file, line = last.tb_frame.f_code.co_filename, last.tb_lineno
+    if not sources.is_users(file):
+        return False
+    return bool(catching_line(file, line)) or any(line in lines for lines in _with_bodies(file))
+
+
+@sources.of_recent_text
+def _with_bodies(file: str) -> list[range]:
+    nodes = (node for node in ast.walk(sources.tree_of(file)) if isinstance(node, ast.With))
+    return [range(node.body[0].lineno, (node.end_lineno or 0) + 1) for node in nodes]
 
 
 class Stacks:

@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from typing import NoReturn
 
 from tessel.script import overruns
+from tessel.script.catchers import has_reached_handler
 from tessel.script.gating import loader
 from tessel.script.link import Link
 from tessel.script.sites import Sites, Split
@@ -37,6 +38,7 @@ class Failures:
     ) -> None:
         """`is_held` is whether no more tasks can settle until the script has survived a failure."""
         self.raised: list[int] = []  #: Tickets that the script may or may not have caught.
+        self.last_raised: Report | None = None
         self._link, self._sites, self._on_raise = link, sites, on_raise
         self._is_held = is_held
         self._reports: dict[int, Report] = {}
@@ -44,6 +46,7 @@ class Failures:
         self._unseen: dict[int, Report] = {}
         self._errors: dict[int, BaseException] = {}
         self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
+        self._stray: set[int] = set()  # So do these, unless a handler of the user's got them.
         self._deaf: set[int] = set()  # Threads.
         self._lock = threading.Lock()
 
@@ -81,7 +84,7 @@ class Failures:
         """`implicit` is whether it comes out of an ordinary use of a value."""
         if threading.get_ident() in self._deaf:
             raise _Unseen
-        ticket = report.ticket
+        ticket, self.last_raised = report.ticket, report
         if ticket not in self._errors:
             error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.
             if complaint := overruns.complaint(self._sites.by_number[report.site], error):
@@ -95,11 +98,20 @@ class Failures:
                 self.dismiss(later for later in split.logs if later > ticket)
             # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
             is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
-            if is_stray or complaint or isinstance(error, TaskMisuse):
+            if complaint or isinstance(error, TaskMisuse):
                 self._fatal.add(ticket)
+            elif is_stray:
+                self._stray.add(ticket)
             else:
                 self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
+
+    def note_handled(self) -> None:
+        """Count as raised what a context manager, or a `try` on another thread, has got since."""
+        for ticket in self._stray.copy():
+            if has_reached_handler(self._errors[ticket]):
+                self._stray.discard(ticket)
+                self.raised.append(ticket)
 
     def of_result(self, version: int) -> Report | None:
         """Return the failure of the task whose first result this is, if that has been reported."""
@@ -134,7 +146,7 @@ class Failures:
         found = [
             (ticket, error)
             for ticket, error in self._errors.items()
-            if error is ending or ticket in self._fatal
+            if error is ending or ticket in self._fatal or ticket in self._stray
         ]
         if (report := self.earliest_unseen()) is not None:
             error = self._rebuild(report)

@@ -165,6 +165,11 @@ class Session(engine.Engine):
                 unseen.append(error)
         self._failures.raised.clear()
         self._output.release_all()  # A notebook goes on after any failure.
+        failure, self._failures.last_raised = self._failures.last_raised, None
+        if failure is not None and self._waiter is not None:
+            # Objects get what the failed task left in them, so that later cells can use them.
+            with self._lock:
+                self._waiter.update_everything(failure)
         if unseen:
             raise unseen[0]
 
@@ -268,6 +273,7 @@ class Session(engine.Engine):
 
     def _note_survival(self, but: int | None = None) -> None:
         """The script is still running, so it caught what was raised: show what it printed since."""
+        self._failures.note_handled()
         while self._failures.raised:
             if (ticket := self._failures.raised.pop()) != but:
                 self._output.release(ticket)

@@ -141,15 +141,19 @@ class Sites:
             return False
         if site.is_direct:
             return True
-        while type(around := nearest(caller, self.around)) is FrameType:
-            self._around_frame(around)
-        if around is not _TRY:
+        if not self.is_in_try(caller):
             return False
         site.advise_if_repeated(
             f"each call of {site.name} waits, so that the `try` around it can catch its exception."
             " To run them in parallel, catch it inside the task, and return it."
         )
         return True
+
+    def is_in_try(self, frame: FrameType) -> bool:
+        """Say whether a `try` is around a frame's line, with no loop between them."""
+        while type(around := nearest(frame, self.around)) is FrameType:
+            self._around_frame(around)
+        return around is _TRY
 
     def may_be_caught(self) -> bool:
         """Say whether any `try` of the user's is around the code that is running."""
@@ -171,7 +175,8 @@ class Sites:
                 positions = itertools.islice(code.co_positions(), frame.f_lasti // 2, None)
                 line, _, column, _ = next(positions)
                 place = line or frame.f_lineno, column or 0
-                around = _around(sources.tree_of(code.co_filename), place, Around.NOTHING)
+                file = code.co_filename
+                around = _around(sources.tree_of(file), file, place, Around.NOTHING)
             if around is _NOTHING and code.co_name == "<module>":
                 around = Around.MODULE
             self.around[key] = None if around is _NOTHING else around
@@ -179,11 +184,11 @@ class Sites:
         return self.around[key] or _NOTHING
 
 
-def _around(parent: ast.AST, place: tuple[int, int], nearest: Around) -> Around:
+def _around(parent: ast.AST, file: str, place: tuple[int, int], nearest: Around) -> Around:
     for child in ast.iter_child_nodes(parent):
         if not hasattr(child, "lineno"):
             if isinstance(child, ast.match_case) and any(_holds(s, place) for s in child.body):
-                return _around(child, place, nearest)
+                return _around(child, file, place, nearest)
         elif _holds(child, place):
             in_body = (
                 child in body if isinstance(body := getattr(parent, "body", 0), list) else True
@@ -192,9 +197,9 @@ def _around(parent: ast.AST, place: tuple[int, int], nearest: Around) -> Around:
                 nearest = Around.NOTHING
             elif isinstance(parent, _LOOPS) and in_body:
                 nearest = Around.LOOP
-            elif in_body and catches(parent):
+            elif in_body and catches(parent, file):
                 nearest = Around.TRY
-            return _around(child, place, nearest)
+            return _around(child, file, place, nearest)
     return nearest
 
 

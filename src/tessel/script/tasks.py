@@ -41,6 +41,18 @@ class Task:
         self.prepared: Prepared | None = None
         self.lines: dict[int, Line] = {}  #: The last one at each place in the calling code.
 
+    def __getstate__(self) -> dict[str, Any]:
+        """Leave out what belongs to this process's job, for a library that pickles the function."""
+        return vars(Task(self.function, self.options))
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """In a pool's process, calls run where they are made, as they do in a forked child."""
+        import multiprocessing
+
+        vars(self).update(state)
+        if engine.current is None and multiprocessing.parent_process() is not None:
+            engine.current = engine.Engine()
+
     @functools.cached_property
     def parameters(self) -> Parameters:
         # Not at decoration: annotations may name things that are defined further down.
