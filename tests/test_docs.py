@@ -56,6 +56,15 @@ def test_the_readme_names_every_page_and_every_link_leads_somewhere():
                 assert anchor in anchors, (page, name, anchor)
 
 
+def test_each_known_issue_has_one_script_and_each_script_one_issue():
+    readme = (ROOT / "README.md").read_text()
+    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    issues = re.findall(r"(?m)^- .*(?:\n  .*)*", section)
+    names = [issue.rpartition("(`")[2].removesuffix("`)") for issue in issues]
+    scripts = (ROOT / "tests/open_bugs/scripts").iterdir()
+    assert sorted(names) == sorted(path.stem for path in scripts if path.suffix in (".py", ".sh"))
+
+
 def test_the_example_hosts_file_is_understood(tmp_path):
     text = re.search(r"# hosts:.*?(?=```)", (ROOT / "docs/cluster.md").read_text(), re.DOTALL)[0]
     (tmp_path / "hosts").write_text(text)

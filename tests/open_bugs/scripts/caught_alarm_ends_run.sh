@@ -1,0 +1,22 @@
+# The script's signal handler raises while Tessel sends a call, and the script catches that. A profiler picks the
+# moment. Right: the script goes on.
+. "$(dirname "$0")/lib.bash"
+unset TESSEL_CLUSTER
+cat > job.py <<'P'
+import sys, tessel
+@tessel.task
+def double(number):
+    return 2 * number
+def ring(frame, *_):
+    if frame.f_code.co_name == "append_frame" and getattr(frame.f_locals["message"], "calls", None):
+        raise TimeoutError  # As the script's handler of SIGALRM would.
+tessel.sync(double(0))
+sys.setprofile(ring)
+try:
+    while True:
+        tessel.sync(double(1))
+except TimeoutError:
+    print(tessel.sync(double(50)))
+P
+timeout 60 "$T" run job.py > out; status=$?; [ $status = 124 ] && broken "the alarm never rang"
+[ "$status $(cat out)" = "0 100" ]; verdict $? "exit $status, '$(cat out)'; line by line: 100"

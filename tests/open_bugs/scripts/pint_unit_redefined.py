@@ -1,0 +1,16 @@
+"""pint 725; needs pint. The script defines a 360-day year in its own unit registry, and a task converts a quantity."""
+
+import pint
+
+from tessel import sync, task
+
+units = pint.UnitRegistry()
+units.define("year = 360 * day")
+
+
+@task
+def in_days(span):
+    return span.to("day").magnitude
+
+
+print(sync(in_days(2 * units.year)))
