@@ -5,4 +5,4 @@
 - **Cause:** None of these counted as a read, so no original was kept.
 - **Fix:** Moved files and removed links go back, and new links go away. Once the script has run a program, any old file that a task overwrites is kept.
 - **Test:** `tests/files/test_inputs_of_a_resume.py`.
-- **Cost:** After a program, overwritten files take their room, and a checksum, until the job ends.
+- **Cost:** After a program, overwritten files take their room, and a checksum, until the job ends. With their stash out of reach the resume stops, even if nothing read them.

@@ -39,7 +39,6 @@ CONSUMERS = {
     "read-by-the-script": EACH + "text = open(raw).read(); os.remove(raw); save(text, name)",
     "filed": EACH + 'convert(raw, name); shutil.move(raw, "m")',
     "folder": EACH + 'convert(raw, name)\nos.rename("in", "done"); os.mkdir("in")',
-    "replaced-by-a-program": EACH + 'convert(raw, name); os.system(f"echo used > {raw}")',
 }
 
 
@@ -78,7 +77,6 @@ RESTARTS = {
     "renamed": 'os.rename("balance", "old"); advance("old", "balance")',
     "copied-by-a-shell": 'os.system("cat bal* > old"); advance("old", "balance")',
     "read-by-a-program": 'os.system("sh -s < m/copy"); advance("old", "balance")',
-    "edited-by-a-program": 'os.system("printf + >> balance"); read("balance")',
     "shown-by-a-program": 'read("balance"); os.system("cat balance"); deposit("balance")',
     "new-link": 'os.symlink("balance", f"in{year}"); deposit(f"in{year}")',
     "moved": 'shutil.move("balance", "m/restart"); model("m"); shutil.move("m/restart", "balance")',
@@ -94,6 +92,38 @@ def test_a_restart_file_that_is_handed_on_is_advanced_once(way, study):
     study.fail(lines := f"{TASKS}for year in range(2):\n    {RESTARTS[way]}")
     study.run(lines)
     assert (study.work / "latest").read_text() == "0++"
+
+
+def test_an_edit_stays_in_a_file_that_a_program_was_given(study):
+    lines = 'print(open("balance").read(), flush=True); os.system("grep -qi 0 balance")\n'
+    study.run(lines + "os._exit(9)", status=9)
+    write_files(study.work, {"balance": "560"})
+    assert study.run(lines).stdout == "560\n"
+
+
+def test_a_program_that_skips_its_done_work_keeps_it(study):
+    write_files(study.work, RAW | {"rows": "", "fetch.sh": "[ -e $1 ] || { touch $1; echo $1; }"})
+    lines = f"""{TASKS}for raw in sorted(glob.glob("in/?")):
+    convert(raw, raw + ".out")
+    subprocess.run(f"sh fetch.sh {{raw[-1]}} >> rows && rm {{raw}}", shell=True, check=True)"""
+    study.fail(lines)
+    study.run(lines)
+    assert study.files()["rows"] == "a\nb\n"
+
+
+@pytest.mark.parametrize("claim", ["rename", "symlink"])
+def test_a_claim_stands_with_the_program_that_it_guards(claim, study):
+    write_files(study.work, RAW)
+    lines = f"""
+for name in "ab":
+    try:
+        os.{claim}(f"in/{{name}}", f"m/{{name}}")
+    except (FileNotFoundError, FileExistsError):
+        continue
+    os.system(f"printf {{name}} >> rows")"""
+    study.fail(lines)
+    study.run(lines)
+    assert (study.work / "rows").read_text() == "ab"
 
 
 CHANGES = {
@@ -167,9 +197,8 @@ def test_so_does_another_jobs_update(study):
 
 
 def test_a_change_between_two_of_the_jobs_updates_is_not_undone(study):
-    write_files(study.work, {"other.sh": "printf B >> balance"})
     lines = """
-other = subprocess.Popen("read go; sh other.sh", shell=True, stdin=subprocess.PIPE)
+other = subprocess.Popen("read go; printf B >> balance", shell=True, stdin=subprocess.PIPE)
 deposit("balance"); barrier()
 other.communicate(b"\\n")
 deposit("balance")"""
@@ -184,6 +213,16 @@ def test_a_small_original_whose_stash_has_gone_comes_from_the_ledger(study):
     shutil.rmtree(stash)
     study.run('deposit("balance")')
     assert study.files()["balance"] == "0+"
+
+
+def test_a_large_original_that_was_purged_from_its_stash_stops_the_resume(study):
+    write_files(study.work, {"balance": "0" * 10**6})
+    study.fail('deposit("balance")')
+    stashed = study.home.glob("originals/*/.tessel-*/*")
+    (original,) = (each for each in stashed if each.stat().st_size == 10**6)
+    original.unlink()
+    assert "put the original there" in study.run('deposit("balance")', status=1).stderr
+    assert study.files()["balance"].endswith("0+")
 
 
 def test_a_task_that_reads_a_pending_file_has_not_used_what_the_last_run_left(study):

@@ -66,6 +66,13 @@ print(sync(read()), end="")"""
     assert [run(lines, **{name: value})[0] for value in "12"] == ["1\n", "2\n"]
 
 
+def test_a_variable_counts_only_if_the_script_leads_to_the_file_that_reads_it(tmp_path):
+    files = {SCRIPT: "import model", "model.py": "import queues", "plots.py": "getenv('DISPLAY')"}
+    write_files(tmp_path, files | {"queues.py": "import model; getenv('QUEUE')"})
+    found = software.survey(tmp_path / SCRIPT, is_thorough=False)
+    assert [name for name in found if name.startswith(b"named:")] == [b"named:QUEUE"]
+
+
 def test_a_package_counts_by_its_files(tmp_path, monkeypatch):
     def survey(code, program):
         record = f"basin.py,sha256={code},1\n../../../bin/basin,sha256={program},1\n"

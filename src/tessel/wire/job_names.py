@@ -9,6 +9,7 @@ A run with `--reuse` that has nothing to resume takes up a kept job of its folde
 title, or else the latest of the same script. So the record also says the latest run's title.
 """
 
+import filecmp
 import itertools
 import json
 import os
@@ -77,7 +78,7 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
     unplaced = [name for name in jobs if name not in known]
     renamed = [name for name in known if here.identity and known[name].identity == here.identity]
     at_path = [name for name in known if known[name].path == here.path]
-    own = renamed or [name for name in at_path if not _has_moved_away(known[name])]
+    own = renamed or [name for name in at_path if not _new_place(known[name])]
     old = wanted.moved_from
     is_there = any(not job.kept and job.folder and job.folder.path == old for job in every)
     is_coming = any(known[name].path == old for name in known if name not in own)
@@ -95,6 +96,13 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
         return _moved(wanted.title, old, known, unplaced)
     if old is not None and old != here.path:
         notify(f"no job named {wanted.title!r} is unfinished on this cluster, so this is a new one")
+    for name in at_path:
+        if (place := _new_place(known[name])) and _shares_data(str(here), place):
+            raise ClusterError(
+                f"{wanted.title!r} is unfinished in the folder that was here, and is now {place}."
+                " This one may be its copy. To resume the job here, add `--moved-from .`; to start"
+                " another, add `--job` with a new name"
+            )
     if unplaced and wanted.holds_script:
         notify(
             "resuming a job of an earlier release, which did not record its folder. If it did not"
@@ -137,14 +145,27 @@ def _is_below(path: bytes, top: bytes) -> bool:
     return os.path.join(path, b"").startswith(os.path.join(top, b""))
 
 
-def _has_moved_away(folder: Folder) -> bool:
-    """Another identity at its path proves nothing: that may be its copy, on another machine."""
+def _new_place(folder: Folder) -> str:
+    """Return where a folder is found, if it has left its path.
+
+    Another identity at its path proves nothing: that may be its copy, on another machine.
+    """
     path = str(folder)
     if not folder.identity or identity_of(path) in ("", folder.identity):
-        return False
+        return ""
     tops = (path, *map(str, PurePath(path).parents))[:_RENAMED_LEVELS]
     places = (place for top in tops for place in new_places(path, top))
-    return folder.identity in map(identity_of, places)
+    return next((place for place in places if identity_of(place) == folder.identity), "")
+
+
+def _shares_data(folder: str, other: str) -> bool:
+    """Whether any file but a Python file is the same in both."""
+    for top, _, names in os.walk(folder):
+        data = [name for name in names if not name.endswith((".py", ".pyc"))]
+        twin = os.path.join(other, os.path.relpath(top, folder))
+        if any(filecmp.cmpfiles(top, twin, [name])[0] for name in data):
+            return True
+    return False
 
 
 def _reusable(wanted: Wanted, every: list[Known]) -> list[Known]:

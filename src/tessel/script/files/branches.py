@@ -15,7 +15,7 @@ _VALUES, _EXCEPTIONS, _EFFECTS, _CALLERS = range(4)
 _FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 _LOOPS = ast.For, ast.While
 _TESTS = ast.Compare, ast.IfExp, ast.Sub
-_CAUGHT = {"FileExistsError", "OSError", "IOError", "Exception", "BaseException"}
+_CAUGHT = {"OSError", "IOError", "Exception", "BaseException"}
 _EXITS = {"exit", "quit", "_exit", "error"}
 
 _Name = tuple[ast.AST, str]  # With the function or module that binds it.
@@ -36,7 +36,7 @@ class Branches:
         self._parents = {child: node for node in nodes for child in ast.iter_child_nodes(node)}
         self._functions = {node.name: node for node in nodes if isinstance(node, _FUNCTIONS)}
         self._heads = {node: list(_head(node)) for node in nodes if isinstance(node, ast.stmt)}
-        self._catching: dict[int, bool] = {}
+        self._catching: dict[tuple[int, str], bool] = {}
         self._locals = {
             (self._scope(node), node.arg if isinstance(node, ast.arg) else node.id)
             for node in nodes
@@ -62,19 +62,19 @@ class Branches:
         """Return the lines that may use a handle which these frames open."""
         return self._follow(opening, _CALLERS, raises=False).users.difference(*opening)
 
-    def catches(self, line: int) -> bool:
-        """Whether the function that has this line deals with a FileExistsError from it."""
-        if line not in self._catching:
-            self._catching[line] = self._catches(line)
-        return self._catching[line]
+    def catches(self, line: int, error: str) -> bool:
+        """Whether the function that has this line deals with a kind of OSError from it."""
+        if (line, error) not in self._catching:
+            self._catching[line, error] = self._catches(line, _CAUGHT | {error})
+        return self._catching[line, error]
 
-    def _catches(self, line: int) -> bool:
+    def _catches(self, line: int, caught: set[str]) -> bool:
         for node in (node for each in self._at([line]) for node in self._outwards(each)):
-            if isinstance(node, ast.With) and _CAUGHT & _words(self._heads[node]):
+            if isinstance(node, ast.With) and caught & _words(self._heads[node]):
                 return True
             if isinstance(node, ast.Try) and line < node.body[-1].lineno + _height(node.body[-1]):
                 for handler in node.handlers:
-                    is_match = not handler.type or _CAUGHT & _words(ast.walk(handler.type))
+                    is_match = not handler.type or caught & _words(ast.walk(handler.type))
                     if is_match and not isinstance(handler.body[-1], ast.Raise):
                         return True
         return False

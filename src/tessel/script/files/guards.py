@@ -149,9 +149,8 @@ class Guards:
     def saw_folder(self, path: str, if_found: Found) -> None:
         """The script makes a folder or a link."""
         guards, here = self._guards_of(path, is_new=True, is_folder=True), self._uses.numbers()
-        if if_found is Found.BRANCH:  # The attempt is a look.
-            self.saw_look(by := self._uses.lines())
-            guards.append(self._guard(by, self._reach(by, True).lines | {here[0]}))
+        if if_found is Found.BRANCH:
+            guards.append(self._attempt())
         if if_found is Found.FAIL and not guards and not self._is_cleared_first(path):
             above = self._marked_over(here)
             if above and not any(guard.goes_back for guard in above):
@@ -208,20 +207,6 @@ class Guards:
         if is_back and not exists(target):
             self._undo(target, is_new=True)
 
-    def saw_named(self, path: str, *, is_edited: bool) -> None:
-        """A program is given the name of a file, which it may change, or seems about to."""
-        is_read = (
-            is_edited or hash(path) in self._read or self._originals.firsts.is_task_input(path)
-        )
-        is_plain = is_read and os.path.isfile(path) and os.access(path, os.W_OK)
-        rewrites = self.rewrites
-        if is_plain and self._originals.replay:  # Earlier runs noted no use after this one.
-            self._originals.replay.saw_pending(path)
-        is_decided = path in rewrites.kept or path in rewrites.stood
-        if is_plain and not is_decided and rewrites.is_first(path):
-            rewrites.affords(path, at_any_size=False)
-            self._undo(path, is_new=False)
-
     def saw_unlink(self, link: str) -> None:
         """The script removes or replaces a link, which may have led tasks to their input."""
         if self.rewrites.is_first(link):
@@ -236,9 +221,16 @@ class Guards:
         else:
             self._undo(path, is_new=True)
 
+    def _attempt(self) -> _Guard:
+        """The script would catch this line's failure, so the attempt is a look."""
+        self.saw_look(by := self._uses.lines())
+        return self._guard(by, self._reach(by, True).lines.union(self._uses.numbers()[:1]))
+
     def _take_away(self, path: str, *, leaving: bool) -> None:
         """The script moves or removes what the job began with."""
         guards = self._guards_of(path, is_new=False)
+        if self._uses.catches("FileNotFoundError"):
+            guards.append(self._attempt())
         for guard in guards:
             guard.is_lasting = self._is_lasting(guard)
         if lasting := [guard for guard in guards if guard.is_lasting]:

@@ -81,6 +81,8 @@ class Recovery:
                 lost = _lost_originals(earlier)
                 if lost and not name.startswith(job):
                     raise _without_original(lost[0], earlier.originals[lost[0]])
+                if name.startswith(job):
+                    lost += _purged_originals(earlier)
                 if self._is_latest(name if name.startswith(job) else ""):
                     earlier.unchanged.update(self._only_touched(earlier))
                     _refuse_unexplained(earlier)
@@ -345,6 +347,12 @@ def _lost_originals(earlier: Journal) -> list[str]:
     items = earlier.originals.items()
     gone = (path for path, item in items if item and not exists(os.path.dirname(item)))
     return [path for path in gone if path in earlier.unchanged]
+
+
+def _purged_originals(earlier: Journal) -> list[str]:
+    """The same, though the stash is there. One that a refusal offered to delete is left out."""
+    gone = (path for path, item in earlier.originals.items() if item and not exists(item))
+    return [path for path in gone if path in earlier.unchanged and path not in earlier.overtaken]
 
 
 def _was_left_there(earlier: Journal, path: str) -> bool:

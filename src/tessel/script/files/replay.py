@@ -90,7 +90,7 @@ class Replay:
             self._waiting.discard(path)
 
     def saw_pending(self, written: str) -> None:
-        """A call or a program may write a path, so later reads are not of its first content."""
+        """A call writes a path. What later tasks read there is not its first content."""
         if self._waiting:
             self._waiting.difference_update((written, *self._below.get(written, ())))
 

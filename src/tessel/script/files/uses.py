@@ -123,6 +123,10 @@ class Uses:
     def is_called_by(self, module: str) -> bool:
         return any(frame.f_globals.get("__name__") == module for frame, _ in walk_stack(None))
 
+    def catches(self, error: str) -> bool:
+        """Whether the script's present function deals with such an error from its present line."""
+        return any(self.branches.catches(line, error) for line in self.numbers()[:1])
+
     def on_finding_folder(self) -> Found:
         """Say what the script would do if the `os.mkdir` that is being reported failed."""
         frame: FrameType | None = sys._getframe()
@@ -140,7 +144,7 @@ class Uses:
         if not callers and "mkdir" not in names:  # It is compiled code's.
             return Found.GO_ON
         if frame.f_globals.get("__file__") == self._file:
-            return Found.BRANCH if self.branches.catches(frame.f_lineno) else Found.FAIL
+            return Found.BRANCH if self.catches("FileExistsError") else Found.FAIL
         is_uncaught = self._is_users(frame) and {"FileExistsError", "OSError"}.isdisjoint(names)
         return Found.FAIL if is_uncaught else Found.GO_ON
 

@@ -6,7 +6,6 @@ import os
 import re
 import sys
 import threading
-from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
 from os import readlink
@@ -35,7 +34,6 @@ from tessel.values.untracked import is_untracked
 #: How much of a folder an operation needs: that it is there, its children, or everything in it.
 ITSELF, CHILDREN, CONTENTS = range(3)
 _MAX_PATH, _MAX_PASSED = 4096, 4096
-_IN_PLACE = re.compile(r"^(>>|-p?i\S*|--in-place)$")
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
 
 
@@ -62,7 +60,7 @@ def _words(command: object) -> list[str]:
     if not isinstance(command, str | bytes | PurePath) or type(command) is ScratchPath:
         return []
     text = os.fsdecode(command)
-    words = re.findall(r""">>|[^\s"'<>|;&=()]+""", text)
+    words = re.findall(r"""[^\s"'<>|;&=()]+""", text)
     return words if text in words else [text, *words]
 
 
@@ -395,7 +393,8 @@ class Watcher:
         if (name := self._unfollowed(path, folder)) and self._is_own(name.real):
             self._usage.saw_mkdir(name.real, is_strict=True)
             if not exists(name.real):
-                self._guards.saw_folder(name.real, Found.FAIL)
+                is_caught = self._disk.originals.uses.catches("FileExistsError")
+                self._guards.saw_folder(name.real, Found.BRANCH if is_caught else Found.FAIL)
                 self._adding(name.real)
         self._names.forget()
 
@@ -419,17 +418,13 @@ class Watcher:
             self._snapshots.mapped.add(os.fstat(descriptor).st_ino)
 
     def _see_named(self, arguments: tuple[Any, ...]) -> None:
-        """A program is likely to look for, and may change, the paths in its command."""
+        """A program is likely to look for the paths in its command."""
         is_popen = len(arguments) == 4 and isinstance(arguments[2], str | bytes | PurePath)
         folder = os.fsdecode(arguments[2]) if is_popen else ""
-        words = Counter(_words(arguments[:2])[:_MAX_PASSED])
-        edits = any(map(_IN_PLACE.search, words))
-        for word, count in words.items():
+        for word in set(_words(arguments[:2])[:_MAX_PASSED]):
             name = self._name(_plain_part(os.path.join(folder, word)))
             if name and self._is_own(name.real):
                 self._usage.firsts.note_look(name.real + "/" * ("*" in word))
-                is_edited = (edits or count > 1) and not os.access(name.real, os.X_OK)
-                self._guards.saw_named(name.real, is_edited=is_edited)
 
     def _spawn(self, arguments: tuple[Any, ...]) -> None:
         """Another program may use any file, but a scratch file only if it is told the path."""

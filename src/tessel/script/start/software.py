@@ -34,7 +34,7 @@ def _builds() -> dict[str, str]:
 def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
     """Return each package's version, and the size and time of each program that the user names.
 
-    It also says which variables the user's files read.
+    It also says which variables the script reads, or the files beside it that it leads to.
 
     A thorough survey, for results that are kept long, has the other programs too, and those of
     the system that the user names. Those differ between machines, and would spoil many a resume.
@@ -46,10 +46,16 @@ def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
     }
     found["package:Python"] = platform.python_version() if is_thorough else ""
     words = set(sys.argv)
+    texts = {}
     for file in {script, *script.parent.glob("*.py")}:
         with suppress(OSError):
-            words.update(re.findall(r"[\w.+-]+", text := file.read_text(errors="replace")))
-            found |= {f"named:{name}": "yes" for name in _VARIABLE.findall(text)}
+            texts[file] = file.read_text(errors="replace")
+            words.update(re.findall(r"[\w.+-]+", texts[file]))
+    used = [script]
+    for file in used:  # It grows by the files that these name, and so may import or run.
+        names = set(re.findall(r"\w+", text := texts.pop(file, "")))
+        found |= {f"named:{name}": "yes" for name in _VARIABLE.findall(text)}
+        used += [each for each in texts if names.issuperset(re.findall(r"\w+", each.stem))]
     own = sys.prefix, site.getuserbase(), sys.base_prefix, "/usr/local"
     for prefix in [each for each in own if each != "/usr"] + ["/usr"] * is_thorough:
         with suppress(OSError):
