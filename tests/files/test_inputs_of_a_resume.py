@@ -102,12 +102,10 @@ def test_an_edit_stays_in_a_file_that_a_program_was_given(study):
 
 
 def test_a_program_that_skips_its_done_work_keeps_it(study):
-    write_files(study.work, RAW | {"rows": "", "fetch.sh": "[ -e $1 ] || { touch $1; echo $1; }"})
-    lines = f"""{TASKS}for raw in sorted(glob.glob("in/?")):
-    convert(raw, raw + ".out")
-    subprocess.run(f"sh fetch.sh {{raw[-1]}} >> rows && rm {{raw}}", shell=True, check=True)"""
-    study.fail(lines)
-    study.run(lines)
+    write_files(study.work, {"rows": "", "fetch.sh": "[ -e $1 ] || { touch $1; echo $1; }"})
+    lines = 'for name in "%s": os.system(f"sh fetch.sh {name} >> rows")'
+    study.fail(lines % "a")
+    study.run(lines % "ab")
     assert study.files()["rows"] == "a\nb\n"
 
 
@@ -219,7 +217,7 @@ def test_a_large_original_that_was_purged_from_its_stash_stops_the_resume(study)
     write_files(study.work, {"balance": "0" * 10**6})
     study.fail('deposit("balance")')
     stashed = study.home.glob("originals/*/.tessel-*/*")
-    (original,) = (each for each in stashed if each.stat().st_size == 10**6)
+    (original,) = (each for each in stashed if each.lstat().st_size == 10**6)
     original.unlink()
     assert "put the original there" in study.run('deposit("balance")', status=1).stderr
     assert study.files()["balance"].endswith("0+")
