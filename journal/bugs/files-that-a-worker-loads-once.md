@@ -20,3 +20,7 @@ changed is emptied. See `worker/files/retained.py`.
 A cache that over 32 calls have filled from files is emptied.
 
 **Left.** Data that a library reads once, such as a `matplotlibrc` that only tasks load.
+
+**Found by a model-run test of the fix.** A cache that is filled from another, already full, had no files; it now takes the other's. And a cache
+is emptied even if its filling was right and the script changed the file later. Past 32 entries the new result then passed unseen; such caches now
+tell of every fill, so the run is refused. If the file is gone, the task raises. Both were right before only while no new worker started.

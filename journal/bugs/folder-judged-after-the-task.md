@@ -17,3 +17,6 @@ A special case for tasks that had failed for want of a folder is gone.
 **Test.** `tests/undeclared/test_changing_disk.py` stages each order with signals. Three of its four cases fail without the fix.
 
 **Cost.** One more table update for each path that a task uses.
+
+**The first fix broke something.** A model-run test of it had a task wait for another program's marker to come and go. The task ran
+again, and hung. A path that changed is now stale only if the script or a task changed it; the last test of that file shows it.

@@ -16,3 +16,6 @@ listed and removed is a read of its absence. A folder that it moved in counts as
 **Cost.** A task with a temporary folder in the script's directory counts as a user of undeclared files.
 
 **Left.** A child program that relies on `mkdir` failing.
+
+**The first fix broke something.** A model-run test of it claimed folders with the `mkdir` program, which the old guess had covered. A folder that a
+program made now counts as claimed if the task's code has that word.

@@ -10,3 +10,6 @@
 - **Cost.** An `fstat` for each `close` in a task. A static program's writes pass no hook, so its failure is noticed only
   if the disk is still full at the end.
 - **Tried.** Reading a stream's error only at `fflush`, `fclose` and the exit missed GNU `head`, which clears it first.
+
+**Found by a model-run test of the fix.** A disk that fills first takes part of a write, with no error; a short count now voids the attempt too. And
+reading a stream that is open only for writing sets its error flag, which was taken for a full disk. That is passed over while `errno` is still `EBADF`.

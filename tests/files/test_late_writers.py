@@ -76,3 +76,19 @@ def test_an_archive_that_a_library_still_holds_is_closed(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "rows\n" * 3, str(outcome)
+
+
+def test_the_thread_of_joblibs_pool_is_no_writer(cluster, tmp_path):
+    body = """
+        import logging
+
+        @task
+        def member(log: tessel.WriteFile):
+            from joblib import Parallel, delayed
+            logging.basicConfig(filename=log, force=True)
+            logging.warning("%s", Parallel(2)(delayed(abs)(-n) for n in range(3)))
+
+        member("log")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0 and b"[0, 1, 2]" in outcome.files["log"][1], str(outcome)

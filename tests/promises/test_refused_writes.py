@@ -14,6 +14,10 @@ WRITERS = """
         with contextlib.suppress(OSError):
             Path(path).write_bytes(bytes(size))
 
+    def cut_short(path, size):
+        with open(path, "wb", buffering=0) as file:
+            file.write(bytes(size))
+
     def reserved(path, size):
         with open(path, "wb") as file, contextlib.suppress(OSError):
             os.posix_fallocate(file.fileno(), 0, size)
@@ -45,7 +49,7 @@ WRITERS = """
             os.truncate(out, 10)  # There is room again by the task's end.
 
     marks = tessel.untracked(sys.argv[1])
-    for writer in caught, reserved, left_open, closed, program, failing_program:
+    for writer in caught, cut_short, reserved, left_open, closed, program, failing_program:
         write(writer, "out", marks)
         print(writer.__name__, os.path.getsize("out"))
 """
@@ -54,7 +58,7 @@ WRITERS = """
 def test_a_task_that_met_a_full_disk_runs_again(cramped, tmp_path):  # noqa: F811
     (marks := tmp_path / "marks").mkdir()
     outcome = run(cramped, tmp_path / "work", WRITERS, args=[marks])
-    assert outcome.stdout.split()[1::2] == ["1000"] * 6, str(outcome)
+    assert outcome.stdout.split()[1::2] == ["1000"] * 7, str(outcome)
 
 
 @pytest.mark.parametrize(
@@ -73,3 +77,21 @@ def test_another_disks_error_is_the_tasks_own(cluster, tmp_path, deed):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "28\n", str(outcome)
+
+
+def test_reading_a_stream_that_is_only_written_is_no_full_disk(cluster, tmp_path):
+    body = """
+        import ctypes
+
+        @task
+        def add_row(out: tessel.WriteFile):
+            libc = ctypes.CDLL(None)
+            libc.fopen.restype = ctypes.c_void_p
+            fgetc, fputs, fclose = libc.fgetc, libc.fputs, libc.fclose
+            stream = ctypes.c_void_p(libc.fopen(os.fsencode(out), b"a"))
+            fgetc(stream), fputs(b"row", stream), fclose(stream)
+
+        add_row("table")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.files["table"][1] == b"row", str(outcome)

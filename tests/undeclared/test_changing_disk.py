@@ -73,3 +73,32 @@ def test_a_change_while_the_task_runs(case, cluster, tmp_path):
     job = Job(tmp_path, cluster.runner, {SCRIPT: source, **files})
     (job.control / "staged").touch()
     job.finish()
+
+
+def test_a_marker_of_another_program_may_come_and_go(cluster, tmp_path):
+    source = """
+        import os, time
+        from control import ran
+        from tessel import task
+
+        @task
+        def submit():
+            was_there = os.path.exists("busy")
+            ran("submitted")
+            while not (was_there or os.path.exists("busy")):
+                time.sleep(0.01)
+            ran("seen")
+            while os.path.exists("busy"):
+                time.sleep(0.01)
+
+        submit()
+    """
+    job = Job(tmp_path, cluster.runner, {SCRIPT: source})
+    (log := job.control / "ran").touch()
+    with cluster.runner.start(job.folder) as running:
+        running.wait_for(lambda: "submitted" in log.read_text(), "the task")
+        (job.folder / "busy").touch()
+        running.wait_for(lambda: "seen" in log.read_text(), "its look")
+        (job.folder / "busy").unlink()
+        assert running.finish().status == 0
+    assert log.read_text().split() == ["submitted", "seen"]

@@ -81,29 +81,43 @@ static bool reclaim(int descriptor) {
     return may_work;
 }
 
-#define WRITING(type, name, parameters, ...)                                                       \
+/* `wanted` is how many bytes it must write, or 0. */
+#define WRITING(type, name, wanted, parameters, ...)                                               \
     type name parameters {                                                                         \
         type result = NEXT(name)(__VA_ARGS__);                                                     \
         if (result < 0 && reclaim(file))                                                           \
             result = NEXT(name)(__VA_ARGS__);                                                      \
         if (result < 0)                                                                            \
             check_file(file);                                                                      \
+        check_count(file, result, wanted);                                                         \
         return result;                                                                             \
     }
 
-WRITING(ssize_t, write, (int file, const void *data, size_t size), file, data, size)
-WRITING(ssize_t, pwrite, (int file, const void *data, size_t size, off_t at), file, data, size, at)
-WRITING(ssize_t, writev, (int file, const struct iovec *parts, int count), file, parts, count)
-WRITING(ssize_t, pwritev, (int file, const struct iovec *parts, int count, off_t at), file, parts,
-        count, at)
-WRITING(ssize_t, pwritev2, (int file, const struct iovec *parts, int count, off_t at, int flags),
-        file, parts, count, at, flags)
-WRITING(ssize_t, sendfile, (int file, int from, off_t *at, size_t size), file, from, at, size)
-WRITING(ssize_t, copy_file_range,
+static size_t size_of(const struct iovec *parts, int count) {
+    size_t size = 0;
+    while (count > 0)
+        size += parts[--count].iov_len;
+    return size;
+}
+
+#define ALL_PARTS (result < 0 ? 0 : size_of(parts, count))
+
+WRITING(ssize_t, write, size, (int file, const void *data, size_t size), file, data, size)
+WRITING(ssize_t, pwrite, size, (int file, const void *data, size_t size, off_t at), file, data,
+        size, at)
+WRITING(ssize_t, writev, ALL_PARTS, (int file, const struct iovec *parts, int count), file, parts,
+        count)
+WRITING(ssize_t, pwritev, ALL_PARTS, (int file, const struct iovec *parts, int count, off_t at),
+        file, parts, count, at)
+WRITING(ssize_t, pwritev2, ALL_PARTS,
+        (int file, const struct iovec *parts, int count, off_t at, int flags), file, parts, count,
+        at, flags)
+WRITING(ssize_t, sendfile, 0, (int file, int from, off_t *at, size_t size), file, from, at, size)
+WRITING(ssize_t, copy_file_range, 0,
         (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,
         from_at, file, at, size, flags)
-WRITING(int, ftruncate, (int file, off_t size), file, size)
-WRITING(int, fallocate, (int file, int mode, off_t at, off_t size), file, mode, at, size)
+WRITING(int, ftruncate, 0, (int file, off_t size), file, size)
+WRITING(int, fallocate, 0, (int file, int mode, off_t at, off_t size), file, mode, at, size)
 ALIAS(pwrite64, pwrite);
 ALIAS(pwritev64, pwritev);
 ALIAS(pwritev64v2, pwritev2);

@@ -10,6 +10,8 @@
 #include <stdio_ext.h>
 #include <sys/resource.h>
 
+enum { LONGEST_WRITE = 0x7fff0000 }; /* Linux cuts one off a page short of 2 GiB. */
+
 extern FILE *_IO_list_all;
 void _IO_list_lock(void);
 void _IO_list_unlock(void);
@@ -47,14 +49,24 @@ void check_system_call(long number, const long with[6]) {
         check_file(with[0]);
 }
 
-/* The reason for an earlier failure is gone. It is the task's own if it limits its files' size. */
-static void check_stream(FILE *stream) {
+/* A failure is the task's own if it limits its files' size. */
+static void check_refusal(int descriptor) {
     struct rlimit limit;
-    if (!stream || !ferror_unlocked(stream) || !__fwriting(stream))
-        return;
-    if (is_nodes_file(stream->_fileno) && !getrlimit(RLIMIT_FSIZE, &limit) &&
+    if (is_nodes_file(descriptor) && !getrlimit(RLIMIT_FSIZE, &limit) &&
         limit.rlim_cur == RLIM_INFINITY)
         note_fault(is_disk_error(errno) ? errno : ENOSPC);
+}
+
+/* A disk that fills up first takes a part, with no error. */
+void check_count(int descriptor, ssize_t written, size_t size) {
+    if (written >= 0 && (size_t)written < size && written < LONGEST_WRITE)
+        check_refusal(descriptor);
+}
+
+/* The reason for an earlier failure may be gone. EBADF is of reading what is only written. */
+static void check_stream(FILE *stream) {
+    if (stream && ferror_unlocked(stream) && __fwriting(stream) && errno != EBADF)
+        check_refusal(stream->_fileno);
 }
 
 /* A stream that another thread has locked is left to it. */

@@ -6,6 +6,7 @@ bool is_disk_error(int error);
 void check_file(int descriptor); /* These follow a call that has failed, and keep its errno. */
 void check_path(const char *path);
 void check_system_call(long number, const long with[6]);
+void check_count(int descriptor, ssize_t written, size_t size);
 void flush_streams(void);
 
 /* table.c */

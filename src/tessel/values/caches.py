@@ -93,7 +93,8 @@ class _Watched:
         is_task = hasattr(self._function, "__tessel_function__")
         self._is_watched = can_watch and not is_task
         self._usual = self._fill if self._is_watched else self._function
-        self._may_print = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
+        #: Whether it may print, or has opened a file, which may change.
+        self._tells_all = code is not None and not _PRINTING.isdisjoint(summarize(code).words)
         if inner is not None:
             _aim(inner, self._usual)
         cache.cache_clear = self._clear
@@ -104,7 +105,7 @@ class _Watched:
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
         key, arguments = catalog.keys.get(id(self.cache)), (args, tuple(kwargs.items()))
-        is_large = not self._may_print and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
+        is_large = not self._tells_all and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
         if key is None or is_large or not _is_constant(arguments):
             return self._function(*args, **kwargs)
         digests, opens = None, _files_opened()
@@ -113,7 +114,8 @@ class _Watched:
             result = self._function(*args, **kwargs)
             made = _digest(result)
             # What a file held is known only by what came of it.
-            digests = made, made if _files_opened() != opens else _digest(tuple(self._settings()))
+            self._tells_all |= (has_opened := _files_opened() != opens)
+            digests = made, made if has_opened else _digest(tuple(self._settings()))
         finally:
             hooks.tell("filled", key, repr(arguments), digests)
         return result

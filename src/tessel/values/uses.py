@@ -30,7 +30,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     was_given: bool = False
     #: The task made a folder here, and would have been as content to find one.
     or_folder: bool = False
-    has_moved: bool = False  #: A listed folder's time changed between the listing and the sight.
+    #: It came or went while the task ran, or a listed folder's time changed before the sight.
+    has_moved: bool = False
     patterns: list[str] = []  #: If any, the digest is only of the names that match one.
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.

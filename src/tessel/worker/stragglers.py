@@ -99,7 +99,7 @@ class Stragglers:
 
 def _is_at_work(thread: threading.Thread) -> bool:
     """A pool's threads are not, between its jobs."""
-    is_manager = type(thread).__module__ == "concurrent.futures.process"
+    is_manager = type(thread).__name__.endswith("ExecutorManagerThread")  # Also in joblib.
     if thread.daemon or is_manager or thread is threading.main_thread():
         return False
     frame = sys._current_frames().get(thread.ident or 0)

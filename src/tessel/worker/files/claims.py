@@ -11,7 +11,7 @@ from typing import Any
 
 class Claims:
     def __init__(self) -> None:
-        self._claimed: set[str] = set()
+        self._claimed: dict[str, bool] = {}
         self._is_watching = False
 
     def watch(self) -> None:
@@ -20,16 +20,18 @@ class Claims:
             self._is_watching = True
             sys.addaudithook(self._hear)
 
-    def take(self) -> set[str]:
-        claimed, self._claimed = self._claimed, set()
-        return set(map(os.path.realpath, claimed))
+    def take(self) -> dict[str, bool]:
+        """Say of each folder that Python made whether it had to be new."""
+        claimed, self._claimed = self._claimed, {}
+        return {os.path.realpath(path): is_claimed for path, is_claimed in claimed.items()}
 
     def forget(self) -> None:
         self._claimed.clear()
 
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event == "os.mkdir" and not _is_content(sys._getframe(1)):
-            self._claimed.add(os.path.abspath(os.fsdecode(arguments[0])))
+        if event == "os.mkdir":
+            path = os.path.abspath(os.fsdecode(arguments[0]))
+            self._claimed[path] = self._claimed.get(path) or not _is_content(sys._getframe(1))
 
 
 def _is_content(frame: FrameType) -> bool:

@@ -34,6 +34,7 @@ class Retained:
         self._of_caches: dict[Any, _Sources] = {}
         self._code: set[str] = set()  # Modules and libraries.
         self._modules = 0  # How many there were when they were last searched.
+        self._reached: list[_Sources] = []  # Of the caches that the running call can use.
         self.filled: set[Any] = set()  #: Caches, by the running call.
 
     @property
@@ -43,8 +44,13 @@ class Retained:
     def look_again(self, own_caches: Iterable[Any]) -> None:
         """A call is about to start, with its files in the view."""
         self._code = set(filter(sights.status_of, self._code))
+        self._reached = []
         for cache in own_caches:
-            if (sources := self._of_caches.get(cache)) and not self._are_same(sources):
+            if (sources := self._of_caches.get(cache)) is None:
+                continue
+            if self._are_same(sources):
+                self._reached.append(sources)
+            else:
                 del self._of_caches[cache]
                 caches.load(cache, None)
 
@@ -66,6 +72,9 @@ class Retained:
                     sources.files[path] = found
         for sources in filled:
             sources.calls += has_read
+            for other in self._reached:  # It may have been filled from one that was full already.
+                sources.files |= other.files
+                sources.listings |= other.listings
 
     def _are_same(self, sources: _Sources) -> bool:
         if sources.calls > _MAX_FILLING_CALLS:

@@ -42,10 +42,13 @@ class _Habits(NamedTuple):
 
     asks_size: bool  #: Of a file that it appends to.
     starts_programs: bool  #: Which may ask for anything.
+    runs_mkdir: bool  #: And may rely on its failing.
 
     @classmethod
     def of(cls, code: bytes) -> "_Habits":
-        return cls(bool(_ASKS_SIZE.search(code)), bool(_STARTS_PROGRAMS.search(code)))
+        starts_programs = bool(_STARTS_PROGRAMS.search(code))
+        runs_mkdir = starts_programs and b"mkdir" in code
+        return cls(bool(_ASKS_SIZE.search(code)), starts_programs, runs_mkdir)
 
 
 class Undeclared:
@@ -120,7 +123,7 @@ class Undeclared:
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent
-                if path in claimed or is_tested:
+                if claimed.get(path, habits.runs_mkdir) or is_tested:
                     seen[path] = Read(name_of(path), MISSING, self.given.at(path) is not None)
                 else:
                     seen[path].or_folder = True
@@ -140,7 +143,7 @@ class Undeclared:
                 seen.setdefault(way.path, way)
         for path, shape in found.met.items():
             if shape is Shape.UNSTEADY and not untracked.is_untracked(path):
-                seen[path] = Read(name_of(path), UNSTEADY)
+                seen.setdefault(path, Read(name_of(path), UNSTEADY)).has_moved = True
         uses.reads = list(seen.values())
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True

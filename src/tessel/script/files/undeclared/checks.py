@@ -173,7 +173,10 @@ class Checker:
         if is_restamped and report.floor >= 0 and read.sight.shape is Shape.FILE:
             return Stale(path, False, Cause.TASK, [writer] if writer else [])
         changes = self._past.later(path, ticket)
-        if self._is_same(read, held, report) or (read.or_folder and held.sight == FOLDER):
+        # What a program outside the job does meanwhile, the task may see line by line too.
+        is_ours = writer or was_written or changes or held.is_declared or report.floor < 0
+        is_same = self._is_same(read, held, report) or (read.or_folder and held.sight == FOLDER)
+        if is_same and not (read.has_moved and is_ours):
             # What is missing, a folder or was given cannot have been mistaken.
             if read.was_given or read.sight.shape in (Shape.MISSING, Shape.FOLDER, Shape.ANYTHING):
                 return None
