@@ -158,3 +158,23 @@ shows files resting while the script is busy, gave 59.5 s; the two were not time
 the `mkdir` and the namelist's creation, 1.9 are other system calls, and the rest is flat. Using the cache of resolved names, and not looking at open
 files for lifted operations, took out 36 of 117 look-ups, and gained less than the noise. No tuning of that kind gives the fourfold
 that 256 slots need. Fewer tasks might: 13 of the 15 are lifted, and neighbours that read one result could be a single task. That is not built.
+
+## What the fixes before 0.3.0 cost
+
+Release 0.2.0 and `efc3f82` in turn, three times each, on an idle 32-core AMD EPYC. Each value is one run of `python -m bench NAME --runs 1` on 20 cores, or of
+`python -m bench.realistic calibration members --slots 8 --scale 0.05 --seed 12`.
+
+| Case | 0.2.0 | `efc3f82` |
+| --- | --- | --- |
+| `flat`, thousands done a second | 90, 126, 133 | 109, 109, 121 |
+| `chain`, µs a link | 37.0, 34.0, 31.8 | 38.6, 41.8, 43.0 |
+| `ensemble-50ms`, % of ideal | 97.5, 97.8, 97.4 | 96.8, 97.2, 96.7 |
+| `ensemble-1ms`, % of ideal | 78.1, 79.2, 78.8 | 75.7, 77.7, 73.9 |
+| `roundtrip` p50, ms | 3.08, 3.34, 3.14 | 3.89, 3.25, 4.05 |
+| `roundtrip` p99, ms | 4.78, 4.91, 5.06 | 6.64, 4.93, 6.47 |
+| `startup`, s | 1.17, 1.07, 0.95 | 1.42, 1.20, 1.22 |
+| `calibration`, % of achievable | 14.0, 14.5, 14.9 | 13.6, 13.9, 14.3 |
+| `members`, % of achievable | 8.0, 8.2, 8.1 | 7.5, 7.2, 7.7 |
+
+The last two had reached 95% and 93% on 32 slots while [uses of pending values did not wait](bugs/operations-on-pending-values.md). The figures above for a slow node
+needed [rival attempts](bugs/rival-attempts.md), which are gone too.
