@@ -8,13 +8,16 @@
 **Cause.** New cached values and default entries were excused. Of a function's cache, only generators one level down
 were checked.
 
-**Fix.** All three are refused. A worker checks every generator, array, list and dict in what its caches keep, after
-each task.
+**Fix.** The generators are refused. A worker checks every generator, array, list and dict in what its caches keep, after
+each task. An object's private dict that starts empty is taken for its memo, and is not checked. The `defaultdict` is
+still open.
 
 **Test.** In `tests/script/cases/shortcuts.txt`: `generator-in-a-cached-property`, `cached-seeds-are-spawned`,
-`cached-array-is-scaled`. Also `default-dict-gains-a-key` in `tests/conformance/cases/misbehaving.txt`.
+`cached-array-is-scaled`. Also `cached-table-has-a-row-changed` and `cached-object-has-a-memo`.
 
 **Cost.** Those checks. Scripts are refused in which the change did no harm. An array in a new `cached_property` is
 still not checked.
 
-**Rejected.** Computing the property again to compare: that repeats its side effects.
+**Rejected.** Computing the property again to compare: that repeats its side effects. Refusing a `defaultdict`'s new
+keys, or a memo's: a model-run review showed that this stops ordinary, correct scripts. It also found that a Python call
+for each row made look-ups in a cached table 20 to 100 times slower, so rows go straight to the compiled digest.

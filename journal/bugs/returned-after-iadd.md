@@ -6,14 +6,16 @@
 
 **Cause.** `+=` on an array makes a new object if the operand takes the operator over.
 
-**Fix.** The result is the argument outright only if the operands are constants, or named numbers and arrays. A named
-operand that may take over makes the call wait. Otherwise a further task compares the result with the array, and refuses
+**Fix.** The result is the argument outright only if the operands are constants, or named numbers and arrays. An
+operand that may take over, or that comes from a named value that may, such as a frame's column, makes the call wait.
+An `Accumulate` is always its own result. Otherwise a further task compares the result with the array, and refuses
 the script if they differ.
 
 **Test.** In `tests/script/cases/shortcuts.txt`: `operand-takes-over-the-operator`,
-`unseen-operand-takes-over-the-operator`, `unseen-operand-keeps-the-array`.
+`unseen-operand-takes-over-the-operator`, `unseen-operand-keeps-the-array`. A model-run review found that the first fix
+refused columns and accumulators: `column-takes-over-the-operator`, `accumulator-is-returned`.
 
 **Cost.** One more task for each such call whose result is used. A correct script is still refused if the operand is
-computed in the task, or is a pending result.
+made in the task from other things, or is a pending result.
 
 **Rejected.** Waiting whenever in doubt would make most ensembles of such steps serial.

@@ -90,6 +90,7 @@ class Line:
         "results",
         "returned",
         "returns_any",
+        "returns_sum",
         "shape",
         "site",
         "submit",
@@ -123,6 +124,10 @@ class Line:
             self.operands = Operands(code, prepared.returned_array)
             # It may not change what it reads, so there the operator must make a new object.
             self.returned = None if is_read else self.returned
+        #: Whether it accumulates into that. The task then has only a stand-in to return.
+        self.returns_sum = any(
+            use.key == self.returned and use.mode is Mode.ACCUMULATE for use in shape.objects
+        )
         #: Whether it returns what it only reads, unless it raises.
         self.is_check = bool(self.returned is not None and is_read and code and may_raise(code))
         self.path = returned_path(site.function, shape) if self.results == 1 else None
@@ -269,7 +274,8 @@ class Caller:
                     result = self._verdict(self._nothing, line.site, result)
                 set_value(result, argument)
             elif native.real_type(argument) is np.ndarray and line.operands is not None:
-                if (is_kept := _keeps_array(line, line.operands, args, kwargs)) is not True:
+                is_kept = line.returns_sum or _keeps_array(line, line.operands, args, kwargs)
+                if is_kept is not True:
                     if is_discarded(caller, line.site.name):
                         return result, False
                     if is_kept is False:

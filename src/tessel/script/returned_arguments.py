@@ -31,7 +31,7 @@ class Operands:
         unvisited = [node.value for node in updates if getattr(node.target, "id", 0) == parameter]
         names = (node for node in nodes if isinstance(node, ast.Name))
         assigned = {node.id for node in names if isinstance(node.ctx, ast.Store)} - {parameter}
-        self.names: set[str] = set()  #: Parameters and globals that are terms or factors.
+        self.names: set[str] = set()  #: Parameters and globals that the operands come from.
         self.parameter, self._has_others = parameter, False
         while unvisited:
             match unvisited.pop():
@@ -41,6 +41,14 @@ class Operands:
                     unvisited.append(operand)
                 case ast.Name(name) if name not in assigned:
                     self.names.add(name)
+                case ast.Attribute(attr="values" | "to_numpy"):
+                    self._has_others = True
+                case ast.Subscript(value=source) | ast.Attribute(value=source):
+                    self._has_others = True
+                    unvisited.append(source)  # A frame's column takes over as the frame would.
+                case ast.Call(func, args):
+                    self._has_others = True
+                    unvisited += func, *args
                 case other:
                     self._has_others |= not isinstance(other, ast.Constant)
 
@@ -87,7 +95,7 @@ def require_kept(result: Any, array: np.ndarray[Any, Any], task: str, parameter:
     if type(result) is not np.ndarray or _contents(result) != _contents(array):
         raise TaskMisuse(
             f"{task} returns `{parameter}`, but an operator such as += has made that a new"
-            f" {type(result).__name__}, and left the argument as it was. Write `{parameter} ="
+            f" {type(result).__name__}, which is not the argument. Write `{parameter} ="
             f" {parameter} + ...` for a new object, or `{parameter}[...] += ...` to change it"
         )
 

@@ -193,8 +193,8 @@ class _Copy(_Watched):
 
     def __init__(self, cache: Any, inner: Any) -> None:
         super().__init__(cache, inner)
-        #: By id, each result that a task has made here, and its parts as they were then.
-        self.kept: dict[int, tuple[Any, list[tuple[Any, object]]]] = {}
+        #: By id, each result that a task has made here, its parts, and their marks then.
+        self.kept: dict[int, tuple[Any, list[Any], list[object]]] = {}
 
     def _clear(self) -> None:
         super()._clear()
@@ -221,8 +221,8 @@ class _Copy(_Watched):
         result = self._compute(args, kwargs)
         if len(self.kept) > 1.25 * self.cache.cache_info().currsize:
             self.forget_evicted()
-        if marks := [(part, _mark(part)) for part in parts(result)]:
-            self.kept[id(result)] = result, marks
+        if found := parts(result):
+            self.kept[id(result)] = result, found, _marks(found)
             _keeping.add(self)
         return result
 
@@ -232,8 +232,11 @@ class _Copy(_Watched):
 
     def changed(self) -> list[Any]:
         """Return the parts of its entries that are not as they were made."""
-        marks = (pair for _, pairs in self.kept.values() for pair in pairs)
-        return [part for part, mark in marks if _mark(part) != mark]
+        changed: list[Any] = []
+        for _, found, marks in self.kept.values():
+            if (now := _marks(found)) != marks:
+                changed += itertools.compress(found, map(operator.ne, now, marks))
+        return changed
 
     def _compute(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
         is_early = self.cache.cache_info().currsize < _MAX_FILLS_TOLD
@@ -401,16 +404,24 @@ def parts(value: Any) -> list[Any]:
         elif issubclass(cls, list | tuple):
             unvisited += item
         elif (cls is SimpleNamespace or is_user_class(cls)) and cls.__dictoffset__:
-            unvisited += object.__getattribute__(item, "__dict__").values()
+            names = object.__getattribute__(item, "__dict__")
+            unvisited += (each for name, each in names.items() if not _is_memo(name, each))
     return found
 
 
-def _mark(part: Any) -> object:
-    from tessel.values.outlines import outline  # Not earlier: it imports this module.
+def _is_memo(name: object, value: Any) -> bool:
+    """Say whether an attribute is taken for the object's own cache, which each worker may fill."""
+    return type(value) is dict and not value and str(name).startswith("_")
 
-    if is_stream(part):
-        return _digest(part)
-    return outline(part if type(part) in (list, dict) else part.__array__())
+
+def _marks(found: list[Any]) -> list[object]:
+    from tessel.values import digests, outlines  # Not earlier: they import this module.
+
+    def mark(part: Any) -> object:
+        return _digest(part) if is_stream(part) else outlines.outline(part.__array__())
+
+    digest = digests.digest  # A table has a list or dict for each row, so those need to be quick.
+    return [digest(p) if type(p) is dict or type(p) is list else mark(p) for p in found]
 
 
 def _digest(value: Any) -> int | None:

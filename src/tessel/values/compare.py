@@ -1,8 +1,8 @@
 """Telling a task's change to a value from the traces that merely reading it can leave.
 
 This runs only when a value's encoding has changed. It compares the value with an untouched copy,
-and passes over caches: `cached_property`, the lazily filled private attributes of libraries, and a
-library's own rearranging of equal contents.
+and passes over caches: `cached_property`, the lazily filled private attributes of libraries, the
+entries that a `defaultdict` makes, and a library's own rearranging of equal contents.
 """
 
 import collections
@@ -62,7 +62,7 @@ class _Comparison:
         if isinstance(old, type | ModuleType):
             return None if old.__name__ == new.__name__ else ""
         if isinstance(old, collections.defaultdict):
-            return self._entries(dict(old), dict(new))
+            return self._entries(dict(old), self._without_defaults(old, new))
         found = self._attributes(old, new) if reducers.is_plain(cls) else self._reduced(old, new)
         found = self._newly_set(old, new) if found is None else found
         return None if found is None or _library_finds_equal(old, new) else found
@@ -83,6 +83,14 @@ class _Comparison:
             return next((f"[{key!r}]" for key in old.keys() ^ new.keys()), "")
         return self._first(
             (f"[{k!r}]", a, b) for (k, a), b in zip(old.items(), new.values(), strict=True)
+        )
+
+    def _without_defaults(self, old: Any, new: Any) -> dict[Any, Any]:
+        items = list(new.items())
+        kept, added = items[: len(old)], items[len(old) :]
+        factory = new.default_factory
+        return dict(
+            kept + [i for i in added if not factory or self.values(factory(), i[1]) is not None]
         )
 
     def _closures(self, old: Any, new: Any) -> str | None:

@@ -5,6 +5,7 @@ import importlib
 import marshal
 import sys
 from collections.abc import Callable
+from types import FunctionType, MethodType
 from typing import Any
 
 import numpy as np
@@ -222,7 +223,10 @@ def _require_made_from(value: Any, arguments: list[Any]) -> None:
 
 
 def _withheld(value: Any, attributes: dict[str, Any]) -> dict[str, bytes | None]:
-    """Return the blanks that a class of the user's sends in place of some of its attributes."""
+    """Return the blanks that a class of the user's sends in place of its lists of callbacks.
+
+    Any other blanked attribute may be a cache that the task has reset, and so is not kept.
+    """
     cls = type(value)
     if not is_user_class(cls) or reducers.is_transparent(cls) or hasattr(cls, "__setstate__"):
         return {}
@@ -230,8 +234,13 @@ def _withheld(value: Any, attributes: dict[str, Any]) -> dict[str, bytes | None]
     return {
         name: tree
         for name, item in (state.items() if type(state) is dict else ())
-        if name in attributes and item is not attributes[name] and (tree := _tree(item))
+        if _is_callbacks(attributes.get(name)) and (tree := _tree(item))
     }
+
+
+def _is_callbacks(item: Any) -> bool:
+    kinds = FunctionType, MethodType, functools.partial
+    return type(item) in (list, tuple) and bool(item) and all(type(f) in kinds for f in item)
 
 
 def _tree(item: Any) -> bytes | None:
