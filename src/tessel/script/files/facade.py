@@ -77,7 +77,7 @@ class Files:
         self._lock = threading.RLock()
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
-        self._linked: list[str] = []  # Paths of the last call that have hard links.
+        self._linked: list[str] = []  # Paths of the last call that others may use meanwhile.
         self._publish_at = _MAX_PENDING
         self._stopped_at = 0
         self._fault: str | None = None
@@ -101,6 +101,7 @@ class Files:
         self._publisher = publisher = Publisher(
             link, table, names, snapshots, disk, staging, past, history, fail
         )
+        disk.on_open_file = self._linked.append
         self._shower = Shower(
             link, table, disk, staging, publisher, lambda: cleared() * (not self._fault)
         )
@@ -326,6 +327,12 @@ class Files:
             for each in above + inside
         ]
 
+    def last_write(self, path: str) -> int:
+        """Return the ticket of the last pending write that overlaps a path, or 0."""
+        with self._lock:
+            related = *self._table.above(path), *self._table.inside(path)
+            return max((self._table.entries[each].ticket for each in related), default=0)
+
     def left(self) -> list[tuple[int, int]]:
         """Return the published versions that a later run's calls will find as their ground."""
         with self._lock, unwatched:
@@ -372,7 +379,8 @@ class Files:
 
     def _publish_linked(self, ticket: int) -> None:
         """The script may use a file's other names or handles at any time, so the call waits."""
-        paths, self._linked = self._linked, []
+        paths = self._linked.copy()
+        self._linked.clear()
         self._link.wait(ticket)
         if self._history.safe_until() > ticket:
             with unwatched:

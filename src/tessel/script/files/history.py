@@ -18,8 +18,10 @@ from itertools import chain
 from tessel.script.files.disk import Disk
 from tessel.script.files.names import parents
 from tessel.script.files.operands import BY_SCRIPT, KNOWN
+from tessel.script.files.stashes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.updates import Base
 from tessel.script.link import JobStopped, Link
 from tessel.values.tree import READ, WRITE, Tree
 from tessel.wire.script import Distrust, Report
@@ -99,19 +101,30 @@ class History:
         if not (wanted or left) or not self._arrives(list(wanted.values())):
             return [*wanted, *left], False
         wanted |= left
+        bases: dict[str, Base | None] = {}
         for path in [path for path, entry in table.entries.items() if entry.ticket >= failure]:
             if path not in wanted:
                 table.remove(path)
-                self._disk.unguard(path)
+                bases[path] = self._disk.unguard(path)
         for path, version in wanted.items():
             if path not in table.entries:
                 table.add(path, Entry(version, failure, WRITE, guarded=False))
             entry = table.entries[path]
             entry.mode = entry.mode & ~(BY_SCRIPT | KNOWN) | READ  # It was a later write's.
             entry.version, entry.ticket = version, failure if path in left else entry.first
+        for folder, base in bases.items():
+            self.hand_down(folder, base)
         if left:
             self.caught.add(failure)
         return list(wanted), True
+
+    def hand_down(self, folder: str, base: Base | None) -> None:
+        """A folder is no longer pending. The entries inside it take over its base."""
+        table = self._table
+        tops = {path for path in table.inside(folder) if table.above(path) == [path]}
+        for path, part in base.split(folder, tops).items() if base and tops else ():
+            if exists(path):
+                table.entries[path].guarded = self._disk.guard(path, part, is_linked=part.is_linked)
 
     def _replaced_since(self, failure: int) -> Iterator[tuple[int, str]]:
         table = self._table

@@ -23,6 +23,7 @@ from tessel.script.files.staging import StagedTree, Staging, checksum_of
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.past import Past
+from tessel.script.files.updates import Base
 from tessel.script.link import Link, Value
 from tessel.values.tree import READ, REPLACES, WRITE, Tree, tail_of, walk
 from tessel.wire.durable import sync_path
@@ -81,13 +82,6 @@ class Publisher:
         # The disk's lock guards these two.
         self._shown: dict[str, _Shown] = {}
         self._claimed: set[str] = set()  # The script's thread is putting them on disk.
-        disk.on_open_file = self._publish_at_once
-
-    def _publish_at_once(self, path: str) -> None:
-        """A failure is left for a sync to raise, since a call is being entered."""
-        (value,) = self._link.fetch([self._table.entries[path].version], most=0)
-        if not isinstance(value, Report):
-            self.publish([path])
 
     def publish(self, paths: Iterable[str], before: int | None = None) -> None:
         """Publish these entries and all that overlap them, if older than the ticket `before`."""
@@ -200,7 +194,7 @@ class Publisher:
         for group in groups:
             self._take_out(group)
         for top, *inside in undone:
-            self._abandon(top.path)
+            self._history.hand_down(top.path, self._abandon(top.path))
             self.publish(each.path for each in inside if each.path in entries)
 
     def _await(self, pending: list[Pending]) -> dict[str, Value | None]:
@@ -415,10 +409,10 @@ class Publisher:
                 self._discard(each.version)
         self._names.forget()  # There may be new links.
 
-    def _abandon(self, path: str) -> None:
+    def _abandon(self, path: str) -> Base | None:
         self._discard(version := self._table.remove(path).version)
         self.staging.drop([version])
-        self._disk.unguard(path)
+        return self._disk.unguard(path)
 
     def incomplete(self, ticket: int, path: str, deed: str) -> str | None:
         """Say what is wrong if this task's Write had an older file to replace, and did not."""

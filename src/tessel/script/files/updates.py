@@ -17,6 +17,7 @@ from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 
 from tessel.script.files import databases, rights
 from tessel.script.files.merge import are_same, changed_meanwhile, is_held, open_paths, replace
+from tessel.script.files.names import parents
 from tessel.store.parts import checksum_all
 from tessel.values import tree
 
@@ -45,6 +46,17 @@ class Base:
     def include(self, place: str, other: "Base") -> None:
         self.items |= {place + name: item for name, item in other.items.items()}
         self.digests |= {place + name: digest for name, digest in other.digests.items()}
+
+    def split(self, folder: str, paths: set[str]) -> dict[str, "Base"]:
+        """Return the bases of these paths under the `folder` whose base this is."""
+        parts = {path: Base(is_linked=self.is_linked) for path in paths}
+        for name, item in self.items.items():
+            for path in paths.intersection((folder + name, *parents(folder + name))):
+                inner = (folder + name)[len(path) :]
+                parts[path].items[inner] = inner, *item[1:]
+                if name in self.digests:
+                    parts[path].digests[inner] = self.digests[name]
+        return parts
 
     def is_still(self, name: str, place: str, status: stat_result | None) -> bool:
         """Whether `place`, which has this status, is that item as it was."""
@@ -108,6 +120,8 @@ class Update:
         changed = set(self._changed)
         for name in self._changed:
             self._check(name, changed)
+        for name in changed.intersection(self._held_by_script()):
+            self._check_not_renamed(name)
         for name in self._left & self._disk.keys():
             if name and (folder := name.rpartition("/")[0]) in changed:
                 raise changed_meanwhile(path + name, f"a task removed {path}{folder}")
@@ -200,6 +214,27 @@ class Update:
                 return
         if not may_rename and not (name and self._needs_opening(folder)):
             raise _denied(target)
+
+    def _held_by_script(self) -> list[str]:
+        written = open_paths(to_write=True)
+        return [name for name in self._disk if self._path + name in written]
+
+    def _check_not_renamed(self, name: str) -> None:
+        """A renamed file arrives as a new one, which the script's later writes would miss."""
+        target, ours = self._path + name, self._ours
+        if name in ours and name not in self._replaced:
+            is_emptied = ours[name].st_size < self._disk[name].st_size
+            if not is_emptied:
+                return
+        for other in self._changed:
+            if other != name and _is_file(ours.get(other)):
+                is_namesake = name not in ours and other not in self._disk
+                is_namesake &= os.path.basename(other) == os.path.basename(name)
+                if is_namesake or are_same(self._staged + other, target):
+                    raise RuntimeError(
+                        f"a task moved {target} to {self._path}{other} while the script had it"
+                        " open for writing; close the file before the call"
+                    )
 
     def _needs_opening(self, folder: str) -> bool:
         """The owner of a read-only folder may have made it writable for a while."""
