@@ -4,6 +4,7 @@ A failure is *seen* once it has been raised in the script. The earliest one that
 of the next barrier, or ends the run.
 """
 
+import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -105,6 +106,10 @@ class Failures:
             else:
                 self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
+
+    def unwinding(self) -> int:
+        """In a handler or clean-up, return the ticket of a failure that may end the run. Else 0."""
+        return self.last_raised.ticket if self.last_raised and sys.exception() is not None else 0
 
     def note_handled(self) -> None:
         """Count as raised what a context manager, or a `try` on another thread, has got since."""

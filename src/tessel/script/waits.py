@@ -63,7 +63,7 @@ class Waiter:
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
         self.caller = Caller(link, self, sites, files.open_files, lock)
         self.mapper = Mapper(link, self, sites, failures, output)
-        self.paths = PathLifter(link, self, files)
+        self.paths = PathLifter(link, self, files, failures)
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""

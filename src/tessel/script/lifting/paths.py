@@ -11,6 +11,7 @@ from types import FrameType, MethodType
 from typing import TYPE_CHECKING, Any
 
 from tessel.script import engine
+from tessel.script.failures import Failures
 from tessel.script.files import Files, hooks
 from tessel.script.files.operands import FILE, FOLDER, GONE, LINK
 from tessel.script.files.uses import is_within
@@ -49,8 +50,8 @@ _TEXT_OPTIONS = "encoding", "errors", "newline"
 
 
 class PathLifter:
-    def __init__(self, link: Link, waiter: "Waiter", files: Files) -> None:
-        self._link = link
+    def __init__(self, link: Link, waiter: "Waiter", files: Files, failures: Failures) -> None:
+        self._link, self._failures = link, failures
         self.drafts: weakref.WeakSet[Draft] = weakref.WeakSet()  #: Open, and not on disk.
         self._waiter, self._files, self._whereabouts = waiter, files, files.whereabouts
         self._task = Task(operations.on_paths, Options())
@@ -144,6 +145,10 @@ class PathLifter:
         if any(is_within(path, use.place.real) for path in opened for use in written):
             return WAIT
         if not (frame and self._may_lift(frame)):
+            return WAIT
+        # A task's work would go with all that follows the failure, as later writes should.
+        failure = self._failures.unwinding()
+        if failure and all(self._files.last_write(use.place.real) <= failure for use in plan.uses):
             return WAIT
         if any(self._planner.lacks_folder(use.place) for use in written):
             return WAIT
