@@ -132,3 +132,31 @@ def test_unwinding_publishes_no_write_from_after_the_failure(cluster, work):
     outcome = run(cluster, work, lines, {"run/table": "last month's"})
     assert "it blew up" in outcome.stderr
     assert contents(work / "run") == {"table": b"last month's"}
+
+
+@pytest.mark.parametrize("call", ["insert('run/db')", "read('run/db')", "step('run')"])
+def test_the_scripts_database_keeps_its_locks(cluster, work, call):
+    lines = f"""
+import sqlite3, subprocess, sys
+from tessel import ReadFile
+@task
+def insert(path: ReadWriteFile):
+    db = sqlite3.connect(path, isolation_level=None)
+    db.execute("insert into t values (0)")
+    db.close()
+@task
+def read(path: ReadFile):
+    pass
+db = sqlite3.connect("run/db", isolation_level=None)
+db.executescript("pragma journal_mode=wal; create table t(x)")
+{call}
+other = "import sqlite3; sqlite3.connect('run/db', isolation_level=None)"
+other += ".execute('insert into t values (1)').connection.close()"
+for _ in range(3):
+    subprocess.run([sys.executable, "-c", other], check=True)
+    db.execute("insert into t values (1)")
+db.close()
+print(*sqlite3.connect("run/db").execute("select sum(x) from t").fetchone())
+"""
+    outcome = run(cluster, work, lines, {"run/log": ""})
+    assert outcome.stdout == "6\n", str(outcome)

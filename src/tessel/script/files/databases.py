@@ -1,6 +1,9 @@
 """SQLite databases, whose content may be partly in files beside them."""
 
+import fcntl
+import os
 from contextlib import closing, suppress
+from os import readlink  # By name, because the one in `os` gets wrapped.
 
 from tessel.script.files.merge import is_held, open_paths
 from tessel.script.files.stashes import exists
@@ -9,6 +12,8 @@ from tessel.script.files.tails import size_of
 SIDES = "-wal", "-shm", "-journal"
 HEADER = b"SQLite format 3\0"
 _HEADER_BYTES = 100
+# The length and start of what a connection with a log locks while it lives, by file.
+_PRESENCE = {"": (510, 0x40000002), "-shm": (1, 128)}
 
 
 def is_database(path: str) -> bool:
@@ -19,6 +24,21 @@ def is_database(path: str) -> bool:
 def is_live(path: str) -> bool:
     """Whether a file is a database with a log, and connections that would miss a write of bytes."""
     return exists(path + "-wal") and (path in open_paths() or is_held(path)) and is_database(path)
+
+
+def regain_locks() -> None:
+    """Closing a file drops this process's locks on it, which show others that it is connected.
+
+    The next of them to close would take itself for the last, and delete the script's log.
+    """
+    descriptors: dict[str, int] = {}
+    for name in os.listdir("/proc/self/fd"):
+        with suppress(OSError):
+            descriptors[readlink(f"/proc/self/fd/{name}")] = int(name)
+    for path in descriptors:
+        for side, span in _PRESENCE.items() if path + "-shm" in descriptors else ():
+            with suppress(OSError):
+                fcntl.lockf(descriptors[path + side], fcntl.LOCK_SH | fcntl.LOCK_NB, *span)
 
 
 def catch_up(path: str) -> None:

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from tessel.script.files import grounds, hooks
+from tessel.script.files import databases, grounds, hooks
 from tessel.script.files.describe import Describer, Paths
 from tessel.script.files.guards import Guards
 from tessel.script.files.history import History
@@ -171,6 +171,10 @@ class Files:
                             self._shower.replaced(path, entry, old)
                 if absorbed and (entry := table.entries.get(path)):
                     entry.absorbed = {**absorbed, **entry.absorbed}
+            if self._snapshots.met_database:
+                self._snapshots.met_database = False
+                with unwatched:
+                    databases.regain_locks()
             if self._linked:
                 self._publish_linked(ticket)
             if len(table.entries) > self._publish_at:
@@ -385,6 +389,7 @@ class Files:
         if self._history.safe_until() > ticket:
             with unwatched:
                 self._publisher.publish([path for path in paths if path in self._table.entries])
+                databases.regain_locks()
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

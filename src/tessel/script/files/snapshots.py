@@ -80,6 +80,7 @@ class Snapshots:
         self.known: dict[str, _Snapshot] = {}
         #: Inodes of files that the script has mapped: writing to those need not change their times.
         self.mapped: set[int] = set()
+        self.met_database = False  #: Set when one that has connections may have been opened.
 
     def unchanged_file(self, path: str) -> int | None:
         """Return the version of a lone file that is known not to have changed. One system call."""
@@ -109,6 +110,8 @@ class Snapshots:
             signature = tree.signature(path, skip)
         if not signature:
             return None
+        if exists(path + "-shm") or any(item[0].endswith("-shm") for item in signature):
+            self.met_database = True
         if S_ISREG(signature[0][1]) and databases.has_log(path) and databases.is_live(path):
             self.reclaim(path)
             databases.catch_up(path)
