@@ -75,7 +75,9 @@ year("run", "2")
 
 def test_a_failure_keeps_others_files_in_a_folder_that_a_later_call_took_in(cluster, work):
     write_files(member := work / "run/member", {"input": "in"})
-    calls = MORE + "step('run/member', '1'), fail(), step('run/member', '2'), step('run')"
+    # Unless a call has read `run`, the last may wait for `slow`, in case that writes there unseen.
+    calls = MORE + "from tessel import ReadDir\n@task\ndef read(run: ReadDir): pass\nread('run')\n"
+    calls += "step('run/member', '1'), fail(), step('run/member', '2'), step('run')"
     outcome = while_pending(cluster, work, calls, lambda: write_files(member, {"notes": "mine"}))
     assert "it blew up" in outcome.stderr
     assert contents(member) == {"input": b"in", "1": b"task", "notes": b"mine"}
