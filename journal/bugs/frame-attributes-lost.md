@@ -6,7 +6,8 @@
 
 **Cause.** pandas' pickle leaves them out.
 
-**Fix.** `values/wrapped.py` adds them to its state.
+**Fix.** `values/wrapped.py` adds them to its state. Files, locks and connections are left out: a
+model-run review showed that they got the whole frame refused.
 
 **Test.** `tests/ambient/cases/differences.txt`
 

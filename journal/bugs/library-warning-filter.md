@@ -6,7 +6,8 @@
 
 **Cause.** All such filters were taken for those that the library sets.
 
-**Fix.** They travel with the name of their class, which needs no import.
+**Fix.** They travel with the name of their class, which needs no import. The stand-in class can be
+pickled: a model-run review showed that scikit-learn sends the filters to its pools.
 
 **Test.** `tests/ambient/cases/differences.txt`
 

@@ -10,4 +10,6 @@
 
 **Test.** `tests/ambient/cases/streams.txt`
 
-**Cost.** Such a handler gets a subclass of the same name.
+**Cost.** A handler with attributes of its own gets a subclass of the same name, which `type` shows and
+`__class__` does not. Giving one to every handler of the user's broke `type(handler) is Console`, as a
+model-run review showed.

@@ -6,7 +6,8 @@
 
 **Cause.** pint's pickle moves a quantity to the application registry.
 
-**Fix.** A quantity whose registry redefines a unit is refused. The registry still does not travel.
+**Fix.** A quantity whose registry redefines a unit of one of its dimensions is refused. Comparing all
+units refused lengths too, as a model-run review showed. The registry still does not travel.
 
 **Test.** `tests/ambient/test_surroundings.py`, where pint is installed.
 

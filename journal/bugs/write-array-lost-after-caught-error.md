@@ -4,7 +4,7 @@
 - **Showed as:** A task raised before it filled its row, and each later use of the table raised that
   error again.
 - **Cause:** The task had a blank, and the old version was dropped.
-- **Fix:** Under a `try` straight around the call, `Write` acts as `ReadWrite`.
-- **Test:** `handlers/caught-call-keeps-what-it-left-unwritten` in `tests/conformance/cases`
-- **Cost:** Such calls, which wait anyway, send the old contents, and unwritten items are not
-  reported.
+- **Still open.** Declare the array `ReadWrite`.
+- **Tried:** Making `Write` act as `ReadWrite` under a `try`. A model-run review showed that the
+  contents of an `np.empty` array were then in the fingerprint, so a resume ran done tasks again. That
+  was worse, and is undone.

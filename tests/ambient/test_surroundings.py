@@ -101,6 +101,7 @@ def test_a_quantity_is_refused_if_its_registry_redefines_a_unit():
     units = pytest.importorskip("pint").UnitRegistry()
     reducers.reduce(2 * units.year)
     units.define("year = 360 * day")
+    reducers.reduce(2 * units.meter)
     with pytest.raises(CannotTravel, match="its own definition"):
         reducers.reduce(2 * units.year)
 

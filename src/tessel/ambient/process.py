@@ -1,5 +1,6 @@
 """The tables of the process itself. Each travels whole, since every worker's may differ."""
 
+import copyreg
 import decimal
 import functools
 import logging
@@ -74,6 +75,10 @@ def _filters() -> list[Any]:
 @functools.cache
 def _category(portable: Any) -> Any:
     return _Named(portable, (Warning,), {}) if type(portable) is str else portable
+
+
+# Libraries send the filters to their pools of processes.
+copyreg.pickle(_Named, lambda named: (_category, (named.__name__,)))
 
 
 def _set_filters(_: Any, __: str, filters: list[Any]) -> None:

@@ -1,6 +1,7 @@
 """Which statements of the user's could catch a task's exception."""
 
 import ast
+import inspect
 from types import CodeType, FrameType
 
 from tessel.script._calling import nearest, place_of
@@ -9,27 +10,42 @@ from tessel.script.gating import sources
 _NEVER_FROM_TASKS = {"KeyboardInterrupt", "GeneratorExit"}
 
 
-def catching_line(file: str, line: int) -> int:
-    """Return where the innermost such statement around a line begins, or 0."""
-    around = (start for start, first, last in _guarded(file) if first <= line <= last)
+def catching_line(file: str, line: int, *, managers: bool = True) -> int:
+    """Return where the innermost such statement around a line begins, or 0.
+
+    `managers` is whether the file's own context managers count.
+    """
+    around = (
+        start
+        for start, first, last, is_manager in _guarded(file)
+        if first <= line <= last and (managers or not is_manager)
+    )
     return max(around, default=0)
 
 
 @sources.of_recent_text
-def _guarded(file: str) -> list[tuple[int, int, int]]:
-    nodes = [node for node in ast.walk(sources.tree_of(file)) if catches(node, file)]
-    return [(n.lineno, n.body[0].lineno, n.body[-1].end_lineno) for n in nodes]  # type: ignore[attr-defined]
+def _guarded(file: str) -> list[tuple[int, int, int, bool]]:
+    return [
+        (node.lineno, node.body[0].lineno, node.body[-1].end_lineno or 0, _is_manager(node, file))
+        for node in ast.walk(sources.tree_of(file))
+        if isinstance(node, ast.With | ast.Try | ast.TryStar) and catches(node, file)
+    ]
 
 
 def catches(node: ast.AST, file: str) -> bool:
     """Say whether a script acts on an exception in this statement's body."""
-    if isinstance(node, ast.With):
-        calls = [item.context_expr for item in node.items]
-        names = [ast.unparse(call.func) for call in calls if isinstance(call, ast.Call)]
-        if not _catching_managers(file).isdisjoint(name.rpartition(".")[2] for name in names):
-            return True
-        return any("suppress" in name or "raises" in name.lower() for name in names)
-    return _has_handler(node)
+    if any("suppress" in name or "raises" in name.lower() for name in _entered(node)):
+        return True
+    return _is_manager(node, file) or _has_handler(node)
+
+
+def _entered(node: ast.AST) -> list[str]:
+    calls = [item.context_expr for item in node.items] if isinstance(node, ast.With) else []
+    return [ast.unparse(call.func) for call in calls if isinstance(call, ast.Call)]
+
+
+def _is_manager(node: ast.AST, file: str) -> bool:
+    return any(name.rpartition(".")[2] in _catching_managers(file) for name in _entered(node))
 
 
 def _has_handler(node: ast.AST) -> bool:
@@ -58,22 +74,16 @@ def _catching_managers(file: str) -> set[str]:
 
 
 def has_reached_handler(error: BaseException) -> bool:
-    """Say whether an exception has got as far as a `try` or `with` of the user's, and no further.
+    """Say whether an exception has got as far as a `try` of the user's, and no further.
 
-    One that Python or a library has swallowed has not.
+    One that Python or a library has swallowed has not. A context manager does not count: the call
+    may have been made before it, and one that is made under it waits.
     """
-    if (last := error.__traceback__) is None:
+    last = error.__traceback__
+    if last is None or last.tb_frame.f_code.co_flags & inspect.CO_GENERATOR:  # `@contextmanager`.
         return False
     file, line = last.tb_frame.f_code.co_filename, last.tb_lineno
-    if not sources.is_users(file):
-        return False
-    return bool(catching_line(file, line)) or any(line in lines for lines in _with_bodies(file))
-
-
-@sources.of_recent_text
-def _with_bodies(file: str) -> list[range]:
-    nodes = (node for node in ast.walk(sources.tree_of(file)) if isinstance(node, ast.With))
-    return [range(node.body[0].lineno, (node.end_lineno or 0) + 1) for node in nodes]
+    return sources.is_users(file) and bool(catching_line(file, line, managers=False))
 
 
 class Stacks:

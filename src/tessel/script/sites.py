@@ -160,7 +160,7 @@ class Sites:
         frame: FrameType | None = sys._getframe()
         while frame is not None:
             file = frame.f_code.co_filename
-            if sources.is_users(file) and catching_line(file, frame.f_lineno):
+            if sources.is_users(file) and catching_line(file, frame.f_lineno, managers=False):
                 return True
             frame = frame.f_back
         return False

@@ -5,9 +5,7 @@ short way, which is laid out once for each site. All others, and any of those th
 are planned by `script.renaming.plan`.
 """
 
-import copy
 import functools
-import sys
 from collections.abc import Callable
 from pathlib import PurePath
 from typing import TYPE_CHECKING, Any
@@ -117,7 +115,7 @@ class Submitter:
         self, link: Link, waiter: "Waiter", sites: Sites, files: Files, output: Output
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
-        self._sites, self._files, self._before_call = sites, files, output.before_call
+        self._files, self._before_call = files, output.before_call
         #: Versions that only say that a task which returns its argument has succeeded.
         self.verdicts: set[int] = set()
         link.on_dropped.append(self.verdicts.difference_update)
@@ -147,7 +145,7 @@ class Submitter:
 
     def _linking_way(self, form: Form, site: Site) -> Submit:
         """Wait for an output folder that may be a link: only the disk resolves paths through it."""
-        submit = self._keeping_way(form, site)
+        submit = self._plain_way(form, site)
         folders = [use for use in form.shape.paths if use.mode is Mode.WRITE_DIR and not use.depth]
         names = linked_parameters(form.shape.function) if folders else ()
         if not (keys := [use.key for use in folders if use.name in names]):
@@ -162,19 +160,6 @@ class Submitter:
             return submitted
 
         return submit_link
-
-    def _keeping_way(self, form: Form, site: Site) -> Submit:
-        """Under a `try`, `Write` acts as `ReadWrite`: what a failed task left unwritten stays."""
-        submit, uses = self._plain_way(form, site), form.shape.objects
-        if not site.may_wait or all(use.mode is not Mode.WRITE for use in uses):
-            return submit
-        shape = copy.copy(form.shape)
-        shape.objects = [u._replace(mode=_READ_WRITE) if u.mode is Mode.WRITE else u for u in uses]
-        keeping = self._plain_way(Form(form.packed, form.first_written - 1, shape), site)
-        is_in_try = self._sites.is_in_try
-        return lambda args, kwargs: (keeping if is_in_try(sys._getframe()) else submit)(
-            args, kwargs
-        )
 
     def _plain_way(self, form: Form, site: Site) -> Submit:
         if form.shape.find_inner is not None:

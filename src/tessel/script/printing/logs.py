@@ -83,7 +83,7 @@ class Logs:
                     self._guarded.append(Guarded(value, self._output.before_use))
                     if type(name := getattr(value, "name", None)) is str and os.path.isfile(name):
                         self._watch_path(name)
-        if has_memory or is_user_class(type(handler)):
+        if has_memory or (is_user_class(type(handler)) and vars(handler).keys() - _USUAL):
             self._watch_attributes(handler)
 
     def _watch_path(self, name: str) -> None:
@@ -98,6 +98,8 @@ class Logs:
         cls, wait = type(handler), self._output.before_use
 
         def look(handler: logging.Handler, name: str) -> Any:
+            if name == "__class__":
+                return cls
             if name not in _USUAL and name in object.__getattribute__(handler, "__dict__"):
                 wait()
             return cls.__getattribute__(handler, name)
