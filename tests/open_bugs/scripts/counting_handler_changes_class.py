@@ -6,6 +6,10 @@ from tessel import task
 
 
 class Console(logging.Handler):
+    def __init__(self):
+        super().__init__()
+        self.count = 0
+
     def emit(self, record):
         print("log:", record.getMessage())
 
