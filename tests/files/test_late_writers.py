@@ -92,3 +92,22 @@ def test_the_thread_of_joblibs_pool_is_no_writer(cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.status == 0 and b"[0, 1, 2]" in outcome.files["log"][1], str(outcome)
+
+
+def test_an_archive_is_closed_before_the_collector_can_close_its_file(cluster, tmp_path):
+    body = """
+        import gc, zipfile
+
+        @task
+        def save(out: tessel.WriteFile):
+            held = [zipfile.ZipFile(out, "w")]
+            held.append(held)
+            held[0].writestr("rows", "whole")
+            file = held[0].fp
+            gc.collect()  # Having a name, the file now comes first in the list of objects.
+
+        save("out.zip")
+        print(zipfile.ZipFile(tessel.sync("out.zip")).read("rows"))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "b'whole'\n", str(outcome)

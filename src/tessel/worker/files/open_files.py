@@ -31,13 +31,14 @@ class OpenFiles:
     def finish(self, is_output: Callable[[str], bool], is_declared: Callable[[str], bool]) -> None:
         """Write out what Python, C and Fortran hold back."""
         self.unfinished = self._open_outputs(is_output)
+        if declared := [self.unfinished[path] for path in filter(is_declared, self.unfinished)]:
+            # No later task can add to those. The collector might close a file before its archive.
+            flush_open_files()
+            close_archives(declared)
         if self.unfinished:
             gc.collect()
         if self.unfinished or self.logs:
             flush_open_files()
-            if declared := [self.unfinished[path] for path in filter(is_declared, self.unfinished)]:
-                close_archives(declared)  # No later task can add to those.
-                flush_open_files()
             self._table.flush_streams()
             self.unfinished = self._open_outputs(is_output)
 
