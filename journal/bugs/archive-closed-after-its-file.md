@@ -9,6 +9,8 @@ during the task can put a file before the archive that writes to it.
 
 **Fix.** Archives on declared outputs are closed before the collection.
 
+**Tried first.** Flushing all open files before the collection too. Two tests then differed: Python itself drops the buffer of a file in a cycle.
+
 **Test.** `test_an_archive_is_closed_before_the_collector_can_close_its_file`, which forces that order.
 
 **Cost.** None.

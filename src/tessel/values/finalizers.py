@@ -32,14 +32,19 @@ def flush_open_files() -> None:
 
 def close_archives(descriptors: Collection[int]) -> None:
     """Close the standard library's archives on these files, which are unreadable until then."""
+    archives = []
     for module, name, inner in _ARCHIVES:
         cls = getattr(sys.modules.get(module), name, ())
         for item in (
-            [item for item in gc.get_objects() if issubclass(type(item), cls)] if cls else ()
+            (item for item in gc.get_objects() if issubclass(type(item), cls)) if cls else ()
         ):
             with suppress(AttributeError, OSError, ValueError):  # It is closed, or is in memory.
-                if getattr(item, inner).fileno() in descriptors:
-                    item.close()
+                archives += [item] if getattr(item, inner).fileno() in descriptors else []
+    if archives:
+        flush_open_files()  # Text may be on its way into one.
+    for archive in archives:
+        with suppress(AttributeError, OSError, ValueError):
+            archive.close()
 
 
 class Finalizer:

@@ -33,7 +33,6 @@ class OpenFiles:
         self.unfinished = self._open_outputs(is_output)
         if declared := [self.unfinished[path] for path in filter(is_declared, self.unfinished)]:
             # No later task can add to those. The collector might close a file before its archive.
-            flush_open_files()
             close_archives(declared)
         if self.unfinished:
             gc.collect()
