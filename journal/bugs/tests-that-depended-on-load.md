@@ -11,3 +11,7 @@
 | `test_late_records.py`, `test_overtaken.py` | They slept for a race to arise. | They wait until it has. |
 | `test_pages.py` | It passed where no array got a guard. | A new test needs one, or shows as skipped. |
 | The simulator no longer missed the announcements of positions | Only about one seed in 50 showed their lack, so any change to the master could fail the test. | A story written for it shows it in 30 seeds of 30. |
+
+`test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes` once counted two starts of a task, on Python 3.14 under load. It allows the job one stop, and the task
+often starts just before that. A second start is now allowed only if the stopped run had started it and had not printed its result. Syncing before the call was tried
+first; that adds tasks, and the earlier releases knew calls by position.

@@ -225,7 +225,7 @@ def test_results_of_an_earlier_release_follow_their_calls_after_one_resume(earli
 def test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes(edit, earlier, tmp_path):
     job = UpgradedJob(earlier, tmp_path)
     job.edit(*edit)
-    ran = Counter()
+    ran, cut_off = Counter(), 0
     # Freed updates of `total` are needed again, and this release encodes them otherwise.
     for _ in range(2):
         (tmp_path / "real/stop").touch()
@@ -233,6 +233,8 @@ def test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes(edit, earli
         (tmp_path / "real/stop").unlink()
         if "done anew" not in outcome.stderr:
             break
+        # Unless the script had printed its result, the stop may have come before it was done.
+        cut_off = min(1, ran["overwrite"]) if "xxx" not in outcome.stdout else 0
     assert outcome.status == 9, str(outcome)  # So it has stopped for them once at most.
-    assert ran["overwrite"] == 1 and not ran["lay_out"]
+    assert 1 <= ran["overwrite"] <= 1 + cut_off and not ran["lay_out"]
     assert job.finish() == {"last": 1}
