@@ -34,10 +34,8 @@ def close_archives(descriptors: Collection[int]) -> None:
     """Close the standard library's archives on these files, which are unreadable until then."""
     archives = []
     for module, name, inner in _ARCHIVES:
-        cls = getattr(sys.modules.get(module), name, ())
-        for item in (
-            (item for item in gc.get_objects() if issubclass(type(item), cls)) if cls else ()
-        ):
+        cls = getattr(sys.modules.get(module), name, None)
+        for item in [each for each in gc.get_objects() if _is_a(each, cls)] if cls else ():
             with suppress(AttributeError, OSError, ValueError):  # It is closed, or is in memory.
                 archives += [item] if getattr(item, inner).fileno() in descriptors else []
     if archives:
@@ -45,6 +43,11 @@ def close_archives(descriptors: Collection[int]) -> None:
     for archive in archives:
         with suppress(AttributeError, OSError, ValueError):
             archive.close()
+
+
+def _is_a(item: object, cls: type) -> bool:
+    """An abstract class's own check allocates, and a collection would then reorder the garbage."""
+    return type.__subclasscheck__(cls, type(item))
 
 
 class Finalizer:
