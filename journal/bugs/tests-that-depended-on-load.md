@@ -15,3 +15,5 @@
 `test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes` once counted two starts of a task, on Python 3.14 under load. It allows the job one stop, and the task
 often starts just before that. A second start is now allowed only if the stopped run had started it and had not printed its result. Syncing before the call was tried
 first; that adds tasks, and the earlier releases knew calls by position.
+
+`test_an_updated_input_is_restored` read the links of all stashes in `/dev/shm` to find its own, and once met another test's as it went. It now passes over those.

@@ -1,5 +1,6 @@
 """The script's machine is lost, and the job resumes on another that shares its folder."""
 
+import contextlib
 import shutil
 import tempfile
 from pathlib import Path
@@ -87,8 +88,10 @@ def test_an_updated_input_is_restored(moment, shared, cluster, tmp_path):
     env = {"TESSEL_HOME": str(tmp_path / "home")}
     write_files(shared, {"script.py": UPDATING, "notes.txt": "first "})
     cluster.runner.run(shared, env=env, stdin=moment)
-    links = [link for link in Path("/dev/shm").glob(".tessel-*/journal") if link.is_symlink()]
-    stashes = [link.parent for link in links if link.readlink().is_relative_to(tmp_path)]
+    stashes = []
+    for link in Path("/dev/shm").glob(".tessel-*/journal"):
+        with contextlib.suppress(OSError):  # It is no link, or another test's that has gone.
+            stashes += [link.parent] if link.readlink().is_relative_to(tmp_path) else []
     shutil.rmtree(tmp_path / "home")
     resumed = cluster.runner.run(shared, env=env)
     assert resumed.status == 0, str(resumed)

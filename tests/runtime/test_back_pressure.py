@@ -1,9 +1,12 @@
 """What tasks write reaches a slow reader whole, and waits in nobody's memory."""
 
 import json
+import select
 import subprocess
 import time
+from types import SimpleNamespace
 
+from tessel.master import stderr
 from tests.support.scripts import write_files
 
 
@@ -40,6 +43,15 @@ def test_every_line_of_standard_error_arrives_whole(cluster, tmp_path, monkeypat
     expected = {b"line %d %d %s" % (m, s, b"x" * 1000) for m in range(100) for s in range(2000)}
     assert len(lines) == len(expected) and not expected.difference(lines)
     assert peak < 150e6  # Of script and master, for 200 MB of text.
+
+
+def test_lines_are_relayed_in_writes_that_no_notice_can_cut(monkeypatch):
+    writes, text = [], (b"x" * 1000 + b"\n") * 100
+    spy = SimpleNamespace(write=lambda _, data: writes.append(bytes(data)) or len(data))
+    monkeypatch.setattr(stderr, "os", spy)
+    stderr._write_all(text)
+    assert b"".join(writes) == text
+    assert all(len(each) <= select.PIPE_BUF and each.endswith(b"\n") for each in writes)
 
 
 def test_a_task_is_not_timed_out_for_waiting_on_the_reader(cluster, tmp_path):

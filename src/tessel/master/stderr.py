@@ -28,10 +28,13 @@ class StderrRelay:
 
 
 def _write_all(data: bytes) -> None:
-    rest = memoryview(data)
+    """A pipe keeps only short writes in one piece, so the script's notices could cut a long one."""
+    done = 0
     with contextlib.suppress(OSError):  # Nobody is reading any more.
-        while rest:
+        while done < len(data):
+            limit = done + select.PIPE_BUF
+            end = data.rfind(b"\n", done, limit) + 1 or limit
             try:
-                rest = rest[os.write(2, rest) :]
+                done += os.write(2, data[done:end])
             except BlockingIOError:  # Another process that shares it has made it non-blocking.
                 select.select([], [2], [])
