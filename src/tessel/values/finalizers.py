@@ -34,8 +34,7 @@ def close_archives(descriptors: Collection[int]) -> None:
     """Close the standard library's archives on these files, which are unreadable until then."""
     archives = []
     for module, name, inner in _ARCHIVES:
-        cls = getattr(sys.modules.get(module), name, None)
-        for item in [each for each in gc.get_objects() if _is_a(each, cls)] if cls else ():
+        for item in instances(module, name):
             with suppress(AttributeError, OSError, ValueError):  # It is closed, or is in memory.
                 archives += [item] if getattr(item, inner).fileno() in descriptors else []
     if archives:
@@ -43,6 +42,12 @@ def close_archives(descriptors: Collection[int]) -> None:
     for archive in archives:
         with suppress(AttributeError, OSError, ValueError):
             archive.close()
+
+
+def instances(module: str, name: str) -> list[Any]:
+    """Of a class, if its module has been imported."""
+    cls = getattr(sys.modules.get(module), name, None)
+    return [each for each in gc.get_objects() if _is_a(each, cls)] if cls else []
 
 
 def _is_a(item: object, cls: type) -> bool:

@@ -1,11 +1,13 @@
 """Files that a task leaves open, for a later task or the process's exit to finish."""
 
+import fcntl
 import gc
 import os
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 
+from tessel.values import datasets
 from tessel.values.finalizers import close_archives, flush_open_files
 from tessel.worker.files.footprint import Change, Kind
 from tessel.worker.files.table import Table
@@ -37,6 +39,8 @@ class OpenFiles:
         if self.unfinished:
             gc.collect()
         if self.unfinished or self.logs:
+            held = {log.path: log.descriptor for log in self.logs} | self.unfinished
+            datasets.finish({p: n for p, n in held.items() if _is_writable(n)}, to_close=declared)
             flush_open_files()
             self._table.flush_streams()
             self.unfinished = self._open_outputs(is_output)
@@ -63,6 +67,12 @@ class OpenFiles:
                     if is_output(path := os.readlink(f"/proc/self/fd/{descriptor}")):
                         found[path] = int(descriptor)
         return found
+
+
+def _is_writable(descriptor: int) -> bool:
+    with suppress(OSError):
+        return bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_ACCMODE)
+    return False
 
 
 def _is_open(log: _Log) -> bool:
