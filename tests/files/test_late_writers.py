@@ -1,5 +1,7 @@
 """An output that a program of the task's is still writing is not taken."""
 
+import pytest
+
 from tests.promises.snippets import run
 
 
@@ -111,3 +113,115 @@ def test_an_archive_is_closed_before_the_collector_can_close_its_file(cluster, t
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "b'whole'\n", str(outcome)
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "threading.Thread(target=save, args=[name]).start()",
+        "threading.Timer(0.1, save, [name]).start()",
+        "FORK.Process(target=save, args=[name]).start()",
+        "held.append(ProcessPoolExecutor(1, FORK)), held[0].submit(os.system, SHELL % name)",
+        "os.system(f\"setsid -f sh -c '{SHELL % name}' > /dev/null 2>&1\")",
+    ],
+    ids=["thread", "timer", "process", "pool", "daemon"],
+)
+def test_what_a_task_leaves_running_is_awaited(cluster, tmp_path, start):
+    # Any program would be given five seconds, however busy the machine.
+    name = "'b'" if "setsid" not in start else "None"
+    body = f"""
+        import multiprocessing, threading
+        from concurrent.futures import ProcessPoolExecutor
+        SHELL = "exec > %s; sleep 0.5; printf whole"
+
+        def save(name):
+            with open(name, "w") as file:
+                time.sleep(0.5)
+                file.write("whole")
+
+        def start(name):
+            FORK, held = multiprocessing.get_context("fork"), []
+            {start}
+
+        @task
+        def declared(out: tessel.WriteFile):
+            start(out)
+
+        @task
+        def undeclared(name):
+            name and start(name)
+
+        declared("a"), undeclared({name})
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0, str(outcome)
+    assert [outcome.files[each][1] for each in "ab" if each in outcome.files] == [b"whole"] * (
+        1 + ("setsid" not in start)
+    ), str(outcome)
+
+
+def test_a_daemon_in_an_output_is_awaited_for_longer(cluster, tmp_path):
+    body = """
+        @task
+        def model(run: tessel.WriteDir):
+            os.mkdir(run)
+            os.system(f"cd {run}; setsid -f sh -c 'sleep 6; echo done > plots' > /dev/null 2>&1")
+
+        model("run")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.files["run/plots"][1] == b"done\n", str(outcome)
+
+
+def test_idle_pools_and_managers_are_not_awaited(cluster, tmp_path):
+    body = """
+        import multiprocessing, weakref
+        from concurrent.futures import ProcessPoolExecutor
+
+        @task
+        def member(out: tessel.WriteFile):
+            fork = multiprocessing.get_context("fork")
+            with open(out, "w"):
+                held = ProcessPoolExecutor(1, fork), fork.Pool(1), fork.Manager()
+                held[0].submit(abs, 1).result()
+            weakref.finalize(multiprocessing, id, held)
+
+        member("out")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.status == 0 and "running" not in outcome.stderr, str(outcome)
+
+
+@pytest.mark.parametrize(
+    ("module", "opening"),
+    [
+        ("h5py", "(file := opener(out, 'w')).create_dataset('t', (1,), 'f')"),
+        ("h5py", "opener(out, 'w', libver='latest').create_dataset('t', (1,), 'f')"),
+        ("netCDF4", "variable(opener(out, 'w'))"),
+        ("netCDF4", "variable(opener(out, 'w', format='NETCDF3_CLASSIC'))"),
+        ("scipy.io", "variable(file := opener(out, 'w'))"),
+    ],
+)
+def test_a_dataset_that_a_library_still_holds_is_closed(cluster, tmp_path, module, opening):
+    opener = {"h5py": "File", "netCDF4": "Dataset", "scipy.io": "netcdf_file"}[module]
+    pytest.importorskip(module)
+    body = f"""
+        import weakref
+        from {module} import {opener} as opener
+
+        def variable(file):
+            file.createDimension("time", None)
+            return file.createVariable("t", "f", ("time",))
+
+        @task
+        def save(out: tessel.WriteFile):
+            t = {opening}
+            t[0] = 287
+            weakref.finalize(weakref, id, dict(locals()))
+
+        save("out")
+        file = opener(tessel.sync("out"))
+        print(getattr(file, "variables", file)["t"][0])
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "287.0\n", str(outcome)

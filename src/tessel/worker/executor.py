@@ -5,6 +5,7 @@ the arguments, runs the function, checks what it did and stores its outputs. Wha
 the way is that task's failure, except for the node's own faults, which pass through.
 """
 
+import _thread
 import contextlib
 import marshal
 import os
@@ -76,7 +77,7 @@ class Executor:
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory)
-        self._stragglers = Stragglers(self._view.root, self._sandbox.is_declared_output)
+        self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
 
     @property
     def is_spent(self) -> bool:
@@ -273,14 +274,14 @@ class Executor:
         finally:
             self._seconds = _clock() - began
             self._gauge.leave()
-            if self._has_files:
-                with self._view.table:
-                    self._stragglers.await_threads()
+            may_have_started = self._seconds > MIN_SECONDS
+            if may_have_started or _thread._count():
+                may_have_started |= self._stragglers.await_joined(program.name)
             if program.has_finalizers:
                 finalizers.end_task()
-            if self._seconds > MIN_SECONDS:
+            if may_have_started:
                 with self._view.table:
-                    self._stragglers.await_all(program.name)
+                    self._stragglers.await_programs(program.name)
             if _libraries:
                 self._guest.carried.after_task(program.encoded, bool(program.caches))
             if not self._guest.is_untouched():

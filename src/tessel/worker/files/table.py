@@ -45,8 +45,8 @@ class Table:
 
     def __init__(self, root: str) -> None:
         library = ctypes.PyDLL(LIBRARY, use_errno=True)
-        name = f"tessel-view-{os.urandom(8).hex()}".encode()
-        if (file := library.tessel_view_create(os.fsencode(root), name)) < 0:
+        self.name = f"tessel-view-{os.urandom(8).hex()}"
+        if (file := library.tessel_view_create(os.fsencode(root), self.name.encode())) < 0:
             raise OSError(ctypes.get_errno(), "the view of files could not be made")
         self._memory = mmap.mmap(file, 0)
         #: Its first item is 0 until something is added to the table.
