@@ -7,7 +7,8 @@
 **Cause.** A rename reaches the disk as a new file and a removal, and the script still holds the removed file.
 
 **Fix.** Only in part: the call is refused, and nothing is changed, if the log is removed, replaced or cut short and its
-content or name turns up elsewhere. A task that both changes the log and gives it another name is not recognised.
+name turns up elsewhere, or another file starts with its content. A task that both rewrites the log and gives it another
+name is not recognised.
 
 **Test.** `tests/files/test_folders_in_use.py`.
 

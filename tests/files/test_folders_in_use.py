@@ -87,6 +87,7 @@ def test_a_failure_keeps_others_files_in_a_folder_that_a_later_call_took_in(clus
     "deed",
     [
         "os.rename('run/now', 'run/1990')",
+        "print('end', file=open('run/now/log', 'a')), os.rename('run/now/log', 'run/1990')",
         "os.rename('run/now/log', 'run/now/log.1'), Path('run/now/log').touch()",
     ],
 )

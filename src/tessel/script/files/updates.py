@@ -16,8 +16,15 @@ from os import access, lstat, stat_result  # By name, because the ones in `os` g
 from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 
 from tessel.script.files import databases, rights
-from tessel.script.files.merge import are_same, changed_meanwhile, is_held, open_paths, replace
+from tessel.script.files.merge import (
+    are_same,
+    changed_meanwhile,
+    is_held,
+    open_paths,
+    replace,
+)
 from tessel.script.files.names import parents
+from tessel.script.files.tails import _starts_with
 from tessel.store.parts import checksum_all
 from tessel.values import tree
 
@@ -227,14 +234,21 @@ class Update:
             if not is_emptied:
                 return
         for other in self._changed:
-            if other != name and _is_file(ours.get(other)):
-                is_namesake = name not in ours and other not in self._disk
-                is_namesake &= os.path.basename(other) == os.path.basename(name)
-                if is_namesake or are_same(self._staged + other, target):
-                    raise RuntimeError(
-                        f"a task moved {target} to {self._path}{other} while the script had it"
-                        " open for writing; close the file before the call"
-                    )
+            if other != name and _is_file(ours.get(other)) and self._may_be_renamed(name, other):
+                raise RuntimeError(
+                    f"a task moved {target} to {self._path}{other} while the script had it"
+                    " open for writing; close the file before the call"
+                )
+
+    def _may_be_renamed(self, name: str, other: str) -> bool:
+        """Whether the tasks' file `other` may be the disk's `name`, perhaps with more in it."""
+        source, target = self._staged + other, self._path + name
+        old, new = os.path.basename(name), os.path.basename(other)
+        if name not in self._ours and other not in self._disk and old == new:
+            return True
+        if not self._disk[name].st_size:  # Any file starts with that.
+            return old.partition(".")[0] in new or are_same(source, target)
+        return _starts_with(source, target)
 
     def _needs_opening(self, folder: str) -> bool:
         """The owner of a read-only folder may have made it writable for a while."""
