@@ -9,6 +9,7 @@ import enum
 import os
 import re
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from types import CodeType
 
@@ -49,7 +50,10 @@ _READ_MODES = words("r rb rt")
 _KEEPING_MODES = _READ_MODES | words("a ab at a+ ab+ a+b r+ rb+ r+b")
 _EXCLUSIVE_MODES = words("x xb xt x+ xb+ x+b w-")
 _OVERWRITING = words("clobber overwrite")
-_NO_CLOBBER = re.compile(r"\b(cp|mv)( +-\w+)* +-[a-zA-Z]*n|--no-clobber|\bset +-C|noclobber")
+_NO_CLOBBER = re.compile(r"\b(cp|mv)( +-\w+)* +-[a-zA-Z]*n|--no-clobber|\bset +-[a-z]*C|noclobber")
+_SHELL_PERMITTING = re.compile(r"\b(umask +[0-7ugoa]|chmod +(?![ugoa]*\+x )|install +.*-m)")
+_SHELL_SCRIPT = re.compile(r"[\w./-]+\.(?:ba|k|c)?sh\b")
+_SHELL_COMMENT = re.compile(r"^\s*#.*", re.MULTILINE)
 _PERMITTING, _MAKING = words("chmod lchmod copymode"), words("mkdir makedirs touch")
 _PRIVATE_MAKING = words("umask fchmod")
 _TIMES = words("getmtime st_mtime st_mtime_ns")
@@ -215,7 +219,7 @@ def wants_old_content(code: CodeType, parameter: str) -> bool:
         if found and _spares_old_file(node, names):
             return True
         is_untouched &= not found or verb(node.func) in _HARMLESS
-    return False
+    return any(map(_NO_CLOBBER.search, _scripts_run(code, parameter)))
 
 
 def _spares_old_file(call: ast.Call, names: Names) -> bool:
@@ -251,7 +255,31 @@ def sets_permissions(code: CodeType, parameter: str) -> bool:
             name in _PERMITTING or has_mode or any("chmod" in text for text in texts)
         ):
             return True
-    return False
+        if any(map(_SHELL_PERMITTING.search, texts)):
+            return True
+    return any(map(_SHELL_PERMITTING.search, _scripts_run(code, parameter)))
+
+
+def _scripts_run(code: CodeType, parameter: str) -> list[str]:
+    """Return the text of each shell script that code which is given a path may start.
+
+    If it names none, as when the name is a global's, those are all that its file names.
+    """
+    nodes = [node for node, _ in _nodes(code, parameter)]
+    if _STARTING.isdisjoint(verb(node) for node in nodes if isinstance(node, ast.expr)):
+        return []
+    own = " ".join(_texts(nodes))
+    found = _scripts_in(own if _SHELL_SCRIPT.search(own) else sources.text_of(code.co_filename))
+    return [_SHELL_COMMENT.sub("", text) for text in found]
+
+
+def _scripts_in(text: str) -> list[str]:
+    """Return the text of each shell script that is named."""
+    texts = []
+    for name in filter(os.path.isfile, set(_SHELL_SCRIPT.findall(text))):
+        with suppress(OSError):
+            texts.append(Path(name).read_text(errors="replace"))
+    return texts
 
 
 def modes_of(call: ast.Call, names: Names) -> list[ast.expr]:
@@ -295,9 +323,7 @@ def asks_times(file: str) -> bool:
 def _commands_ask_times(file: str) -> bool:
     """Look in the user's code, and in the shell scripts that it names."""
     text = sources.text_of(file)
-    scripts = filter(os.path.isfile, set(re.findall(r"[\w./-]+\.(?:ba|k|c)?sh\b", text)))
-    texts = text, *(Path(script).read_text(errors="replace") for script in scripts)
-    return any(map(_BY_TIME.search, texts))
+    return any(map(_BY_TIME.search, (text, *_scripts_in(text))))
 
 
 def _files_of(code: CodeType) -> set[str]:
