@@ -1,9 +1,10 @@
-"""The script's `TemporaryDirectory` folders.
+"""The files and folders that the script gets from `tempfile`.
 
-Tasks may use them without declaring it, so they lie in a folder that tasks' views follow, unlike
-the rest of TMPDIR. With `--reuse` their names recur, so that it knows its calls again.
+Tasks may use them without declaring it, so tasks' views follow them, unlike the rest of TMPDIR.
+With `--reuse` the names of `TemporaryDirectory` folders recur, so that it knows its calls again.
 """
 
+import atexit
 import inspect
 import linecache
 import os
@@ -11,6 +12,7 @@ import tempfile
 import threading
 import weakref
 from collections import Counter
+from contextlib import suppress
 from functools import cached_property
 from types import FrameType
 from typing import Any
@@ -24,12 +26,32 @@ from tessel.values import tree
 from tessel.wire.script import Untrack
 from tessel.wire.work import WATCHED
 
+_MAX_FOLLOWED = 64  # Each unit of work lists them all, so any more share a folder.
+
 
 class Temporaries:
     def __init__(self, link: Link, disk: Disk) -> None:
         self._link, self._disk = link, disk
         self._made: Counter[bytes] = Counter()  # By the text of the line.
         self._lock, self._process = threading.Lock(), os.getpid()
+        self._followed = 0
+
+    def make_lasting(self, function: Any, args: Any, kwargs: Any) -> Any:
+        """Call `mkdtemp`, `mkstemp` or `NamedTemporaryFile`, whose file may outlive the job."""
+        given = dict(zip(inspect.signature(function).parameters, args, strict=False)) | kwargs
+        is_bytes = bytes in map(type, given.values())
+        if os.getpid() != self._process or given.get("dir") is not None or is_bytes:
+            return function(*args, **kwargs)
+        with self._lock:
+            self._followed += 1
+            if self._followed > _MAX_FOLLOWED and tempfile.gettempdir() == self._shared[0]:
+                return function(**given | {"dir": self._shared[1]})
+        made = function(*args, **kwargs)
+        path = made[1] if type(made) is tuple else getattr(made, "name", made)
+        if self._followed <= _MAX_FOLLOWED:
+            with unwatched:
+                self.track(os.path.realpath(os.fsdecode(path)))
+        return made
 
     def make(self, args: Any, kwargs: Any, caller: FrameType) -> Any:
         folder: Any = tempfile.TemporaryDirectory(*args, **kwargs)
@@ -64,6 +86,15 @@ class Temporaries:
         self._process = 0
 
     @cached_property
+    def _shared(self) -> tuple[str, str]:
+        """TMPDIR, and the folder in it."""
+        with unwatched:
+            os.chmod(folder := tempfile.mkdtemp(), 0o711)
+            self.track(os.path.realpath(folder))
+        atexit.register(_remove_if_empty, folder, os.getpid())
+        return os.path.dirname(folder), folder
+
+    @cached_property
     def _root(self) -> str:
         with unwatched, self._disk.publishing():
             temporary = os.path.realpath(tempfile.gettempdir())
@@ -73,3 +104,9 @@ class Temporaries:
             os.mkdir(root, 0o700)
         self.track(root)
         return root
+
+
+def _remove_if_empty(folder: str, process: int) -> None:
+    with suppress(OSError), unwatched:
+        if os.getpid() == process:
+            os.rmdir(folder)

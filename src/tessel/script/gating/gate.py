@@ -208,6 +208,8 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
         folder = _files.temporaries.make(args, kwargs, caller)
         vars(folder)["_rmtree"] = _remove_temporary  # Its `with` ends in no call that we see.
         return _same, (folder,), {}
+    if id(function) in kinds.TEMPORARY and _files is not None:
+        return _same, (_files.temporaries.make_lasting(function, args, kwargs),), {}
     if function is setattr and len(args) > 1:
         notices.patching(args[0], args[1])
     elif function is contextlib.redirect_stdout:

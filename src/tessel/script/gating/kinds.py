@@ -77,7 +77,9 @@ _EXHAUSTING = frozenset(map(id, (sum, min, max, sorted, math.fsum, math.prod)))
 _MANNERS = dict.fromkeys(map(id, _PLUMBING), 0)
 _MANNERS |= dict.fromkeys(SHALLOW, FUTURE) | dict.fromkeys(EXACTING, _STAND_IN)
 _MANNERS |= dict.fromkeys(map(id, (eval, exec, compile, contextlib.redirect_stdout)), ALWAYS)
+TEMPORARY = frozenset(map(id, (tempfile.mkdtemp, tempfile.mkstemp, tempfile.NamedTemporaryFile)))
 _MANNERS |= dict.fromkeys((id(setattr), id(tempfile.TemporaryDirectory), *ROWS, *STARTERS), ALWAYS)
+_MANNERS |= dict.fromkeys(TEMPORARY, ALWAYS)
 #: Parts of the standard library that open files without raising an audit event.
 _UNAUDITED = {"ctypes", "sqlite3", "_sqlite3", "dbm", "multiprocessing", "concurrent"}
 #: NumPy's other functions take text only for such things as a dtype.

@@ -59,6 +59,7 @@ _NAMES = {
 WITH_TARGET = Deed.RENAME, Deed.MOVE, Deed.COPY, Deed.COPY_CONTENT, Deed.COPY_TREE
 #: A call of one of these needs the gate even if it has no arguments.
 CALLED_BARE = {"TemporaryDirectory", *re.findall(r"Path\.(\w+)", " ".join(_NAMES.values()))}
+CALLED_BARE |= {"mkdtemp", "mkstemp", "NamedTemporaryFile"}
 
 
 def _chmod(path: Any, mode: int, *, dir_fd: Any = None, follow_symlinks: bool = True) -> None:
