@@ -24,7 +24,6 @@ from tessel.script.files.merge import (
     replace,
 )
 from tessel.script.files.names import parents
-from tessel.script.files.tails import _starts_with
 from tessel.store.parts import checksum_all
 from tessel.values import tree
 
@@ -248,7 +247,8 @@ class Update:
             return True
         if not self._disk[name].st_size:  # Any file starts with that.
             return old.partition(".")[0] in new or are_same(source, target)
-        return _starts_with(source, target)
+        with open(source, "rb") as new_file, open(target, "rb") as old_file:
+            return all(new_file.read(len(line)) == line for line in old_file)
 
     def _needs_opening(self, folder: str) -> bool:
         """The owner of a read-only folder may have made it writable for a while."""
