@@ -61,6 +61,14 @@ def test_the_same_under_a_tracer(status, tmp_path):
     assert run_twice(PYTHON, tmp_path, source) == (status, status, 1 if status else 2)
 
 
+@pytest.mark.parametrize("status", [0, 3])
+@pytest.mark.parametrize("ending", ["raise SystemExit({})", "exit({})", "leave({})"])
+def test_the_same_for_any_exit_under_a_tracer(ending, status, tmp_path):
+    start = "import sys\nfrom sys import exit as leave\nsys.settrace(lambda *_: None)\n"
+    source = start + DEPOSIT + ending.format(status)
+    assert run_twice(PYTHON, tmp_path, source) == (status, status, 1 if status else 2)
+
+
 def test_a_thread_cannot_end_an_unfinished_job_with_status_0(cluster, tmp_path):
     ending = (
         "tessel.barrier()\nimport threading\nthreading.Thread(target=os._exit, args=[0]).start()"

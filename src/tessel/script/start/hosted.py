@@ -1,12 +1,14 @@
 """A job inside a program that Tessel does not run itself: a notebook, a prompt, a test runner."""
 
 import atexit
+import ctypes
 import functools
+import gc
 import os
 import sys
 import time
 from collections.abc import Callable
-from typing import Any, ClassVar, NoReturn
+from typing import Any
 
 from tessel.script import engine
 from tessel.script.start import runner, startup
@@ -14,20 +16,24 @@ from tessel.values.finalizers import flush_open_files
 from tessel.values.modules import is_user_file
 
 
-class _Exit(SystemExit):
-    """Tells an exit that ends the process from one that is caught: no frame asks for its code."""
+def _watch_exits() -> Callable[[], SystemExit | None]:
+    """Return a function that gives the exit which has ended the program, if one has.
 
-    taken: ClassVar[SystemExit | None] = None
+    Python keeps none. But it asks for that one's code, and then no frame is running.
+    """
+    (names,) = gc.get_referents(vars(SystemExit))
+    member, taken = names["code"], None
 
-    def __getattribute__(self, name: str) -> Any:
-        value = super().__getattribute__(name)
-        if name == "code" and sys._getframe().f_back is None:
-            _Exit.taken = SystemExit(value)
-        return value
+    def get(error: SystemExit) -> Any:
+        nonlocal taken
+        code = member.__get__(error)
+        if sys._getframe().f_back is None:
+            taken = SystemExit(code)
+        return code
 
-
-def _exit(status: object = None, /) -> NoReturn:
-    raise _Exit(*() if status is None else (status,))
+    names["code"] = property(get, member.__set__, member.__delete__)
+    ctypes.pythonapi.PyType_Modified(ctypes.py_object(SystemExit))
+    return lambda: taken
 
 
 def start_hosted() -> engine.Engine:
@@ -46,9 +52,7 @@ def start_hosted() -> engine.Engine:
         from tessel.script.start.notebook import Cells
 
         Cells(shell, session)
-    if keep:
-        sys.exit = _exit
-    finish_at_exit(session, lambda: _Exit.taken)
+    finish_at_exit(session, _watch_exits() if keep else lambda: None)
     return session
 
 
