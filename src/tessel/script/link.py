@@ -163,6 +163,17 @@ class Link(Batch):
         """Whether calls must be encoded as before 0.3, to match the job's records."""
         return self._may_resume and BY_POSITION in self.ready().notes
 
+    def await_older_reports(self, versions: list[int], is_over: Callable[[], object]) -> None:
+        """A report from before 0.3 may stop the job, and the script must not use its task's result.
+
+        Wait for those up to the last of these versions', or until `is_over`.
+        """
+        end = int(self.ready().notes[BY_POSITION])
+        last = max(filter(end.__gt__, versions), default=0)
+        self.wait_until(lambda: self.settled > last or bool(is_over()))
+        if self._stopped:
+            raise JobStopped(self._stopped)
+
     def submit(
         self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int, /
     ) -> int:

@@ -165,7 +165,10 @@ class Waiter:
         if len(versions) == 1 and not partial and (own := self._failures.of_result(versions[0])):
             return [own]
         first = min(map(_ticket, known)) if known else 0
-        return self._link.fetch(versions, partial=partial, hasty=known is not None, failure=first)
+        values = self._link.fetch(versions, partial=partial, hasty=known is not None, failure=first)
+        if self._link.began_by_position and Report not in map(type, values):
+            self._link.await_older_reports(versions, self._failures.earliest_unseen)
+        return values
 
     def _update_cells(
         self, cells: list[Cell], *, partial: bool, known: list[Report] | None = None

@@ -12,10 +12,12 @@ title, or else the latest of the same script. So the record also says the latest
 import filecmp
 import itertools
 import json
+import marshal
 import os
 import re
 import shlex
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from pathlib import PurePath
 from typing import NamedTuple
 
@@ -30,8 +32,8 @@ _RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for 
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")
 #: The heading of a run's journal, as 0.2.0 noted it in the ledger. See `script.files.trail`.
 _HEADING = re.compile(rb"files\.1\.journal\.\d{6}\.0{12}(?:\xc4.|\xc5..)(\[[^\n]*)\n", re.DOTALL)
-#: A note of receipts, up to the size of the first one's name. See `script.files.receipts`.
-_RECEIPT = re.compile(rb"files\.1\.original\.\w{16}.{2,5}?\[.{4}\(.{4}u(.{4})", re.DOTALL)
+#: A note of receipts, and the size of the first one's name. See `script.files.receipts`.
+_RECEIPT = re.compile(rb"files\.1\.original\.\w{16}.{2,5}?(\[).{4}\(.{4}u(.{4})", re.DOTALL)
 
 
 class Folder(msgspec.Struct, array_like=True, frozen=True):
@@ -196,14 +198,30 @@ def _moved(title: str, old: bytes, known: Mapping[str, Folder], unplaced: list[s
 def folder_in_ledger(entries: Iterable[bytes], here: Folder) -> Folder | None:
     """Return where an older job last ran. Only one that changed a file has a record of it.
 
-    That of 0.1.0 can only confirm that it was `here`: its stash names files by their whole paths.
+    That of 0.1.0 can confirm that it was `here`: its stash names files by their whole paths. Its
+    journal has those, if it is in reach.
     """
     ledger = b"".join(entry[2:] for entry in entries)
     if headings := _HEADING.findall(ledger):
         return Folder(os.fsencode(os.path.normpath(json.loads(headings[-1])[1])))
     for receipt in _RECEIPT.finditer(ledger):
-        name = ledger[receipt.end() : receipt.end() + int.from_bytes(receipt[1], "little")]
+        name = ledger[receipt.end() : receipt.end() + int.from_bytes(receipt[2], "little")]
         item = f"/{xxhash.xxh3_64_hexdigest(os.path.join(here.path, name))}-".encode()
         if not os.path.isabs(name) and item in ledger:
             return Folder(here.path)
+    for receipt in _RECEIPT.finditer(ledger):
+        with suppress(OSError, ValueError, EOFError):
+            name, _, stashed, _ = marshal.loads(memoryview(ledger)[receipt.start(1) :])[0]
+            if folder := _folder_in_journal(name, stashed):
+                return folder
+    return None
+
+
+def _folder_in_journal(name: str, item: str) -> Folder | None:
+    """Return the folder that still has a file of this name, whose original 0.1.0 kept as `item`."""
+    with open(os.path.join(os.path.dirname(item) or os.devnull, "journal"), "rb") as journal:
+        for kind, *details in map(json.loads, journal):
+            if kind == "original" and details[1] == item and details[0].endswith(f"/{name}"):
+                folder = Folder(os.fsencode(details[0].removesuffix(f"/{name}") or "/"))
+                return folder if os.path.lexists(details[0]) else None
     return None

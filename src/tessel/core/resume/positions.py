@@ -33,7 +33,7 @@ class Positions(Table):
     def __init__(self, graph: Graph, records: Records, ledger: Ledger) -> None:
         super().__init__()
         self._graph, self._records, self._ledger = graph, records, ledger
-        self._end = 0  # Of the version numbers.
+        self.end = 0  #: Of the version numbers.
 
     def load(self, batch: Batch) -> None:
         records, units = self._records, batch.units
@@ -41,8 +41,8 @@ class Positions(Table):
         new = records.add(batch, list(zip(redone, gather(self.ticket, redone), strict=True)))
         tickets = [ticket for unit in units for ticket in unit.tickets]
         ends = [end for unit in units for end in unit.ends]
-        self._end = max(self._end, max(ends, default=0))
-        self.reserve(max(self._end, new.stop))
+        self.end = max(self.end, max(ends, default=0))
+        self.reserve(max(self.end, new.stop))
         write(self.ticket, new.start, tickets)
         write(self.fingerprint, new.start, [one for unit in units for one in unit.fingerprints])
         versions = joined(tickets, ends)
@@ -62,7 +62,7 @@ class Positions(Table):
     def match(self, rows: range, inputs: Sequence[list[int]]) -> None:
         """Give the next tasks the records that stand where they do, if they are the same calls."""
         tasks, tickets = self._graph.tasks, gather(self._graph.tasks.ticket, rows)
-        if tickets[0] >= self._end:
+        if tickets[0] >= self.end:
             return
         self.reserve(tasks.ticket[rows.stop])
         owners = gather(self.owner, tickets)

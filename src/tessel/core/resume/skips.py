@@ -40,6 +40,7 @@ class Resume:
         self._reasons = Reasons(graph, self._records, outbox, is_reused=since > 1)
         self._new_constants: set[int] = set()  # Outputs of those that are not skipped.
         self._shift = 0  # From the last skipped call's number to its record's place.
+        self._first_by_content = 1  # Earlier records are of releases before 0.3.
         self._shed = 1  # Records that had a place before this one, and were not met, are freed.
 
     def load(self, batch: Batch) -> None:
@@ -49,14 +50,17 @@ class Resume:
             elif batch.epoch >= self._since or not key.startswith(FILES_NOTE):
                 self.notes[key] = value
         if isinstance(batch, PositionalBatch):
-            self.notes[BY_POSITION] = b""
             self._positions.load(batch)
+            self.notes[BY_POSITION] = b"%d" % self._positions.end
+            self._first_by_content = self._records.count
         else:
             self._positions.load_names(batch)
             self._records.load(batch)
 
     def begin(self) -> None:
         """The whole ledger has been loaded."""
+        if self._since > 1:  # They do not say which undeclared files their tasks read.
+            self._records.void(list(range(1, self._first_by_content)))
         self._records.count_references()
         self._graph.blobs.resuming = self._records.count > 1
 
