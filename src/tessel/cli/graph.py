@@ -47,13 +47,13 @@ def graph(script: list[str], output: Path | None) -> None:
 
 
 def _run(script: list[str]) -> tuple[bytes, int]:
-    """Return the script's graph and exit status. It gets a cluster of its own, to leave no job."""
+    """Return the script's graph and exit status. It runs on an embedded cluster."""
     with tempfile.TemporaryDirectory(prefix="tessel-", ignore_cleanup_errors=True) as folder:
         file = Path(folder, "graph.dot")
         run = ["run", "--graph", str(file), "--window", _WINDOW, "--", *script]
         status = subprocess.call(
             [sys.executable, "-P", "-m", "tessel", *run],
-            env=os.environ | {"TESSEL_HOME": folder, "TESSEL_CLUSTER": ""},
+            env=os.environ | {"TESSEL_CLUSTER": ""},
             stdout=sys.stderr,
         )
         return file.read_bytes() if file.exists() else b"", status

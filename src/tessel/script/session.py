@@ -19,6 +19,8 @@ from tessel.script.ambient.start import watch
 from tessel.script.ending import committing, is_cut_short, is_success
 from tessel.script.failures import Failures
 from tessel.script.files import Files
+from tessel.script.files.homes import home_of
+from tessel.script.files.stashes import exists
 from tessel.script.future import Future, Hooks, on_drop
 from tessel.script.gating import gate, loader
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
@@ -66,6 +68,7 @@ class Session(engine.Engine):
         self._embedded, self._started = embedded, started
         self.is_resumable = True  #: False if no later run could have this job's name.
         self._is_finished = False
+        self._is_for_graph = bool(options.graph and embedded and embedded.is_new)
         self._lock = threading.RLock()
         self._built = threading.Event()
         may_resume = not options.fresh and not (embedded and embedded.is_new)
@@ -215,7 +218,7 @@ class Session(engine.Engine):
                 cleanup.callback(self._waiter.objects.close)
             if self._embedded:
                 keep = self._is_finished and summary is not None and summary.is_kept
-                cleanup.callback(self._embedded.stop, discard=finished and not keep, keep=keep)
+                cleanup.callback(self._stop_embedded, self._embedded, finished, keep)
             cleanup.callback(self._files.close, finished)
         self._close("the job has ended")
         if self._report and summary:
@@ -224,6 +227,11 @@ class Session(engine.Engine):
             except OSError as trouble:  # Another status would have a finished job run again.
                 self._link.on_notice(f"cannot write {self._report}: {trouble.strerror}")
         return error
+
+    def _stop_embedded(self, embedded: Embedded, finished: bool, keep: bool) -> None:
+        """`tessel graph` leaves a job only if a later run has files to put back."""
+        is_spare = self._is_for_graph and not exists(home_of(embedded.name, str(embedded.path)))
+        embedded.stop(discard=(finished and not keep) or is_spare, keep=keep)
 
     def _close_output(self, error: BaseException | None) -> None:
         """Raise if any of it could not be written. Python would find that out too late."""

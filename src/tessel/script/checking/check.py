@@ -22,6 +22,7 @@ from tessel.script.checking.residue import Residue
 from tessel.script.checking.sequential import Sequential
 from tessel.script.checking.unsynced import Unsynced, overlap
 from tessel.script.containers import Search
+from tessel.script.link import JobStopped
 from tessel.script.modes import Mode, Parameters, Shape
 from tessel.script.renaming.plan import for_each_written
 from tessel.script.start.options import RunOptions
@@ -108,7 +109,9 @@ class Checker(Sequential):
         self._files.look_at_links()
         super().finish(error)
         count = self._findings.faults
-        print(f"tessel: --check found {count or 'no'} fault{'s' * (count != 1)}", file=sys.stderr)
+        if count or not isinstance(error, JobStopped):
+            faults = f"{count or 'no'} fault{'s' * (count != 1)}"
+            print(f"tessel: --check found {faults}", file=sys.stderr)
         return error or (SystemExit(1) if count else None)
 
     def _run_watched(self, task: Task, shape: Shape, given: dict[Any, Any]) -> Any:

@@ -1,0 +1,101 @@
+"""Runs that keep no job of their own, beside a stopped job: `--sequential`, `--check`, `graph`."""
+
+import shutil
+
+import pytest
+
+from tests.support.commands import TESSEL, tessel
+from tests.support.scripts import CHECK, EMBEDDED, SCRIPT, SEQUENTIAL, Runner, write_files
+
+GRAPH = Runner((TESSEL, "graph"))
+COUNTER = """
+    import os, subprocess, sys
+    import tessel
+
+    def add(path):
+        count = int(open(path).read())
+        with open(path, "w") as file:
+            file.write(str(count + 1))
+
+    @tessel.task
+    def in_file(path: tessel.ReadWriteFile):
+        add(path)
+
+    @tessel.task
+    def by_program(folder: tessel.ReadWriteDir):
+        subprocess.run("echo $(($(cat count) + 1)) > new; mv new count", shell=True, cwd=folder)
+
+    for step in range(4):
+        UPDATE
+        tessel.barrier()
+        if step == 1 and os.path.exists(tessel.untracked("../stop")):
+            sys.exit(3)
+"""
+UPDATES = ["in_file('run/count')", "by_program('run')", "add('run/count')"]
+
+
+@pytest.fixture
+def stop(tmp_path):
+    def stop(runner, update=UPDATES[0]):
+        files = {SCRIPT: COUNTER.replace("UPDATE", update), "run/count": "100", "../stop": ""}
+        write_files(folder := tmp_path / "work", files)
+        outcome = runner.run(folder)
+        assert (outcome.status, count(folder)) == (3, 102), str(outcome)
+        (tmp_path / "stop").unlink()
+        return folder
+
+    return stop
+
+
+def count(folder):
+    return int((folder / "run/count").read_text())
+
+
+@pytest.mark.parametrize(
+    ("inline", "update"), [(CHECK, UPDATES[0]), *((SEQUENTIAL, update) for update in UPDATES)]
+)
+def test_it_stops_before_it_repeats_an_update(inline, update, stop, cluster):
+    folder = stop(cluster.runner, update)
+    outcome = inline.run(folder)
+    assert (outcome.status, count(folder)) == (1, 102), str(outcome)
+    assert "twice" in outcome.stderr and "no faults" not in outcome.stderr
+    assert (cluster.runner.run(folder).status, count(folder)) == (0, 104)
+    assert (inline.run(folder).status, count(folder)) == (0, 108)
+
+
+def test_it_goes_on_once_the_original_is_back(stop, cluster):
+    folder = stop(cluster.runner)
+    original = SEQUENTIAL.run(folder).stderr.partition("back from ")[2].partition(". ")[0]
+    shutil.copy(original, folder / "run/count")
+    assert (SEQUENTIAL.run(folder).status, count(folder)) == (0, 104)
+
+
+def test_it_goes_on_from_a_replaced_file_or_when_fresh(stop, cluster):
+    folder = stop(cluster.runner)
+    assert (SEQUENTIAL.run(folder, options=["--fresh"]).status, count(folder)) == (0, 106)
+    write_files(folder, {"run/count": "7"})
+    assert (SEQUENTIAL.run(folder).status, count(folder)) == (0, 11)
+
+
+def test_it_may_read_what_the_job_left(stop, cluster):
+    folder = stop(cluster.runner)
+    write_files(folder, {SCRIPT: COUNTER.replace("UPDATE", "print(open('run/count').read())")})
+    assert SEQUENTIAL.run(folder).stdout == "102\n" * 4
+
+
+def test_a_graph_that_stops_leaves_its_updates_to_be_undone(stop):
+    folder = stop(GRAPH)
+    assert (EMBEDDED.run(folder).status, count(folder)) == (0, 104)
+
+
+def test_a_graph_draws_the_tasks_that_it_skips(stop):
+    outcome = GRAPH.run(folder := stop(GRAPH))
+    assert (outcome.status, count(folder)) == (0, 104), str(outcome)
+    assert all(f"in_file #{number}" in outcome.stdout for number in (1, 2, 3, 4))
+
+
+def test_a_graph_that_stops_with_nothing_to_undo_leaves_no_job(tmp_path):
+    write_files(tmp_path, {SCRIPT: "import tessel\ntessel.sync(tessel.task(lambda: 1 / 0)())"})
+    home = {"TESSEL_HOME": str(tmp_path / "home")}
+    assert "ZeroDivisionError" in GRAPH.run(tmp_path, env=home).stderr
+    assert "No unfinished jobs" in tessel("jobs", env=home)
