@@ -34,7 +34,7 @@ _FORMAT = 1
 _IDLE = ("format", "directory", "lease", "end", "append-uses", "own-progress")
 # These need no sync.
 _DISPENSABLE = {"format", "aside", "settled", "touched", "written", "files"}
-_DISPENSABLE |= {"marked", "traces", "awaits", "reached"}
+_DISPENSABLE |= {"held", "marked", "traces", "awaits", "reached"}
 _MAX_NOTICES = 3
 # Waits for a line, or else for the script's death, whose time it stamps on the journal.
 _WATCH = """trap '' HUP INT TERM
@@ -73,6 +73,8 @@ class Log:
         self.awaited: dict[str, set[int]] = {}
         self.files: dict[str, dict[str, str]] = {}  #: A folder's `file_states` when the run ended.
         self.traces: dict[str, dict[str, Trace]] = {}  #: By original's path, and name under it.
+        #: By original's path: the checksums of all that the job's runs have published there.
+        self.held: dict[str, set[int]] = {}
         self.overtaken: set[str] = set()  #: Updated again, after another program had changed them.
         #: In the order of the calls that update files: the first that a path set aside `awaits`,
         #: and the last whose update has `reached` the disk.
@@ -254,7 +256,7 @@ class Log:
             case "returned":
                 self.originals.pop(path, None)
             case "released":
-                for table in self.originals, self.uses, self.states:
+                for table in self.originals, self.uses, self.states, self.held:
                     table.pop(path, None)
                 self.changing.discard(path)
                 self.created.discard(path)
@@ -301,6 +303,8 @@ class Log:
                 self.files[path] = detail
             case "traces":
                 self.traces[path] = {name: Trace(*trace) for name, trace in detail.items()}
+            case "held":
+                self.held.setdefault(path, set()).update(detail)
             case "overtaken":
                 self.overtaken.add(path)
             case "awaits":

@@ -30,7 +30,8 @@ class Originals:
         self._link = link
         self.home = home_of(name, cluster)
         self.lock = threading.RLock()  #: Held while files change, and never in a wait for a task.
-        self.receipts, self.loans = Receipts(link), Loans(link)
+        self.receipts = Receipts(link, lambda path, now: self.journal.record("held", path, [now]))
+        self.loans = Loans(link)
         self.trail = Trail(link, self.receipts.directory)
         self.uses, self.firsts = Uses(), FirstUses()
         self._explained: set[str] = set()

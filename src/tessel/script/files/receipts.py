@@ -8,6 +8,7 @@ run started are recorded relative to it, so the whole directory may move.
 
 import marshal
 import os
+from collections.abc import Callable
 from functools import cached_property
 from typing import Any
 
@@ -25,8 +26,9 @@ _MAX_NOTE_BYTES, _MAX_TOTAL_BYTES = 256 * 1024, 16 * 2**20
 class Receipts:
     """One run's view of them."""
 
-    def __init__(self, link: Link) -> None:
-        self._link = link
+    def __init__(self, link: Link, on_update: Callable[[str, int], None]) -> None:
+        """`on_update` hears each path's new checksum. The ledger keeps only the last."""
+        self._link, self._on_update = link, on_update
         self.directory = os.getcwd().rstrip("/") + "/"
         self._room = _MAX_TOTAL_BYTES
         self._added: dict[
@@ -56,6 +58,8 @@ class Receipts:
     def update(self, paths: list[str]) -> None:
         """The job has put something new at these paths."""
         states = [(p.removeprefix(self.directory), checksum_all(tree.Packed(p))) for p in paths]
+        for path, (_, checksum) in zip(paths, states, strict=True):
+            self._on_update(path, checksum)
         self._note(_CURRENT, states)
 
     def exist(self) -> bool:

@@ -44,6 +44,7 @@ from tessel.script.files.stashes import (
 from tessel.script.files.tails import Appenders
 from tessel.script.files.trail import EarlierRun, Trail
 from tessel.script.files.uses import READS
+from tessel.store.parts import checksum_all
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 
@@ -193,6 +194,8 @@ class Recovery:
                         raise _updated_and_changed(file, first)
             if path in self._intact:
                 earlier.unchanged.add(path)
+            elif not kinds.isdisjoint(READS) and _holds_earlier_version(earlier, path):
+                raise _updated_and_changed(path, item)
 
     def _restore(self, earlier: Journal) -> None:
         """Put the originals back, where nobody else has changed their paths."""
@@ -202,6 +205,8 @@ class Recovery:
         self.ours |= same & earlier.originals.keys()
         for path, uses in earlier.uses.items():
             journal.add_uses(path, uses)
+        for path in earlier.held.keys() & same:
+            journal.record("held", path, sorted(earlier.held[path]))
         for path in same if earlier.originals else ():
             journal.record("restoring", path)
         # One sync serves all but those inside another's original.
@@ -329,6 +334,14 @@ def _refuse_unexplained(earlier: Journal) -> None:
             f"an earlier run of this job {what} {path}. To resume, move its original back "
             f"from {item}, or delete that to keep what is there"
         )
+
+
+def _holds_earlier_version(earlier: Journal, path: str) -> bool:
+    """As when it has come back from a backup, which was made while the job was unfinished."""
+    item, held = earlier.originals[path], earlier.held.get(path)
+    if not (held and exists(item) and exists(path)):
+        return False
+    return checksum_all(tree.Packed(path)) in held and differs(item, path)
 
 
 def _refuse_uneven(earlier: Journal) -> None:
