@@ -63,13 +63,27 @@ SAME = {
         stamp("a")
     """,
     "file-left-open": """
+        import gc
         @task
         def forget(path: WriteFile):
             cycle = [open(path, "w")]
             cycle.append(cycle)
             cycle[0].write("buffered")
+            gc.collect()  # The buffer now comes before its file in the list of objects.
         forget("a")
-        import gc; gc.collect()
+        gc.collect()
+        print(sync(read("a")))
+    """,
+    "file-left-open-and-closed-before-its-buffer": """
+        import gc
+        @task
+        def forget(path: WriteFile):
+            gc.set_threshold(0)  # Objects stay in the order in which they are made.
+            cycle = [open(path, "w")]
+            cycle.append(cycle)
+            cycle[0].write("buffered")
+        forget("a")
+        gc.collect()
         print(sync(read("a")))
     """,
     "input-opened-for-writing-but-unchanged": """

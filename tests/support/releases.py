@@ -14,6 +14,9 @@ from tests.support.scripts import Runner
 
 COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e"}
 CURRENT = Path(tessel.__file__).parents[1]
+#: In the earlier releases a call waits if the collector happens to start while it is encoded. The
+#: next call then has other arguments, which no later run can match, not even one of that release.
+_COLLECT_ONLY_WHEN_ASKED = "import gc; gc.set_threshold(0)\n"
 
 
 def build_release(release, folder):
@@ -40,4 +43,5 @@ class Installation:
         self._links = Path(folder, "lib/python{}.{}/site-packages/a.pth".format(*sys.version_info))
 
     def install(self, source):
-        self._links.write_text(f"{source}\n{sysconfig.get_path('purelib')}\n")
+        at_start = "" if source == CURRENT else _COLLECT_ONLY_WHEN_ASKED
+        self._links.write_text(f"{source}\n{sysconfig.get_path('purelib')}\n{at_start}")
