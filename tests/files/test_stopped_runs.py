@@ -74,12 +74,14 @@ def finish(cluster, work, **how):
 
 
 def kill_with_watcher(running):
-    """As a power cut would: nothing is left to tidy up."""
+    """As a power cut would. Return whether it had a watcher, as it does once it has a journal."""
     children = psutil.Process(running.pid).children()
-    for watcher in (child for child in children if child.cmdline()[:1] == ["/bin/sh"]):
-        watcher.kill()  # There is one once a path has been pending.
+    watchers = [child for child in children if child.cmdline()[:1] == ["/bin/sh"]]
+    for watcher in watchers:
+        watcher.kill()
     running.kill()
     running.wait()
+    return len(watchers) == 1
 
 
 def test_old_file_is_back_soon_after_a_kill(cluster, work):
@@ -94,7 +96,7 @@ def test_old_file_is_back_soon_after_a_kill(cluster, work):
 @pytest.mark.parametrize("options", [[], ["--fresh"]])
 def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
-        kill_with_watcher(running)
+        assert kill_with_watcher(running)
     assert finish(cluster, work, options=options).files["state"][1] == b"01"
 
 
@@ -102,7 +104,7 @@ def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
 def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work, tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()', env=home) as running:
-        kill_with_watcher(running)
+        assert kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
     log.write_bytes(remains)
     assert finish(cluster, work, env=home).files["state"][1] == b"01"
@@ -113,7 +115,7 @@ def test_update_is_applied_once_after_a_power_cut(lost_lines, cluster, work, tmp
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     lines = 'append("state", "1"); barrier(); stall(); append("state", "2"); pause()'
     with start_paused(cluster, work, lines, env=home) as running:
-        kill_with_watcher(running)
+        assert kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
     lines = log.read_text().splitlines(keepends=True)
     # A background thread may have added lines of litter, but those are synced before it is made.
@@ -212,7 +214,7 @@ def test_other_job_is_told_where_the_old_file_is(cluster, work):
 
 def test_other_job_puts_back_what_a_dead_one_set_aside(cluster, work):
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
-        kill_with_watcher(running)
+        assert kill_with_watcher(running)
     write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
     assert finish(cluster, work, script="other.py").files["state"][1] == b"02"
 
@@ -262,7 +264,7 @@ def test_file_added_to_a_published_folder_is_kept(cluster, work):
 def test_published_folder_is_recognised_after_a_power_cut(cluster, work):
     lines = 'fill("a"); barrier(); append("a/a", "b"); barrier(); pause()'
     with start_paused(cluster, work, lines) as running:
-        kill_with_watcher(running)
+        assert kill_with_watcher(running)
     outcome = finish(cluster, work)
     assert (outcome.report["executed"], outcome.files["a/a"][1]) == (0, b"ab")
 

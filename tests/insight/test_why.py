@@ -49,11 +49,6 @@ CASES = {
             x = work(0.05)
             tessel.sync(x)  # here
     """,
-    "few_tasks": """
-        quick = [work(0.01) for _ in range(10)]
-        slow = work(600)  # here
-        tessel.barrier()
-    """,
     "window": """
         for member in itertools.count():
             state = np.zeros(3)
@@ -122,14 +117,18 @@ def start(runner, folder, body, options=()):
 
 
 def await_limits(running, wanted, cluster=None):
-    """Wait until `wanted(limits)` holds for the first job, and return it as `why --json` does."""
+    return await_job(running, lambda job: wanted(job["insight"]["limits"]), cluster)
+
+
+def await_job(running, wanted, cluster=None):
+    """Wait until `wanted(job)` holds for the first job, and return it as `why --json` does."""
     seen = {}
 
     def holds():
         jobs = all_jobs(cluster and cluster.folder)
         seen.update(msgspec.to_builtins(min(jobs, key=lambda job: job.opened, default={})))
         time.sleep(0.1)
-        return seen.get("insight") and wanted(seen["insight"]["limits"])
+        return seen.get("insight") and wanted(seen)
 
     try:
         running.wait_for(holds, "the finding")
@@ -151,6 +150,20 @@ def test_the_worst_limit_is_named_with_its_line(cause, tmp_path):
     (number,) = [number for number, line in enumerate(lines, 1) if line.endswith("# here")]
     assert limit["site"] == f"{tmp_path / 'script.py'}:{number}"
     assert limit["source"] == lines[number - 1].strip()
+
+
+def test_the_one_slow_task_is_named_once_it_has_cost_more_than_the_quick_ones(tmp_path):
+    body = """
+        quick = [work(0.01) for _ in range(10)]
+        slow = work(600)  # here
+        tessel.barrier()
+    """
+    with start(EMBEDDED, tmp_path, body) as running:
+        shared = await_job(running, lambda job: job["done"] == 10)["insight"]["seconds"]
+        job = await_job(running, lambda job: job["insight"]["seconds"] > 3 * shared + 3)
+    assert is_worst("few_tasks")(limits := job["insight"]["limits"])
+    assert limits[0]["site"] == f"{tmp_path / 'script.py'}:{PRELUDE.count(os.linesep) + 3}"
+    assert limits[0]["source"] == "slow = work(600)  # here"
 
 
 def test_a_chain_that_falls_behind_is_named_while_other_tasks_still_fill_the_slots(tmp_path):

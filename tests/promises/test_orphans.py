@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from tests.promises.jobs import TESSEL
-from tests.promises.testbed import send
+from tests.promises.testbed import is_alive, send
 from tests.support.commands import wait_until
 from tests.support.scripts import ORACLE, Runner, assert_same, write_files
 
@@ -22,6 +22,8 @@ SCRIPT = """
     signals = Path(tessel.untracked(sys.argv[1]))
 
     def work(name):
+        if hasattr(tessel, "__path__"):
+            (signals / f"worker-{os.getpid()}").touch()
         with open(signals / "starts", "a") as starts:
             starts.write(name + "\\n")
         print(name, "begins")
@@ -140,9 +142,12 @@ def job(testbed):
 
 def test_the_next_run_ends_the_old_tasks_and_runs_its_own(job):
     with job.under_way() as (_, processes):
+        old = [psutil.Process(int(path.name[7:])) for path in job.signals.glob("worker-*")]
+        assert len(old) == len(NAMES)
         send(processes[::-1], signal.SIGKILL)
     with job.start() as run:
         run.wait_for(lambda: len(job._starts()) == 2 * len(NAMES), "the tasks to start again")
+        wait_until(lambda: not any(map(is_alive, old)), "the old tasks to end")
         job.let_tasks_end()
         assert_same(job._expected, run.finish())
 

@@ -5,10 +5,12 @@ from unittest import mock
 
 import pytest
 
+from tessel.core import adoptions
 from tessel.node import orphans
 from tessel.node.writer import PackWriter
 from tessel.wire.nodes import Stop
 from tessel.wire.offers import Adopt
+from tests.simulator.faults import Faults
 from tests.simulator.neighbour import Neighbour
 from tests.simulator.nodes import Workers
 from tests.simulator.program import LARGE_BYTES, Call, Program
@@ -20,6 +22,10 @@ FAULTS = "kill_master", "pause_master", "zombie_master", "cut_from_master", "edi
 def call(name, seconds, *inputs, kind=0, size=2 * LARGE_BYTES, **more):
     """Each has one output, so the nth call of a script, counting from 1, makes version 2n."""
     return "call", Call(kind, name.encode(), inputs, (size,), seconds, **more)
+
+
+def slower_call(kind, arguments, inputs, sizes, seconds, **more):
+    return Call(kind, arguments, inputs, sizes, 10 if arguments == b"0" else seconds, **more)
 
 
 def script(*steps, varies=True, before=None):
@@ -153,6 +159,37 @@ def test_a_reader_is_kept_only_if_its_lost_input_comes_out_the_same(story, kind,
     assert story.repeated == repeated
 
 
+def chain(drops):
+    """The first link shows them to be short, so the others are fused. Two of those are not."""
+    links = [call("link 0", 0.1), call("link 1", 0.1, 2, size=20)]
+    links += [call("link 2", 100, 4, size=20), call("link 3", 100, 6)]
+    return [*links, *(("drop", version) for version in drops)]
+
+
+@pytest.mark.parametrize("drops", [(2, 4, 6), (2, 6)], ids=["whole", "in two parts"])
+@pytest.mark.parametrize("paused_at", [0.15, 50], ids=["before it is cut short", "after"])
+@pytest.mark.parametrize("back_at", [90, 300], ids=["running", "ended"])
+def test_a_chain_is_adopted(story, drops, paused_at, back_at):
+    story.begin(script(*chain(drops)))
+    story.at(0.15)
+    assert all(len(unit.tasks) > 1 for unit in story.world.run.master.dispatcher.units.values())
+    story.at(paused_at)
+    story.world.run.paused = True
+    story.at(back_at)
+    story.world.run.resume()
+    story.finish()
+    assert not story.repeated
+
+
+def test_an_outcome_whose_record_landed_as_the_master_paused_is_not_done_twice(story):
+    story.begin(script(call("only", 50)))
+    story.until(lambda: story.world.checker.live)
+    story.world.run.paused = True
+    story.at(100)
+    story.world.run.resume()
+    assert story.finish() == 100 and not story.repeated and not story.held_files
+
+
 def test_a_node_that_returns_gets_its_task_back_from_one_that_has_just_begun_it(story):
     story.begin(script(call("only", 100)))
     story.at(60)
@@ -162,6 +199,19 @@ def test_a_node_that_returns_gets_its_task_back_from_one_that_has_just_begun_it(
     story.world.cuts.clear()
     story.at(85)
     assert story.busy_cores == 1 and story.finish() == 100
+
+
+def test_a_task_that_is_always_killed_stops_the_job_and_the_next_run_finishes_it(story):
+    story.begin(script(call("only", 100)))
+    while story.world.run.error is None:
+        story.until(lambda: story.busy_cores or story.world.run.error)
+        story.world.kills.clear()  # Or the 32nd kill would be left out.
+        for node in story.world.nodes:
+            list(Faults(story.world).fault_kill_worker(node))
+        story.at(story.world.clock.now + 0.1)
+    assert "32 times in a row" in str(story.world.run.error)
+    story.world.start_run()
+    story.finish()
 
 
 def test_ctrl_c_ends_everything_at_once(story):
@@ -211,3 +261,15 @@ def test_the_promises_hold_while_masters_come_and_go(mode):
         for seed in range(12):
             simulate(seed, faults=FAULTS, bundled=mode == "bundled", coupled=mode == "coupled")
     assert spy.call_count > 10
+
+
+@pytest.mark.parametrize("mode", ["plain", "bundled", "coupled"])
+def test_the_promises_hold_while_a_master_is_away_for_long(mode, monkeypatch):
+    """Some tasks last for seconds, since nodes keep no short ones."""
+    monkeypatch.setattr(Faults, "_spell", lambda self: self._random.uniform(5, 40))
+    monkeypatch.setattr("tests.simulator.program.Call", slower_call)
+    adopt, faults = adoptions.Adoptions._adopt, ("pause_master", "cut_from_master")
+    with mock.patch.object(adoptions.Adoptions, "_adopt", autospec=True, side_effect=adopt) as spy:
+        for seed in range(12):
+            simulate(seed, faults=faults, bundled=mode == "bundled", coupled=mode == "coupled")
+    assert spy.call_count > 3

@@ -1,5 +1,6 @@
 """A hash from memory is the true one, whatever happens to the pages."""
 
+import mmap
 import os
 
 import numpy as np
@@ -17,15 +18,18 @@ def settle(array):
 
 
 @pytest.mark.parametrize("size", [3000, 1_000_000])
-def test_a_settled_array_has_been_given_a_guard(size, monkeypatch):
+def test_a_settled_array_is_not_read_again(size, monkeypatch):
     try:
         pages._files()
     except OSError:
         pytest.skip("this kernel gives no guards, so the other tests here show only plain hashing")
     for table in "_guards", "_debts":  # They are kept by address, from earlier tests too.
         monkeypatch.setattr(pages, table, {})
-    settle(np.ones(size))
-    assert len(pages._guards) == 1  # A write to a neighbour on its pages may have ended it since.
+    # It has its pages to itself, since a write to a neighbour on them would end its guard.
+    settle(array := np.frombuffer(mmap.mmap(-1, 8 * size, access=mmap.ACCESS_COPY)))
+    expected = arrays.content_hash(array)
+    monkeypatch.delattr(arrays, "content_hash")
+    assert pages.content_hash(array) == expected
 
 
 @pytest.mark.parametrize("size", [3000, 10_000, 1_000_000])
