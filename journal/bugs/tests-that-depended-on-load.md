@@ -10,6 +10,7 @@
 | A short script is quiet | It accepted any text if the run took 5 s. | The script's clock is stopped, and no text is accepted. |
 | `test_late_records.py`, `test_overtaken.py` | They slept for a race to arise. | They wait until it has. |
 | `test_pages.py` | It passed where no array got a guard. | A new test needs one, or shows as skipped. |
+| `test_why.py`, one slow task among quick ones | It took the first report whose worst limit had that name, which just after the start can be the quick tasks' line. Random pauses of the processes showed it. | It waits until the slow task has cost more than all the others. |
 | The simulator no longer missed the announcements of positions | Only about one seed in 50 showed their lack, so any change to the master could fail the test. | A story written for it shows it in 30 seeds of 30. |
 
 `test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes` once counted two starts of a task, on Python 3.14 under load. It allows the job one stop, and the task

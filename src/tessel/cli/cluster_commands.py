@@ -20,7 +20,7 @@ from tessel.wire.wording import plural, some_of
     options.CLUSTER,
     number("--nodes", among=range(MAX_MACHINES + 1), help="default: one a machine, at least 2"),
     *options.NODE_SIZES,
-    number("--heads", among=range(1, 10), help="1, or 3 with etcd (default: 3 with --hosts)"),
+    number("--heads", among=range(1, 10), help="1 or 3; any with --etcd (default: 3 with --hosts)"),
     option("--hosts", type=Path, metavar="FILE", help="use these machines, over ssh"),
     flag("--slurm", "use this Slurm allocation"),
     *options.FOUNDATION,
@@ -104,7 +104,7 @@ def drain(directory: Path, nodes: list[str], machine: list[str]) -> None:
 def recover(directory: Path, only: str | None) -> None:
     """Let etcd start without the heads that are lost.
 
-    Records that only they had are lost too.
+    If only one sound disk is left, the latest records may be lost.
     """
     cluster = Cluster(directory)
     settings = cluster.settings()
