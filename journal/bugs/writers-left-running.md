@@ -12,7 +12,8 @@ passed for a pool's. A daemon has left the worker's process group, and was not f
 are known by the worker's view, which they inherit. Those, and programs that run in an output or name one, are awaited
 until they have used almost no processor time for 30 s.
 
-**Test.** `tests/files/test_late_writers.py`.
+**Test.** `tests/files/test_late_writers.py`. The case `a-program-goes-on-writing-an-output` expected a refusal of a writer
+that slept for 20 s, which is now awaited. It sleeps for longer than the wait, and must still be refused.
 
 **Cost.** A thread, process or program of those kinds that never ends holds its task up for 30 s, and for good if it
 keeps a core busy; a notice then says so. A daemon that does not move to `/` costs 5 s.
