@@ -16,6 +16,7 @@ import numpy as np
 import xxhash
 
 from tessel.values import _marshal, arrays, hooks, literals, nodes, sheaves
+from tessel.values._walker import is_flat
 from tessel.values.catalog import catalog
 from tessel.values.decoder import Decoder, overwrite
 from tessel.values.encoder import Encoder, Refer
@@ -153,7 +154,7 @@ def encode_simple(group: Sequence[Any]) -> list[Buffer] | None:
         return None
     value = group[0]
     if type(value) in ATOMS:
-        return [ATOM_FORM + dumps(value)]
+        return [ATOM_FORM + dumps(value)] if is_flat((value,)) else None
     if not arrays.is_simple(value):
         return value.pieces() if type(value) is sheaves.Sheaf else None
     value = arrays.without_junk(value)

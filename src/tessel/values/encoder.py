@@ -141,6 +141,9 @@ class Encoder(Walker):
         tag = nodes.SET if type(value) is set else nodes.FROZENSET
         return tag, self.each(in_order(value), lambda _: "{...}")
 
+    def _nan(self, value: float, key: int) -> Node:
+        return nodes.IMPORTED, "numpy" if value is np.nan else "math", "nan"
+
     def _scalar(self, value: np.generic, key: int) -> Node:
         return nodes.SCALAR, value.dtype.char, value.item()
 
@@ -334,6 +337,7 @@ def _remember_import(value: Any, name: tuple[str, str]) -> Node:
 _imported: dict[int, tuple[Node, Any]] = {}
 Handler = Callable[[Encoder, Any, int], Node]
 _USUAL: dict[type, Handler] = {
+    float: Encoder._nan,  # The walker takes all others for atoms.
     tuple: Encoder._tuple,
     list: Encoder._list,
     dict: Encoder._dict,

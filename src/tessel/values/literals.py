@@ -11,6 +11,9 @@ from typing import Any, TypeVar
 
 T = TypeVar("T")
 _known: dict[str, str] = {}
+#: Whether `numpy.nan` and `math.nan` travel by name, since `is`, `in` and sets tell them from other
+#: NaNs. That is slower and changes fingerprints, so a job does it only if its code has such a test.
+keeps_nans = False
 
 
 def note(tree: ast.Module) -> None:

@@ -13,8 +13,9 @@ import warnings
 from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
-from tessel.values import origin
+from tessel.values import literals, origin
 from tessel.values.modules import (
     add_library_folders,
     is_user_file,
@@ -33,6 +34,9 @@ _NODES_ALONE = re.compile(r"TESSEL_.*|.*_VISIBLE_DEVICES|HOSTNAME|.*TMPDIR|PYTHO
 _FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
 _VARIABLE = re.compile(r"""["'${]([A-Z][A-Z0-9_]+)\b""")
+_TESTS_NAN = re.compile(
+    r"\bis (not )?(\w+\.)?nan\b|\b(np|numpy|math)\.nan (not )?in\b|\.(count|index)\((\w+\.)?nan\)"
+)
 _SETTING = re.compile(r"environ(?:\[(?=.*\] =)|\.update\(|\.setdefault\()'?(\w*)")
 
 _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, where they differ.
@@ -40,11 +44,13 @@ _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, wher
 
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
-    named = sorted({*_named_variables(), *borrowed_names()})
+    text = "\n".join(_users_texts())
+    named = sorted({*_named_variables(text), *borrowed_names()})
+    literals.keeps_nans |= "nan" in text and bool(_TESTS_NAN.search(text))
     inherited = {
         k: v for k, v in origin.environment.items() if k in named or not NODES_OWN.fullmatch(k)
     }
-    payload = (
+    payload: Any = (
         _FORMAT,
         _python(),
         installed(),
@@ -53,6 +59,7 @@ def make_setup() -> Setup:
         inherited | origin.for_workers(),
         _processor(),
         named,
+        *["nans"] * literals.keeps_nans,
     )
     return Setup(origin.for_workers_start(), marshal.dumps(payload, MARSHAL_VERSION))
 
@@ -62,7 +69,8 @@ def adopt(setup: Setup) -> None:
     stamp, *payload = marshal.loads(setup.payload)
     if stamp != _FORMAT:
         raise RuntimeError(f"unknown setup format {stamp}; is this another version of Tessel?")
-    python, versions, libraries, folders, inherited, processor, named = payload
+    python, versions, libraries, folders, inherited, processor, named, *extras = payload
+    literals.keeps_nans = "nans" in extras
     if python != _python():
         raise RuntimeError(f"the script runs on {python}, but this node has {_python()}")
     if differences := sorted(set(processor) ^ set(_processor())):
@@ -92,21 +100,24 @@ def borrowed_names() -> dict[str, str]:
     return {name: value for name, value in found.items() if value and "/" not in value}
 
 
-def _named_variables() -> set[str]:
-    """Return those of a node's own variables that the user's files name, and so may read."""
+def _named_variables(text: str) -> set[str]:
+    """Return those of a node's own variables that the user's text names, and so may read."""
+    words = _VARIABLE.findall(text)
+    return {
+        word for word in words if NODES_OWN.fullmatch(word) and not _NODES_ALONE.fullmatch(word)
+    }
+
+
+def _users_texts() -> Iterator[str]:
     files = {vars(m).get("__file__") for m in list(sys.modules.values()) if type(m) is ModuleType}
     script = _script()
     if is_user_file(str(script)):
         list(_imports_of(script, script.parent, imported := set[Path]()))
         files.update(map(str, imported))
-    words: set[str] = set()
     for file in files:
         if type(file) is str and file.endswith(".py") and is_user_file(file):
             with contextlib.suppress(OSError):
-                words.update(_VARIABLE.findall(Path(file).read_text(errors="replace")))
-    return {
-        word for word in words if NODES_OWN.fullmatch(word) and not _NODES_ALONE.fullmatch(word)
-    }
+                yield Path(file).read_text(errors="replace")
 
 
 def _script() -> Path:
