@@ -85,6 +85,8 @@ def _open_parts(value: Any) -> list[Any]:
     if _library[cls] == "pandas" and hasattr(cls, "mgr_locs"):  # A block.
         is_alone = type(value.values) is np.ndarray and not value.refs.has_reference()
         return [value.values] if is_alone and not value.values.dtype.hasobject else []
+    if _library[cls] == "pandas" and hasattr(cls, "iloc"):
+        return [value.attrs]
     if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):
         return []
     notes = [part for part in (value._attrs, value._encoding) if type(part) is dict]

@@ -121,6 +121,8 @@ def set_state(value: Any, state: Any) -> None:
     """Apply a state as pickle does."""
     if hasattr(type(value), "__setstate__"):
         value.__setstate__(state)
+        if type(state) is dict and "_mgr" in state and type(state.get("attrs")) is dict:
+            vars(value)["_attrs"] = state["attrs"]  # pandas copies it, and it may have other names.
         return
     parts = state if type(state) is tuple and len(state) == 2 else (state,)
     set_attributes(value, functools.reduce(operator.or_, filter(None, parts), attributes(value)))

@@ -2,6 +2,7 @@
 
 import io
 import sys
+from collections.abc import Container
 from typing import Any
 
 from tessel.values.errors import CannotTravel
@@ -10,13 +11,23 @@ from tessel.values.errors import CannotTravel
 def reduce_frame(frame: Any) -> tuple[Any, ...]:
     """Add the attributes that the script has set, as in `frame.name = "ssp585"`."""
     maker, arguments, state, *rest = frame.__reduce_ex__(4)
-    added = {
-        name: item
-        for name, item in vars(frame).items()
-        if not (name in state or name in frame._internal_names_set or hasattr(type(frame), name))
-        if not name.startswith("_") and not _is_handle(type(item))
-    }
+    added = _added(frame, {*state, *frame._internal_names_set})
     return maker, arguments, state | added if added else state, *rest
+
+
+def reduce_index(index: Any) -> Any:
+    """The same for an index, whose reduction has no state."""
+    reduction = index.__reduce_ex__(4)
+    return (*reduction[:2], added) if (added := _added(index, ["sortorder"])) else reduction
+
+
+def _added(value: Any, usual: Container[str]) -> dict[str, Any]:
+    return {
+        name: item
+        for name, item in vars(value).items()
+        if not (name in usual or name.startswith("_") or hasattr(type(value), name))
+        if not _is_handle(type(item))
+    }
 
 
 def _is_handle(cls: type) -> bool:
@@ -47,7 +58,17 @@ def reduce_quantity(quantity: Any) -> Any:
     return quantity.__reduce_ex__(4)
 
 
+_INDEXES = {
+    "base": "Index",
+    "range": "RangeIndex",
+    "multi": "MultiIndex",
+    **{f"{kind}s": f"{kind.title()}Index" for kind in ("datetime", "timedelta")},
+    **{kind: f"{kind.title()}Index" for kind in ("period", "interval")},
+    "category": "CategoricalIndex",
+}
 RULES = {
+    **{f"pandas.{name}": reduce_index for name in _INDEXES.values()},
+    **{f"pandas.core.indexes.{home}.{name}": reduce_index for home, name in _INDEXES.items()},
     **dict.fromkeys(["pandas.DataFrame", "pandas.core.frame.DataFrame"], reduce_frame),
     **dict.fromkeys(["pandas.Series", "pandas.core.series.Series"], reduce_frame),
     **dict.fromkeys(["pint.Quantity", "pint.Unit"], reduce_quantity),
