@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, nodes, reducers
+from tessel.values import arrays, hooks, nodes, reducers
 from tessel.values.catalog import catalog
 from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder
 from tessel.values.errors import CannotTravel, TaskMisuse
@@ -223,9 +223,9 @@ def _require_made_from(value: Any, arguments: list[Any]) -> None:
 
 
 def _withheld(value: Any, attributes: dict[str, Any]) -> dict[str, bytes | None]:
-    """Return the blanks that a class of the user's sends in place of its lists of callbacks.
+    """Return the blanks that a class of the user's sends in place of attributes to keep.
 
-    Any other blanked attribute may be a cache that the task has reset, and so is not kept.
+    Those are lists of callbacks, and whatever cannot be a cache that the task has reset.
     """
     cls = type(value)
     if not is_user_class(cls) or reducers.is_transparent(cls) or hasattr(cls, "__setstate__"):
@@ -234,7 +234,8 @@ def _withheld(value: Any, attributes: dict[str, Any]) -> dict[str, bytes | None]
     return {
         name: tree
         for name, item in (state.items() if type(state) is dict else ())
-        if _is_callbacks(attributes.get(name)) and (tree := _tree(item))
+        if (tree := _tree(item)) and name in attributes and tree != _tree(attributes[name])
+        if _is_callbacks(attributes[name]) or hooks.is_left_alone(name)
     }
 
 
@@ -250,12 +251,14 @@ def _tree(item: Any) -> bytes | None:
 
 
 def _restore_local_attributes(value: Any, before: dict[str, Any]) -> None:
-    """Put back the locks and open files that a class leaves out when it is pickled."""
+    """Put back what a class leaves out when it is pickled, unless it may be a stale cache."""
     now = reducers.attributes(value)
     for name in before.keys() - now.keys():
         try:
             Encoder().node(before[name])
         except CannotTravel:
+            now[name] = before[name]
+        if not reducers.is_transparent(type(value)) and hooks.is_left_alone(name):
             now[name] = before[name]
     reducers.set_attributes(value, now)
 

@@ -12,10 +12,13 @@ class Cell:
 
     __slots__ = (
         *("__weakref__", "covered", "logs", "members", "parts", "regions", "sites", "version"),
+        "first_version",
     )
 
     def __init__(self) -> None:
         self.version = 0
+        #: The version that follows straight on what the script's memory holds, if there is one.
+        self.first_version = 0
         #: In the version's order, the argument first. None where the script has let go of one.
         self.members: list[Held | None] = []
         self.regions: list[Region] = []  #: The memory of those that are arrays.

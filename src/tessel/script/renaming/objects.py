@@ -19,10 +19,12 @@ import numpy as np
 from tessel.script import native
 from tessel.script.future import PENDING, Future, set_value, set_version
 from tessel.script.layout import overwrite
+from tessel.script.renaming import curtain, withheld
 from tessel.script.renaming.cell import Cell, Held
 from tessel.script.renaming.census import Census, census, owner_of
 from tessel.script.renaming.memory import Block, Region, is_array
 from tessel.script.renaming.trap import Traps, disarm
+from tessel.values import hooks
 from tessel.values.codec import Buffer, decode, is_bare
 
 if TYPE_CHECKING:
@@ -44,22 +46,25 @@ class Objects:
         self.aliases: Aliases  #: It sets this itself.
         self._drop, self._lock = drop, lock
         self._traps = Traps(self)
+        hooks.is_left_alone = withheld.is_left_alone
         self._census: Census | None = None
         self._room = _FIRST_SWEEP  # What may still be added before the next sweep.
 
     def add(self, cell: Cell, members: list[object]) -> None:
         """Enter a cell that has its version and regions, and trap all that it makes stale."""
+        cell.first_version = cell.version
         for index, instance in enumerate(members):
             held = self._hold(instance)
             if held.cell is not None:
                 self._retire(held.cell)  # It had no other member, and is part of the new one.
+                cell.first_version = 0
             held.cell, held.index = cell, index
             cell.members.append(held)
         for region in cell.regions:
             block = self.watch(members[region.index])
             for older in block.overlapping(region):
                 if older.cell is not cell:
-                    older.cell.covered = True
+                    older.cell.covered, cell.first_version = True, 0
                     self.aliases.note_overwrite(older.cell.version)
                     if region.contains(older):
                         self._retire(older.cell)
@@ -148,7 +153,11 @@ class Objects:
         plain = (pair for pair in versions if pair[0].is_plain)
         filled = {cell for cell, _ in itertools.takewhile(lambda pair: _fill(*pair), plain)}
         for cell, data in versions:
-            self._update(cell, data, is_filled=cell in filled and cell.is_plain)
+            if cell.is_plain:
+                self._update(cell, data, is_filled=cell in filled)
+                continue
+            with curtain.hidden(list(map(_receiver, cell.members)), self._lock):
+                self._update(cell, data, is_filled=False)
 
     def _update(self, cell: Cell, data: Buffer, *, is_filled: bool) -> None:
         from_cell = [held for held in cell.members if held is not None]
