@@ -14,7 +14,7 @@ from typing import Any
 
 from tessel.ambient import variables, workdir
 from tessel.script.files.hooks import unwatched
-from tessel.script.gating import _hooks, code_cache, notices, originals, sources
+from tessel.script.gating import _hooks, code_cache, looks, notices, originals, sources
 from tessel.script.gating.originals import FUTURE_FLAGS
 from tessel.script.gating.path_flow import asks_times
 from tessel.script.gating.rewrite import rewrite
@@ -30,6 +30,7 @@ has_script = False
 def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | None = None) -> None:
     """Rewrite a tree in place. Its compiled code then needs `bind`."""
     notices.add_notices(tree, imported)
+    looks.add_looks(tree, imported)
     rewrite(tree, imported, module)
 
 
@@ -42,7 +43,9 @@ def _bound(constant: object) -> object:
     if isinstance(constant, CodeType):
         return bind(constant)
     name = hook_name(constant)
-    return constant if name is None else vars(_hooks).get(name) or vars(notices)[name]
+    if name is None:
+        return constant
+    return vars(_hooks).get(name) or vars(notices).get(name) or vars(looks)[name]
 
 
 def compile_gated(

@@ -5,6 +5,7 @@ log file is pending, like a file that a task writes, and any look at it waits fo
 """
 
 import collections
+import contextlib
 import copy
 import functools
 import io
@@ -16,6 +17,7 @@ from typing import Any
 
 from tessel.ambient import logs
 from tessel.script.files import hooks
+from tessel.script.gating import looks
 from tessel.script.printing.output import Output
 from tessel.script.printing.streams import Guarded
 from tessel.values import hooks as value_hooks
@@ -35,6 +37,7 @@ class Logs:
         self._folders: set[str] = set()
         logs.on_handler = self._adopt
         self._guarded: list[Guarded] = []
+        self._files: list[tuple[logging.Handler, Any]] = []  # That the script opened for handlers.
         output.on_close = self._end
         output.listeners["log"] = self._take_records
 
@@ -58,7 +61,7 @@ class Logs:
                 type(handler).handle(handler, record)
 
     def _adopt(self, handler: logging.Handler) -> None:
-        in_turn = self._output.in_turn
+        in_turn, looks.before_log_use = self._output.in_turn, self._output.before_use
         held = [value for name, value in vars(handler).items() if name != "filters"]
         # The script could look into such a handler at any time.
         has_memory = any(isinstance(value, _MEMORIES) for value in held)
@@ -83,6 +86,7 @@ class Logs:
                     self._guarded.append(Guarded(value, self._output.before_use))
                     if type(name := getattr(value, "name", None)) is str and os.path.isfile(name):
                         self._watch_path(name)
+                        self._files.append((handler, value))
         if has_memory or (is_user_class(type(handler)) and vars(handler).keys() - _USUAL):
             self._watch_attributes(handler)
 
@@ -106,6 +110,7 @@ class Logs:
 
         names = {"__module__": cls.__module__, "__qualname__": cls.__qualname__, "__slots__": ()}
         handler.__class__ = type(cls.__name__, (cls,), names | {"__getattribute__": look})
+        looks.own_classes[id(type(handler))] = cls
 
     def _end(self) -> None:
         self._close_finished()
@@ -130,7 +135,7 @@ class Logs:
     def _listen(self) -> None:
         hooks.listen(dict.fromkeys(_LOOKS, lambda event: self._before_look(event[0], ())))
         hooks.listen(dict.fromkeys(_LISTINGS, self._before_listing))
-        hooks.listen(dict.fromkeys(hooks.SPAWNS, lambda _: self._output.drain_past_failure()))
+        hooks.listen(dict.fromkeys(hooks.SPAWNS, lambda _: self._catch_up()))
         hooks.before_snapshot = lambda path: self._before_look(path, self._folders)
 
     def _before_listing(self, event: tuple[Any, ...]) -> None:
@@ -144,8 +149,19 @@ class Logs:
         path = os.fsdecode(path)
         is_log = _stem(path) in self._stems or bool(folders and os.path.realpath(path) in folders)
         if is_log:
-            self._output.drain_past_failure()
+            self._catch_up()
         return is_log
+
+    def _catch_up(self) -> None:
+        """Python would have closed a removed handler's file when the script dropped it."""
+        self._output.drain_past_failure()
+        self._files = [pair for pair in self._files if not pair[1].closed]
+        loggers = [logging.root, *logging.root.manager.loggerDict.values()] if self._files else []
+        in_use = {id(each) for logger in loggers for each in getattr(logger, "handlers", ())}
+        for handler, file in self._files:
+            if id(handler) not in in_use:
+                with contextlib.suppress(OSError, ValueError):
+                    file.flush()
 
 
 def _stem(path: str) -> str:
