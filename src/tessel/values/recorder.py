@@ -101,9 +101,9 @@ class Recording:
                 self._steps.append(("refresh", [self._value(group, slots, b"".join(pieces))], {}))
         if self._unused:
             raise _look(f"reads {next(iter(self._unused.values()))}")
-        if shared:
-            self._steps.append(("borrowed", sorted(shared), {}))
-        steps = codec.dumps(self._steps)
+        # It is called again if the task's outputs cannot be stored.
+        last: list[Step] = [("borrowed", sorted(shared), {})] if shared else []
+        steps = codec.dumps(self._steps + last)
         return Sheaf(steps, self._blocks) if self._blocks else steps
 
     def _note_error_state(self) -> None:
