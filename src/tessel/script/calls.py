@@ -14,7 +14,7 @@ import numpy as np
 
 from tessel.ambient.compiled import LIBRARIES
 from tessel.ambient.generators import untouched
-from tessel.script import native
+from tessel.script import native, overruns
 from tessel.script._calling import place_of
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.containers import Search
@@ -27,6 +27,7 @@ from tessel.script.labels import Labels
 from tessel.script.layout import assign
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape
+from tessel.script.printing.output import Output
 from tessel.script.renaming.plan import is_fixed, unwrap
 from tessel.script.renaming.trap import is_plain_index
 from tessel.script.returned_arguments import Operands, is_discarded, require_kept
@@ -39,6 +40,7 @@ from tessel.script.tasks import Task
 from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
+from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS
 
 if TYPE_CHECKING:
@@ -155,6 +157,7 @@ class Caller:
         waiter: "Waiter",
         sites: Sites,
         open_files: OpenFiles,
+        output: Output,
         lock: threading.RLock,
     ) -> None:
         self.first_call = self.last_call = 0.0
@@ -164,7 +167,7 @@ class Caller:
         self._nothing = Form(self._packer.task(builtin.nothing), 1, Shape({}))
         self._require_kept = Form(self._packer.task(require_kept), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
-        self._labels, self._open_files = Labels(link), open_files
+        self._labels, self._open_files, self._output = Labels(link), open_files, output
         self._helpers, self._has_noticed = 0, False
 
     @property
@@ -193,7 +196,12 @@ class Caller:
             if not untouched():
                 self._waiter.ambient.look()
             submit, site = line.submit, line.site
-            ticket, written, must_wait = submit(args, kwargs)
+            try:
+                ticket, written, must_wait = submit(args, kwargs)
+            except CannotTravel as error:
+                if not is_helper:
+                    self._stop_if_caught(error, site)
+                raise
             if line.is_usual:
                 result = make_future(ticket + 1)
             else:
@@ -206,6 +214,11 @@ class Caller:
                 path = line.path and line.path.of(args, kwargs)
                 return result if path is None else path
         return self._waiter.wait_for_call(result, ticket, list(written))
+
+    def _stop_if_caught(self, error: CannotTravel, site: Site) -> None:
+        if (stop := overruns.in_place_of(error, site)) is not error:
+            self._output.object_to(stop, site.number)  # For a bare `except`.
+            raise stop
 
     def call_helper(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType

@@ -2,18 +2,22 @@
 
 import ast
 import inspect
+import re
 from types import CodeType, FrameType
 
 from tessel.script._calling import nearest, place_of
 from tessel.script.gating import sources
+from tessel.script.gating.syntax import statements
 
 _NEVER_FROM_TASKS = {"KeyboardInterrupt", "GeneratorExit"}
+#: What libraries call their context managers and decorators that act on an exception.
+_CATCHER = re.compile(r"suppress|raises|retry|^backoff\.|\bon_exception$|\.catch$", re.IGNORECASE)
 
 
 def catching_line(file: str, line: int, *, managers: bool = True) -> int:
     """Return where the innermost such statement around a line begins, or 0.
 
-    `managers` is whether the file's own context managers count.
+    `managers` is whether the user's own context managers count.
     """
     around = (
         start
@@ -34,18 +38,47 @@ def _guarded(file: str) -> list[tuple[int, int, int, bool]]:
 
 def catches(node: ast.AST, file: str) -> bool:
     """Say whether a script acts on an exception in this statement's body."""
-    if any("suppress" in name or "raises" in name.lower() for name in _entered(node)):
+    if any(map(_CATCHER.search, _entered(node, file))):
         return True
     return _is_manager(node, file) or _has_handler(node)
 
 
-def _entered(node: ast.AST) -> list[str]:
-    calls = [item.context_expr for item in node.items] if isinstance(node, ast.With) else []
-    return [ast.unparse(call.func) for call in calls if isinstance(call, ast.Call)]
+def _entered(node: ast.AST, file: str) -> list[str]:
+    """Return the names of what made a statement's context managers or decorators."""
+    if isinstance(node, ast.With):
+        parts = [item.context_expr for item in node.items]
+    else:
+        parts = node.decorator_list if isinstance(node, ast.FunctionDef) else []
+    names = [ast.unparse(part.func if isinstance(part, ast.Call) else part) for part in parts]
+    return [*names, *(maker for name in names for maker in _makers(file).get(name, ()))]
+
+
+@sources.of_recent_text
+def _makers(file: str) -> dict[str, list[str]]:
+    """Return, for each variable, the functions whose results it is set to."""
+    makers: dict[str, list[str]] = {}
+    for node in statements(sources.tree_of(file)):
+        match node:
+            case ast.Assign([ast.Name(name)], ast.Call(maker)) | ast.For(
+                ast.Name(name), ast.Call(maker)
+            ):
+                makers.setdefault(name, []).append(ast.unparse(maker))
+    return makers
 
 
 def _is_manager(node: ast.AST, file: str) -> bool:
-    return any(name.rpartition(".")[2] in _catching_managers(file) for name in _entered(node))
+    return any(name.rpartition(".")[2] in _managers_for(file) for name in _entered(node, file))
+
+
+def _managers_for(file: str) -> set[str]:
+    """Return a file's own such managers, and those of the user's other files that it may import."""
+    others = {name for other in [*sources.texts] for name in _catching_managers(other)}
+    return _catching_managers(file) | (others and others - _defined_in(file))
+
+
+def _defined_in(file: str) -> set[str]:
+    nodes = statements(sources.tree_of(file))
+    return {node.name for node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)}
 
 
 def _has_handler(node: ast.AST) -> bool:
@@ -56,11 +89,12 @@ def _has_handler(node: ast.AST) -> bool:
     )
 
 
-@sources.of_recent_text
+@sources.of_text
 def _catching_managers(file: str) -> set[str]:
     """Return the names of a file's own context managers that may swallow an exception."""
     names = set()
-    for node in ast.walk(sources.tree_of(file)):
+    has_any = any(word in sources.text_of(file) for word in ("yield", "__exit__"))
+    for node in statements(sources.tree_of(file)) if has_any else ():
         if isinstance(node, ast.FunctionDef) and node.decorator_list:
             guarded = (each for t in ast.walk(node) if _has_handler(t) for each in ast.walk(t))
             if any(isinstance(each, ast.Yield) for each in guarded):

@@ -48,6 +48,7 @@ class Failures:
         self._errors: dict[int, BaseException] = {}
         self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
         self._stray: set[int] = set()  # So do these, unless a handler of the user's got them.
+        self._timely: dict[int, int] = {}  # Those raised at their calls, with the next ticket then.
         self._deaf: set[int] = set()  # Threads.
         self._lock = threading.Lock()
 
@@ -88,9 +89,7 @@ class Failures:
         ticket, self.last_raised = report.ticket, report
         if ticket not in self._errors:
             error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.
-            if complaint := overruns.complaint(self._sites.by_number[report.site], error):
-                cause, error = error, overruns.TooLateToCatch(complaint)
-                error.__cause__ = cause
+            error = overruns.in_place_of(error, self._sites.by_number[report.site])
             with self._lock:
                 self._errors[ticket] = error
                 self._unseen.pop(ticket, None)
@@ -99,7 +98,7 @@ class Failures:
                 self.dismiss(later for later in split.logs if later > ticket)
             # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
             is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
-            if complaint or isinstance(error, TaskMisuse):
+            if isinstance(error, TaskMisuse | overruns.TooLateToCatch):
                 self._fatal.add(ticket)
             elif is_stray:
                 self._stray.add(ticket)
@@ -144,21 +143,34 @@ class Failures:
         return self.earliest_unseen()
 
     def ticket_of(self, error: BaseException | None) -> int | None:
-        return next((ticket for ticket, known in self._errors.items() if known is error), None)
+        """Return the task at which this exception stops the run, if the script has not gone on."""
+        ticket = next((ticket for ticket, known in self._errors.items() if known is error), None)
+        is_passed = ticket in self._timely and self._timely[ticket] < self._link.next_ticket
+        return None if is_passed else ticket
+
+    def note_timely(self, ticket: int) -> None:
+        """This failure is raised at its call, so any later call is made line by line too."""
+        if ticket not in self._fatal:
+            self._timely[ticket] = self._link.next_ticket
 
     def earliest_fatal(self, ending: BaseException | None) -> tuple[int, BaseException] | None:
         """Return the first failure that a sequential run would not have got past."""
+        last = self.ticket_of(ending)
         found = [
             (ticket, error)
             for ticket, error in self._errors.items()
-            if error is ending or ticket in self._fatal or ticket in self._stray
+            if ticket == last or ticket in self._fatal or ticket in self._stray
         ]
         if (report := self.earliest_unseen()) is not None:
             error = self._rebuild(report)
             if not isinstance(error, TaskMisuse | TaskCrashed):
                 _add_note(error, _ADVICE)
             found.append((report.ticket, error))
-        return min(found, key=lambda pair: pair[0], default=None)
+        first = min(found, key=lambda pair: pair[0], default=None)
+        if first and ending is None and first[0] in self._stray:
+            del self._errors[first[0]]  # It counts as unseen, so nothing after its call is shown.
+            self._stray.remove(first[0])
+        return first
 
     def _rebuild(self, report: Report) -> BaseException:
         if split := self._sites.of_parts.get(report.ticket):

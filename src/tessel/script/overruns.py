@@ -1,7 +1,8 @@
 """Whether a `try` around a loop of calls can still do what it would have line by line.
 
 Such calls do not wait, so the loop runs past one that fails. The handler then finds the variables
-as the whole loop left them, which is harmless only if it does not read them.
+as the whole loop left them, which is harmless only if it does not read them. Nor can any
+`try` do that with `CannotTravel`, which line by line is never raised.
 """
 
 import ast
@@ -9,9 +10,10 @@ import sys
 from collections.abc import Iterator
 from types import FrameType
 
-from tessel.script.gating import sources
+from tessel.script.gating import loader, sources
 from tessel.script.gating.path_flow import verb, words
 from tessel.script.sites import Site
+from tessel.values.errors import CannotTravel
 
 _LOOPS = (ast.For, ast.While, ast.ListComp, ast.SetComp, ast.DictComp)
 _CHANGING = words("append extend insert add update setdefault pop popleft remove discard")
@@ -21,25 +23,54 @@ class TooLateToCatch(BaseException):
     """It takes the place of a task's exception, and passes the handlers for that."""
 
 
-def complaint(site: Site, error: BaseException) -> str | None:
-    """Say what is wrong with catching the exception of a site's task where the script now is."""
+def in_place_of(error: BaseException, site: Site) -> BaseException:
+    """Return what to raise for the exception of a site's call, where the script now is."""
+    if complaint := _passed_over(error) or _overrun(site, error):
+        cause, error = error, TooLateToCatch(complaint)
+        error.__cause__ = cause
+    return error
+
+
+def _passed_over(error: BaseException) -> str | None:
+    if isinstance(error, CannotTravel) and loader.has_script:
+        for frame, statement, _, handler in _handlers(error):
+            if handler.type and "CannotTravel" in ast.unparse(handler.type):
+                break
+            if not isinstance(handler.body[-1], ast.Raise):
+                return (
+                    f"The `try` at {frame.f_code.co_filename}:{statement.lineno} would go on"
+                    f" without a call that works line by line: {error}"
+                )
+    return None
+
+
+def _overrun(site: Site, error: BaseException) -> str | None:
+    for frame, statement, later, handler in _handlers(error):
+        file = frame.f_code.co_filename
+        changed = _changed_since_call(statement.body, site, file, frame.f_lineno)
+        if names := sorted(changed.intersection(_read_after(handler, statement, later))):
+            return (
+                f"The `try` at {file}:{statement.lineno} cannot catch this. Its loop went on"
+                f" past the call that failed, so `{names[0]}` is not as it would be line by"
+                " line. Put the `try` straight around the call, inside the loop, or call"
+                " tessel.sync on each result there."
+            )
+    return None
+
+
+def _handlers(
+    error: BaseException,
+) -> Iterator[tuple[FrameType, ast.Try, list[ast.stmt], ast.ExceptHandler]]:
+    """Yield each `try` around the running code that has a handler for this, innermost first."""
     frame: FrameType | None = sys._getframe()
     while frame is not None:
-        file, line = frame.f_code.co_filename, frame.f_lineno
-        for statement, later in _tries(file, line) if sources.is_users(file) else ():
-            changed = _changed_since_call(statement.body, site, file, line)
+        file = frame.f_code.co_filename
+        tries = _tries(file, frame.f_lineno) if sources.is_users(file) else []
+        for statement, later in sorted(tries, key=lambda pair: -pair[0].lineno):
             handlers = [each for each in statement.handlers if _catches(each, error, frame)]
-            if not handlers or not changed:
-                continue
-            if names := sorted(changed.intersection(_read_after(handlers[0], statement, later))):
-                return (
-                    f"The `try` at {file}:{statement.lineno} cannot catch this. Its loop went on"
-                    f" past the call that failed, so `{names[0]}` is not as it would be line by"
-                    " line. Put the `try` straight around the call, inside the loop, or call"
-                    " tessel.sync on each result there."
-                )
+            if handlers:
+                yield frame, statement, later, handlers[0]
         frame = frame.f_back
-    return None
 
 
 def _tries(file: str, line: int) -> list[tuple[ast.Try, list[ast.stmt]]]:

@@ -194,7 +194,7 @@ def _around(parent: ast.AST, file: str, place: tuple[int, int], nearest: Around)
                 child in body if isinstance(body := getattr(parent, "body", 0), list) else True
             )
             if isinstance(parent, _FUNCTIONS) and in_body:
-                nearest = Around.NOTHING
+                nearest = Around.TRY if catches(parent, file) else Around.NOTHING
             elif isinstance(parent, _LOOPS) and in_body:
                 nearest = Around.LOOP
             elif in_body and catches(parent, file):

@@ -30,6 +30,7 @@ from tessel.script.mapper import Mapper
 from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
 from tessel.script.renaming.objects import Objects
+from tessel.script.renaming.remains import with_old_items
 from tessel.script.sharing.aliases import Aliases
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
@@ -61,7 +62,7 @@ class Waiter:
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
-        self.caller = Caller(link, self, sites, files.open_files, lock)
+        self.caller = Caller(link, self, sites, files.open_files, output, lock)
         self.mapper = Mapper(link, self, sites, failures, output)
         self.paths = PathLifter(link, self, files, failures)
 
@@ -181,7 +182,8 @@ class Waiter:
         values = self._fetch(versions, known)
         failed = [value for value in values if type(value) is Report]
         if failed and partial:
-            values = self._fetch(versions, known, partial=True)
+            left = self._fetch(versions, known, partial=True)
+            values = list(map(with_old_items, cells, values, left))
         pairs = list(zip(cells, values, strict=True))
         # Writes to one array lie on top of each other, so if one is missing, none can be applied.
         spoilt = {r.block for cell, value in pairs if type(value) is Report for r in cell.regions}
@@ -212,6 +214,7 @@ class Waiter:
                     for cell in cells:
                         self.submitter.replays.mend(cell, ticket)
                     self._update_cells(cells, partial=True)
+                self._failures.note_timely(ticket)
             raise
         values = list(map(value_of, futures))
         return tuple(values) if type(result) is tuple else values[0]

@@ -29,10 +29,8 @@ def poison(array: np.ndarray) -> None:
         part[...] = _WORD if part.itemsize == 4 else _DOUBLE_WORD
 
 
-def require_written(array: np.ndarray, name: str) -> None:
-    """Raise TaskMisuse if any item of a blank still shows its filling."""
-    if not array.size or (array.dtype.kind == "f" and not np.isnan(array.min())):
-        return
+def unwritten_in(array: np.ndarray) -> np.ndarray:
+    """Return which items of a blank still show its filling."""
     unwritten = np.zeros(array.shape, bool)
     for part in _parts(array):
         if array.dtype.kind in "iu":
@@ -40,7 +38,14 @@ def require_written(array: np.ndarray, name: str) -> None:
         else:  # Whatever the sign.
             pattern = np.array(_WORD if part.itemsize == 4 else _DOUBLE_WORD, part.dtype)
             unwritten |= part << 1 == pattern << 1
-    if count := np.count_nonzero(unwritten):
+    return unwritten
+
+
+def require_written(array: np.ndarray, name: str) -> None:
+    """Raise TaskMisuse if any item of a blank still shows its filling."""
+    if not array.size or (array.dtype.kind == "f" and not np.isnan(array.min())):
+        return
+    if count := np.count_nonzero(unwritten := unwritten_in(array)):
         first = tuple(map(int, np.unravel_index(unwritten.argmax(), array.shape)))
         raise TaskMisuse(
             f"{name} is declared Write, but the task left {count} of its {array.size} items"

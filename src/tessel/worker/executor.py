@@ -426,9 +426,6 @@ class Executor:
             if index < self._stored:
                 continue
             try:
-                for blank in self._blanks:
-                    if blank is group[0]:
-                        blanks.require_written(blank, "")
                 data = self._encode_now(self._written(group, 1 + index, matching))
             except Exception:
                 continue  # Whoever asks for this output gets the task's exception instead.

@@ -1,0 +1,13 @@
+# A context manager from another file missed an error
+
+**Found by** a model-run review of earlier fixes.
+
+**How it showed.** The run ended with an error that the `with` catches line by line.
+
+**Cause.** Only the calling file's managers were known.
+
+**Fix.** Those of all the user's files are.
+
+**Test.** `context-manager-of-another-file-catches` in `tests/script/cases/side_effects.txt`.
+
+**Cost.** A call straight under such a manager waits.
