@@ -32,6 +32,9 @@ _DEATH_SECONDS = 1.0
 
 
 class _NoDisk:
+    def __init__(self) -> None:
+        self.unreadable: set[Extent] = set()
+
     def packs(self) -> set[int]:
         return set()
 
@@ -54,7 +57,10 @@ class _NoDisk:
     def spare(self, extent: Extent) -> None:
         pass
 
-    def erase_large(self, extent: Extent) -> None:
+    def begin_fetch(self, extent: Extent) -> None:
+        pass
+
+    def end_fetch(self, extent: Extent, *, found: bool) -> None:
         pass
 
 

@@ -24,7 +24,7 @@ from tessel.wire.work import LARGE_BYTES
 
 THIRD_COPY_SECONDS = 120.0
 _REPAIRS_A_NODE = 4  # As source or target.
-_RETRY_SECONDS = 0.5
+_RETRY_SECONDS, _REREAD_SECONDS = 0.5, 2.0
 _CHEAP_TO_REVIEW = 64  # Packs. More than these wait for the next tick.
 FEW_READERS = 4
 
@@ -50,6 +50,7 @@ class Pack:
     untidy: bool = False  #: Its copies may have extents that we never heard of.
     failures: int = 0  #: Repairs in a row that fell short.
     retry_at: float = 0.0
+    unreadable: dict[Host, float] = field(default_factory=dict)  #: Since when disks give errors.
 
     def hosts(self) -> Iterable[Host]:
         return {**self.copies, **self.unchecked, **self.asked}
@@ -81,6 +82,7 @@ class Copies:
         self._have_read: set[Host] = set()  # Since they last shed.
         self._to_review: dict[Pack, None] = {}
         self._waiting: dict[Pack, None] = {}  # Short of copies, with nothing to be done just now.
+        self._to_reread: dict[Pack, float] = {}  # And when.
         self._young: deque[Pack] = deque()
         self._repairs: Counter[Host] = Counter()
         self._to_free: defaultdict[Host, Free] = defaultdict(lambda: Free([], []))
@@ -150,6 +152,16 @@ class Copies:
             self._to_review[pack] = None
         elif extent in self.lent:
             self.doubted_loans.add(extent)
+
+    def numbers_of(self, extents: list[Extent]) -> list[int]:
+        """Return the numbers of those of the extents that are live."""
+        places, table = {(extent.pack, extent.offset) for extent in extents}, self._extents
+        return [
+            number
+            for pack in filter(None, map(self.packs.get, {extent.pack for extent in extents}))
+            for number in pack.extents
+            if (pack.number, table.offset[number]) in places and table.references[number] != FREED
+        ]
 
     def changed(self, pack: Pack) -> None:
         self._to_review[pack] = self._changed[pack] = None
@@ -270,6 +282,11 @@ class Copies:
             return
         live = {extent.offset for extent in self._live(pack)}
         pack.copies[host] = live.intersection(held.missing)
+        if held.may_return:
+            pack.unreadable.setdefault(host, now)
+            self._to_reread[pack] = now + _REREAD_SECONDS
+        else:
+            pack.unreadable.pop(host, None)
         if self._end_hold(pack, host):
             if len(self._waiting) <= _CHEAP_TO_REVIEW:
                 self._retry_waiting()
@@ -286,6 +303,10 @@ class Copies:
             pack = self._young.popleft()
             pack.wanted = 3
             self._to_review[pack] = None
+        for pack in [pack for pack, due in self._to_reread.items() if due <= now]:
+            del self._to_reread[pack]
+            if pack.copies and set.intersection(*pack.copies.values()):  # Or repair will do.
+                pack.untidy, self._to_review[pack] = True, None
         self._most_room = max((self.room.get(h, math.inf) for h in self.hosts.values()), default=0)
         self._retry_waiting()
         for host in self.hosts.values():
@@ -414,6 +435,7 @@ class Copies:
     def _forget(self, pack: Pack, host: Host) -> None:
         pack.copies.pop(host, None)
         pack.unchecked.pop(host, None)
+        pack.unreadable.pop(host, None)
         self._end_hold(pack, host)
         self._packs_of.get(host, {}).pop(pack, None)
 

@@ -157,6 +157,8 @@ class Lineage:
         waited = now - absence.since
         if pack.asked or pack.unchecked:
             return True
+        if any(now - since < ABSENCE_SECONDS for since in pack.unreadable.values()):
+            return True
         away = pack.away | self._copies.unseen if pack.inherited else pack.away
         if away and waited > _NOTICE_SECONDS and not absence.announced:
             for other in self.absences.values():

@@ -236,6 +236,9 @@ class Master:
                 self.writers.on_sealed(pack)
             case nodes.Held():
                 self.copies.on_held(host, message, self.now)
+            case nodes.Damaged(extents):
+                for extent in self.copies.numbers_of(extents):
+                    self.dispatcher.doubt(extent)
             case nodes.Pong():
                 self.commits.on_pong(host)
             case nodes.Usage():

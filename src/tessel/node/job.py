@@ -99,7 +99,8 @@ class JobData:
 
     def hold(self, order: Hold, answer: Callable[[Held], None], *, trim: bool) -> None:
         def finish(missing: list[Extent]) -> None:
-            answer(Held(order.pack, [extent.offset for extent in missing]))
+            may_return = not self.shelf.disk.unreadable.isdisjoint(missing)
+            answer(Held(order.pack, [extent.offset for extent in missing], may_return))
 
         self.shelf.disk.keep(order.pack)
         for extent in order.doubted:

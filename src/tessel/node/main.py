@@ -149,4 +149,5 @@ async def serve_node(
     while not stop.is_set():
         directory.ballast.tick(time.monotonic())
         node.tick(time.monotonic())
+        node.scrub()
         await asyncio.sleep(_TICK_SECONDS)

@@ -12,6 +12,7 @@ from tessel.node.job import JobData
 from tessel.node.orphans import Orphans
 from tessel.node.probe import echo
 from tessel.node.room import Room
+from tessel.node.scrubbing import Scrubber
 from tessel.node.session import Line, Session, Workers
 from tessel.store.disk import Disk
 from tessel.store.layout import PAGE_BYTES
@@ -55,6 +56,7 @@ class Node:
         self._room = Room()
         self._ran_out = False  # Of room, since the last tick.
         self._now = 0.0
+        self._scrubber = Scrubber(self._jobs, self._on_damage)
         for job in machine.stored_jobs():
             self._data(job)
 
@@ -123,6 +125,10 @@ class Node:
         if self._sessions or self._caretakers:
             self._report(self._sessions.values())
 
+    def scrub(self) -> None:
+        """Call after each tick."""
+        self._scrubber.tick(self._now)
+
     def status(self) -> NodeStatus:
         sent = self._sent_bytes + sum(data.transfers.sent_bytes for data in self._jobs.values())
         needed = sum(data.shelf.stored_bytes for data in self._jobs.values() if not data.released)
@@ -145,6 +151,15 @@ class Node:
             data.transfers.tick(self._now)
             data.shelf.disk.admit = partial(self._admit, data)
         return self._jobs.get(job)
+
+    def _on_damage(self, data: JobData, extents: list[wire.Extent]) -> None:
+        """With no master, the next one or a caretaker finds them missing."""
+        log.warning("job %s: the disk has damaged %d of its extents", data.id, len(extents))
+        for extent in extents:
+            data.shelf.doubt(extent)
+        for session in self._sessions.values():
+            if session.data is data:
+                session.line.send(wire.Damaged(extents))
 
     def _serve_peer(self, line: Line, message: wire.Read | wire.Keep | wire.Place) -> None:
         answer, data = partial(_reply, line, message.request), self._data(message.job)

@@ -42,6 +42,7 @@ _hashers = ThreadPoolExecutor(4)
 _late_closes = threading.Semaphore(32)  # Each holds a descriptor, and a dead file's blocks.
 _stalls = Stalls()
 _RETRY_SECONDS = 0.05
+_ASIDE = ".unread"
 _HASHED_BYTES = 2**20
 
 
@@ -94,6 +95,9 @@ class Disk(PackFiles):
         self._holes = Holes(self.punch)
         self.unpunched: Counter[int] = Counter()  #: By pack: dead bytes where no hole could be.
         self._mark = f"{folder}/mark"
+        #: The disk gave an error when these were last checked. That may pass, so they are kept.
+        self.unreadable: set[Extent] = set()
+        self._aside: dict[Extent, str] = {}  # Those that are being fetched again, with their paths.
 
     @property
     def unreclaimed_bytes(self) -> int:
@@ -197,20 +201,26 @@ class Disk(PackFiles):
     def verify(self, extents: list[Extent], done: Callable[[list[Extent]], None]) -> None:
         """Find which of the extents are intact on the disk itself."""
 
-        def intact(extent: Extent) -> bool:
-            chunks = (
-                self.read(extent, at, LARGE_BYTES) for at in range(0, extent.size, LARGE_BYTES)
-            )
-            return checksum_all(chunks) == extent.checksum
-
         def work() -> list[Extent]:
             for path in {self.locate(extent)[0] for extent in extents}:
                 _uncache(path)
-            return list(filter(intact, extents))
+            return list(filter(self._is_intact, extents))
 
         for extent in extents:
             self.spare(extent)
         self._in_thread(_readers, work, done)
+
+    def scrub(self, extents: list[Extent], done: Callable[[list[Extent]], None]) -> None:
+        """Find which of the extents are damaged, and leave the rest of their files in the cache."""
+
+        def is_damaged(extent: Extent) -> bool:
+            path, offset = self.locate(extent)
+            start, size = offset - offset % PAGE_BYTES, len(pages(extent)) * PAGE_BYTES
+            with contextlib.suppress(OSError), open(path, "rb", buffering=0) as file:
+                os.posix_fadvise(file.fileno(), start, size, os.POSIX_FADV_DONTNEED)
+            return not self._is_intact(extent)
+
+        self._in_thread(_readers, lambda: list(filter(is_damaged, extents)), done)
 
     def sync(self, extents: Iterable[Extent], done: Callable[[], None]) -> None:
         paths = {self.locate(extent)[0] for extent in extents}
@@ -233,6 +243,23 @@ class Disk(PackFiles):
 
     def erase_large(self, extent: Extent) -> None:
         self._unlink(self.locate(extent)[0])
+
+    def begin_fetch(self, extent: Extent) -> None:
+        """Clear a large extent's name, since a damaged copy may be mapped."""
+        if extent in self.unreadable:
+            with contextlib.suppress(OSError):
+                os.rename(path := self.locate(extent)[0], path + _ASIDE)
+                self._aside[extent] = path
+        self.erase_large(extent)
+
+    def end_fetch(self, extent: Extent, *, found: bool) -> None:
+        if not found:
+            self.erase_large(extent)
+        if (path := self._aside.pop(extent, None)) and found:
+            self._unlink(path + _ASIDE)
+        elif path:
+            with contextlib.suppress(FileNotFoundError):
+                os.rename(path + _ASIDE, path)
 
     def erase_small(self, extent: Extent) -> None:
         """Have `reclaim` give back the extent's pages, which nothing else uses."""
@@ -258,6 +285,7 @@ class Disk(PackFiles):
     def trim(self, pack: int, keep: Collection[Extent]) -> None:
         """Erase whatever the pack's files hold besides `keep`."""
         kept = {self.locate(extent)[0] for extent in keep}
+        kept.update(path + _ASIDE for path in self._aside.values())
         for _, path in self._files([pack]):
             if path not in kept:
                 self._unlink(path)
@@ -301,6 +329,20 @@ class Disk(PackFiles):
     def draft(self, pack: int) -> str:
         """Return a new path. A file that is left there goes when the pack is trimmed or dropped."""
         return f"{self._folder}/{pack}.draft-{os.urandom(8).hex()}"
+
+    def _is_intact(self, extent: Extent) -> bool:
+        starts, found = range(0, extent.size, LARGE_BYTES), None
+        try:
+            found = checksum_all(self.read_or_raise(extent, at, LARGE_BYTES) for at in starts)
+        except FileNotFoundError:
+            pass
+        except OSError as error:
+            if error.errno in OUT_OF_DESCRIPTORS:
+                raise
+            self.unreadable.add(extent)
+            return False
+        self.unreadable.discard(extent)
+        return found == extent.checksum
 
     def _files(self, packs: Collection[int]) -> list[tuple[int, str]]:
         stems = {str(pack): pack for pack in packs}

@@ -31,19 +31,22 @@ class PackFiles:
 
     def read(self, extent: Extent, position: int, size: int) -> bytes:
         """Return up to `size` bytes of the extent, or fewer if its file is missing or damaged."""
-        path, offset = self.locate(extent)
         try:
-            with open(path, "rb", buffering=0) as file:
-                size, end = min(size, extent.size - position), extent.size - END_BYTES
-                data = os.pread(file.fileno(), size, offset + position)
-                if extent.size < BARE_FROM_BYTES or position + size <= end:
-                    return data
-                last = read_end(file.fileno(), extent.size)[: position + size - end]
-                return data[: max(0, end - position)] + last[max(0, position - end) :]
+            return self.read_or_raise(extent, position, size)
         except OSError as error:
             if error.errno in OUT_OF_DESCRIPTORS:
                 raise
             return b""
+
+    def read_or_raise(self, extent: Extent, position: int, size: int) -> bytes:
+        path, offset = self.locate(extent)
+        with open(path, "rb", buffering=0) as file:
+            size, end = min(size, extent.size - position), extent.size - END_BYTES
+            data = os.pread(file.fileno(), size, offset + position)
+            if extent.size < BARE_FROM_BYTES or position + size <= end:
+                return data
+            last = read_end(file.fileno(), extent.size)[: position + size - end]
+            return data[: max(0, end - position)] + last[max(0, position - end) :]
 
     def stretch(self, extent: Extent, position: int, size: int) -> Stretch:
         """Say what to send of a large extent. Its file may lose its last bytes at any time."""

@@ -55,6 +55,7 @@ class Shelf:
         """Record that the extent's bytes are on the disk."""
         if extent in self:
             return
+        self.disk.unreadable.discard(extent)
         self._extents[extent.pack].add(extent)
         self._bytes += extent.size
         if extent.size < PAGE_BYTES:
@@ -74,6 +75,7 @@ class Shelf:
     def erase(self, extent: Extent) -> None:
         self._forget(extent)
         self.disk.forget(extent)
+        self.disk.unreadable.discard(extent)
         if extent.size >= LARGE_BYTES:
             self.disk.erase_large(extent)
         elif extent.size >= PAGE_BYTES or not (
@@ -86,7 +88,10 @@ class Shelf:
     def account_for(self, pack: int, keep: set[Extent]) -> None:
         """Erase what an inherited pack holds besides `keep` and what is on the shelf."""
         if self.inherited.pop(pack, None) is not None:
-            self.disk.trim(pack, keep | self.extents(pack))
+            unread = {extent for extent in self.disk.unreadable.copy() if extent.pack == pack}
+            self.disk.trim(pack, keep | unread | self.extents(pack))
+            if unread:
+                self.inherited[pack] = 0  # So they are checked again when they are next wanted.
 
     def drop(self, packs: list[int]) -> None:
         for pack in packs:

@@ -281,7 +281,7 @@ class Transfers:
         self._active += 1
         pull.started, pull.rank = True, self._received_bytes + pull.want.extent.size
         if pull.want.extent.size >= LARGE_BYTES:
-            self._shelf.disk.erase_large(pull.want.extent)  # A damaged copy may be mapped.
+            self._shelf.disk.begin_fetch(pull.want.extent)
         self._request_more(pull)
 
     def _is_under_way(self, pull: _Pull) -> bool:
@@ -412,8 +412,8 @@ class Transfers:
         self.partial_bytes -= pull.file_bytes
         if found:
             self._shelf.enter(extent)
-        elif extent.size >= LARGE_BYTES and extent not in self._shelf:
-            self._shelf.disk.erase_large(extent)
+        if extent.size >= LARGE_BYTES and pull.started:
+            self._shelf.disk.end_fetch(extent, found=extent in self._shelf)
         for waiting in self._waiting.pop(extent, ()):
             waiting.answer(self._hand_out(waiting.read) if found else None)
         for waiter in pull.waiters:

@@ -342,6 +342,13 @@ class Sealed(Message):
 class Held(Message):
     pack: int
     missing: list[int]  #: Offsets.
+    may_return: bool = False  #: The disk has some of those, but gives errors.
+
+
+class Damaged(Message):
+    """The node has read these again, and no longer has them."""
+
+    extents: list[Extent]
 
 
 class Usage(Message):
@@ -377,6 +384,7 @@ FromNode = (
     | Stranded
     | Sealed
     | Held
+    | Damaged
     | Usage
     | Pong
     | Probed
