@@ -38,4 +38,5 @@ def test_records_are_served_though_every_copy_has_a_stray_key(etcd, tmp_path):
         heads.kill()
         heads.start()
         assert heads.run(lambda client: client.read(ledger.job.id)) == ledger.entries
+        heads.wait_ready()
         ledger.append()

@@ -85,7 +85,12 @@ def _unheard(cluster: Cluster) -> set[tuple[str, int]]:
         overviews = [answer for answer in answers if isinstance(answer, Overview)]
         if not overviews or any(overview.is_settled for overview in overviews):
             views = [view for overview in overviews for view in overview.jobs or []]
-            return {(view.job.id, view.job.epoch) for view in views if view.is_unheard}
+            jobs = [view.job for view in views]
+            alive = {
+                (job.id, job.epoch) for job in jobs if job.runner and job.runner.may_be_alive()
+            }
+            alive -= {(job.id, job.epoch) for job in jobs if job.has_left}
+            return alive | {(view.job.id, view.job.epoch) for view in views if view.is_unheard}
         time.sleep(_POLL_SECONDS)
 
 

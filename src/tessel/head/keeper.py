@@ -230,8 +230,8 @@ class Keeper:
             self._note(self._store.nearly_full)
 
     async def _audit(self) -> None:
-        if await self._store.count_foreign_keys():
-            raise self.records.damaged("it has keys that Tessel did not write")
+        if await self._store.has_damaged_keys():
+            raise self.records.damaged("some of its keys are damaged")
         jobs = Jobs(self.records)
         await jobs.audit()
         self.trusted = self._auditing = True

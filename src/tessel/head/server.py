@@ -134,6 +134,7 @@ class Head:
                 jobs = await (await self._records()).unfinished()
                 return wire.Listed([job for job in jobs if job.user == user])
             case wire.OpenJob(name, user):
+                await self._check_not_forgotten(question)
                 if opened := await (await self._records()).open(question):
                     log.info("job %s: %r began run %d of %r", opened.id, user, opened.epoch, name)
                     return wire.Opened(opened)
@@ -166,6 +167,23 @@ class Head:
             await self._jobs.check_format()
             self._format_checked = True
         return self._jobs
+
+    async def _check_not_forgotten(self, request: wire.OpenJob) -> None:
+        """A recovery may have lost a whole job. Its done tasks must not just run again."""
+        records = await self._records()
+        if self._keeper is None or not self._keeper.standing.generation:
+            return
+        if not self._roster.settled:
+            raise StoreUnavailable("the nodes have yet to say which jobs they hold")
+        for job_id in await records.forgotten(request, self._roster.stored_jobs()):
+            if not request.fresh:
+                raise wire.Fenced(
+                    "the heads have lost the records of this job in a recovery, and the nodes still"
+                    " hold its results. Going on would run done tasks again. Restore the heads'"
+                    f" latest records, or run `tessel discard --any-user {job_id[:8]}` and then the"
+                    " same command."
+                )
+            await records.cancel(job_id, 0, discard=True)
 
     async def _count_departures(self) -> None:
         """See that no entry written before the last node left can still land, through any head."""
@@ -206,7 +224,9 @@ class Head:
         due = self._caretakers.due(masterless & stored, self._roster.changes)
         for job_id in await self._left_to_us(due):
             self._caretakers.start(job_id, self._roster.changes)
-        await self._count_departures()  # Last, since full records refuse it.
+        await self._count_departures()  # Last, since full records refuse these.
+        for job in () if self._is_stopping else self._masters.misrecorded(jobs):
+            await self._jobs.note_presence(job, has_left=not job.has_left)
 
     async def _drop_surplus(self, jobs: list[wire.Job]) -> None:
         """Nodes count a dropped job's bytes until they are erased, so it waits for that."""

@@ -1,5 +1,6 @@
 """The store of a cluster with several heads. Its keys share a prefix, so etcd can be shared."""
 
+import operator
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -16,7 +17,6 @@ class _Pair(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_Pair] = []
-    count: int = 0
 
 
 class _Response(msgspec.Struct):
@@ -65,17 +65,24 @@ class EtcdStore:
             raise StoreUnavailable(refusal)
         return reply.succeeded
 
-    async def count_foreign_keys(self) -> int:
-        """Count those outside our prefix. In an etcd of our own, they are damaged ones."""
+    async def has_damaged_keys(self) -> bool:
+        """Look outside our prefix, in an etcd of our own. A key that a person put there is none."""
         before, after = (b"\0", self._prefix), (self._key("\x7f"), b"\0")
-        total = 0
         for key, end in before, after:
-            request = {"key": key, "range_end": end, "count_only": True}
-            total += (await self._gateway.call("kv/range", request, _Range)).count
-        return total
+            request = {"key": key, "range_end": end, "keys_only": True}
+            reply: _Range = await self._gateway.call("kv/range", request, _Range)
+            if any(self._seems_ours(pair.key) for pair in reply.kvs):
+                return True
+        return False
 
     async def close(self) -> None:
         await self._gateway.close()
+
+    def _seems_ours(self, key: bytes) -> bool:
+        """Damage leaves part of the prefix, or else bytes that are no text."""
+        alike = sum(map(operator.eq, key, self._prefix))
+        text = key.decode(errors="surrogateescape")
+        return alike > len(self._prefix) // 2 or not text.isprintable()
 
     def _compare(self, key: str, value: bytes | None) -> dict[str, Any]:
         if value is None:

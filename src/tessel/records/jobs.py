@@ -19,6 +19,7 @@ import contextlib
 import hashlib
 import os
 import time
+from collections.abc import Iterable
 
 import msgspec
 from msgspec.msgpack import decode, encode
@@ -101,6 +102,15 @@ class Jobs:
 
     async def has_ended(self, job_id: str) -> bool:
         return await self._store.get(f"ended/{job_id}") != [None]
+
+    async def forgotten(self, request: OpenJob, stored: Iterable[str]) -> list[str]:
+        """Return those of the stored jobs that had this name, and of which there is no record."""
+        return [
+            job_id
+            for job_id in sorted(stored)
+            if job_id.endswith(_name_tag(request))
+            and not any(await self._store.get(f"job/{job_id}", f"ended/{job_id}"))
+        ]
 
     async def find(self, name: str, user: str) -> bytes | None:
         """Return the latest claim on a name, for `open`."""
@@ -202,6 +212,14 @@ class Jobs:
             if await self._store.commit({key: found}, put, [only(f"owner/{job.id}")]):
                 return
 
+    async def note_presence(self, job: Job, *, has_left: bool) -> None:
+        """Record whether a run has left, unless the job has changed since it was read."""
+        key = f"job/{job.id}"
+        [found] = await self._store.get(key)
+        if found is not None and decode(found, type=Job) == job:
+            changed = msgspec.structs.replace(job, has_left=has_left)
+            await self._store.commit({key: found}, {key: encode(changed)})
+
     async def cancel(self, job_id: str, epoch: int, discard: bool) -> None:
         """Fence the run of this epoch. `discard` ends the job, even one with no record left."""
         key, ended = f"job/{job_id}", f"ended/{job_id}"
@@ -247,7 +265,7 @@ class Jobs:
         expect = {name_key: request.seen}
         put: dict[str, bytes] = {}
         delete: list[Span] = []
-        job_id, epoch, since = os.urandom(16).hex(), 1, 1
+        job_id, epoch, since = os.urandom(10).hex() + _name_tag(request), 1, 1
         if previous is not None and not await self.has_ended(previous.job_id):
             ended = f"ended/{previous.job_id}"
             expect[ended] = None
@@ -264,7 +282,7 @@ class Jobs:
             put[f"length/{job_id}"] = _number(0)
         put[name_key] = encode(_Claim(job_id, epoch, request.token, since))
         began = job_id, request.name, request.user, epoch, time.time()
-        job = Job(*began, folder=request.folder, title=request.title)
+        job = Job(*began, folder=request.folder, title=request.title, runner=request.runner)
         put[f"job/{job_id}"] = encode(job)
         put[f"owner/{job_id}"] = _number(epoch)
         await self._store.commit(expect, put, delete)
@@ -307,6 +325,11 @@ def _owned(job: JobRecord) -> dict[str, bytes]:
 
 def _name_key(name: str, user: str) -> str:
     return "name/" + hashlib.sha256(encode((user, name))).hexdigest()
+
+
+def _name_tag(request: OpenJob) -> str:
+    """Return how a job's id ends, so that its data can be recognised if its records are lost."""
+    return _name_key(request.name, request.user)[-12:]
 
 
 def _entry_key(job_id: str, index: int) -> str:

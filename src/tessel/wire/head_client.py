@@ -23,6 +23,7 @@ from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster
 from tessel.wire.head_link import HeadLink
 from tessel.wire.heads import Fenced, JobRecord, JobStatus, Member, NodeStatus
+from tessel.wire.runs import Runner
 
 __all__ = ["Fenced", "HeadClient"]
 
@@ -67,8 +68,8 @@ class HeadClient:
                 or not wanted.reuse
                 or name == await self._choose(wanted, user, lambda text: None)
             ):
-                token = os.urandom(16)
-                request = wire.OpenJob(name, user, fresh, token, seen, wanted.folder, wanted.title)
+                token, run = os.urandom(16), (wanted.folder, wanted.title, Runner.ourselves())
+                request = wire.OpenJob(name, user, fresh, token, seen, *run)
                 if job := await self._try_open(request):
                     return name, job
 

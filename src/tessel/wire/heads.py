@@ -11,6 +11,7 @@ import msgspec
 from tessel.wire.framing import Address, Message, Record
 from tessel.wire.insight import Insight
 from tessel.wire.job_names import Folder
+from tessel.wire.runs import Runner
 
 MAX_ENTRY_BYTES = 2**20
 MAX_VOLUME_ENTRIES = 4096
@@ -89,6 +90,8 @@ class Job(_Fixed, frozen=True):
     folder: Folder | None = None  #: Where its latest run began. Unknown before 0.3.0.
     title: str = ""  #: Its latest run's. Before 0.3.0, only its name says.
     kept: bool = False  #: Its latest run finished, and left its results for `--reuse`.
+    runner: Runner | None = None  #: Its latest run's master. Unknown before 0.3.0.
+    has_left: bool = False  #: A head has seen that one hang up.
 
 
 class Presence(_Fixed, frozen=True):
@@ -124,6 +127,7 @@ class OpenJob(Message):
     seen: bytes | None
     folder: Folder | None = None
     title: str = ""
+    runner: Runner | None = None
 
 
 class ReadLedger(Message):

@@ -1,0 +1,85 @@
+"""Heads that have restarted, or lost records, take no job for less than it is."""
+
+import signal
+import socket
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from tessel.wire.cluster import Cluster
+from tessel.wire.heads import ListJobs
+from tessel.wire.runs import Runner
+from tests.cluster.heads import kill, members, with_client
+from tests.cluster.test_live_jobs import busy, job_of  # noqa: F401
+from tests.support.clusters import running_cluster
+from tests.support.commands import TESSEL, Command, tessel, wait_until
+from tests.support.scripts import SCRIPT, write_files
+
+COUNTER = """
+    import os, tessel
+    @tessel.task
+    def step(path: tessel.ReadWriteFile):
+        with open(path, "a") as file:
+            file.write("x")
+    step("state")
+    print(tessel.sync(tessel.task(os.urandom)(8)).hex(), open("state").read())
+    assert os.path.exists("go"), "stop here"
+"""
+
+
+def test_discard_leaves_a_script_that_was_paused_over_a_restart(busy):  # noqa: F811
+    cluster, script = busy
+    processes = [first := psutil.Process(script.pid), *first.children()]
+    for process in processes:
+        process.send_signal(signal.SIGSTOP)
+    try:
+        cluster.down()
+        cluster.up()
+        assert "paused" in tessel("discard", "--cluster", cluster.folder, "--all")
+    finally:
+        for process in processes:
+            process.kill()
+    script.wait()
+    wait_until(
+        lambda: "Discarded" in tessel("discard", "--cluster", cluster.folder, "--all"), "a discard"
+    )
+
+
+def test_the_records_say_when_a_script_has_left(busy):  # noqa: F811
+    """A command on another machine has nothing else to go by."""
+    cluster, script = busy
+    question = ListJobs(job_of(cluster)["user"])
+
+    def job():
+        return with_client(Cluster(cluster.folder), lambda client: client.ask(question)).jobs[0]
+
+    assert job().runner.may_be_alive()
+    assert replace(Runner.ourselves(), machine=f"not-{socket.gethostname()}").may_be_alive()
+    wait_until(lambda: job_of(cluster)["state"] == "running", "the master's report")
+    script.interrupt()
+    wait_until(lambda: job().has_left, "the record")
+
+
+@pytest.mark.parametrize("way_out", ["discard", "fresh"])
+def test_a_job_that_a_recovery_lost_does_not_silently_start_again(etcd, tmp_path, way_out):
+    write_files(work := tmp_path / "work", {SCRIPT: COUNTER, "state": b""})
+    with running_cluster(tmp_path / "c", 2, 1, ["--heads", "3"]) as cluster:
+        heads, there = members(cluster), ["--cluster", cluster.folder]
+        kill(heads["head2"])
+        assert "stop here" in cluster.runner.run(work).stderr
+        kill(heads["head0"])
+        kill(heads["head1"])
+        (work / "go").touch()
+        with Command([TESSEL, "head", *there, "--name", "head2"]):
+            wait_until(lambda: "recover" in members(cluster)["head2"]["problem"], "the head")
+            tessel("recover", *there, "--from", "head2")
+            wait_until(lambda: [job["state"] for job in cluster.status()["jobs"]], "the job's data")
+            outcome = cluster.runner.run(work)
+            assert outcome.status and "lost the records" in outcome.stderr, str(outcome)
+            if way_out == "discard":
+                tessel("discard", *there, "--any-user", job_of(cluster)["id"])
+            outcome = cluster.runner.run(work, options=["--fresh"] * (way_out == "fresh"))
+            assert outcome.status == 0, str(outcome)
+            assert way_out == "fresh" or outcome.stdout.split()[1] == "x"
+            assert cluster.runner.run(work).status == 0
