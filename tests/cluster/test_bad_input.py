@@ -133,7 +133,7 @@ def test_two_nodes_cannot_share_a_folder_where_only_files_can_be_locked(tmp_path
 
 def test_a_forking_task_has_memory_before_linux_5_3(monkeypatch):
     rollup = "0-1 ---p 0 00:00 0 [rollup]\nRss: 900 kB\nPss: 500 kB\nAnonymous: 800 kB\n"
-    monkeypatch.setattr(memory, "_family", lambda pid: [pid, pid])
+    monkeypatch.setattr(memory, "family_of", lambda pid: [pid, pid])
     monkeypatch.setattr(memory.Path, "read_text", lambda path: rollup)
     assert memory.private_bytes(os.getpid(), exact_above=0) == 2 * 500 * 1024
 

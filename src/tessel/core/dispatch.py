@@ -1,7 +1,7 @@
 """Sending ready tasks to nodes, and dealing with units that come back."""
 
 from array import array
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
 from itertools import chain, filterfalse
 
@@ -36,6 +36,7 @@ from tessel.wire.work import LARGE_BYTES, Define, Outcome
 MAX_KILLS = 8
 #: Other kills are never its error. After so many in a row with nothing else going on, a job stops.
 MAX_FUTILE_KILLS = 32
+_SECOND_OPINIONS = 2  # Further attempts, after failures that may have been the node's doing.
 _CHEAP_TO_MOVE_BYTES, _MANY_INPUTS = 256 * 1024, 8
 _encode = msgspec.msgpack.Encoder().encode
 
@@ -68,6 +69,7 @@ class Dispatcher:
         self._next_number = 1
         self._failures: Counter[int] = Counter()
         self._kills: Counter[int] = Counter()
+        self._doubted: defaultdict[int, list[Host]] = defaultdict(list)  # Where each has failed.
         #: By task that has been killed: how often since the last progress, and a count of that.
         self._futile: dict[int, tuple[int, int]] = {}
         self._recalled: set[int] = set()
@@ -110,6 +112,8 @@ class Dispatcher:
                 allowed = self._keeping_up(task, allowed)
             if placement.open_cores < placement.cores and self.ready.is_urgent(task):
                 allowed = {host: None for host in allowed if not host.slow}
+            if task in self._doubted:
+                allowed = self._elsewhere(self._doubted[task][-1], allowed)
             if not allowed or state[task] != READY:
                 return
             plan = self._planner.plan(
@@ -173,7 +177,9 @@ class Dispatcher:
         if self.loans.on_ran(unit.tasks, outcome):
             self._commits.squash(unit)
         elif outcome.failed and (
-            self._lost_input(unit, outcome) or self._may_retry(unit.tasks[-1])
+            self._lost_input(unit, outcome)
+            or (outcome.is_doubtful and self._may_try_elsewhere(unit.tasks[-1], host))
+            or self._may_retry(unit.tasks[-1])
         ):
             self._planner.alone.add(unit.tasks[-1])
             self._commits.squash(unit)
@@ -256,6 +262,11 @@ class Dispatcher:
         seconds = self.estimates.seconds[kind] if is_known else 0.0  # It may clear meanwhile.
         return {host: None for host in hosts if behind.get(host, 0.0) <= seconds}
 
+    def _elsewhere(self, host: Host, allowed: dict[Host, None]) -> dict[Host, None]:
+        """Leave a host out, if another has room or is at work, and so will have."""
+        others = {other: None for other in allowed if other is not host}
+        return others if others or self.placement.load > host.load else allowed
+
     def _pays_its_way(self, task: int) -> bool:
         """Whether a task frees at least as much space as it is likely to take, and soon."""
         state, producer = self._graph.tasks.state, self._graph.versions.producer
@@ -272,6 +283,10 @@ class Dispatcher:
         producer, stored = self._graph.versions.producer, {entry[0] for entry in outcome.stored}
         inputs = set(self._graph.inputs(unit.tasks[-1])) - stored
         return not set(unit.tasks).isdisjoint(producer[v] for v in inputs if v > 0)
+
+    def _may_try_elsewhere(self, task: int, host: Host) -> bool:
+        self._doubted[task].append(host)
+        return len(self._doubted[task]) <= _SECOND_OPINIONS
 
     def _may_retry(self, task: int) -> bool:
         self._failures[task] += 1

@@ -7,6 +7,9 @@ from pathlib import Path
 import psutil
 
 _PRIVATE_SIZES = "Pss_Anon:", "Pss:", "Anonymous:"
+_MAPPED_FILE = re.compile(
+    rb"^\S+ rw-p \S+ \S+ \d+ +/.*?([^/\n]*)\n(?:.*\n)+?Anonymous: +(\d+)", re.M
+)
 
 
 def private_bytes(pid: int, exact_above: float) -> int:
@@ -16,7 +19,7 @@ def private_bytes(pid: int, exact_above: float) -> int:
     answer up to `exact_above` may count them more than once.
     """
     try:
-        family = _family(pid)
+        family = family_of(pid)
         usages = [psutil.Process(member).memory_info() for member in family]
         most: int = sum(usage.rss - usage.shared for usage in usages)
         if len(family) == 1 or most <= exact_above:
@@ -26,10 +29,22 @@ def private_bytes(pid: int, exact_above: float) -> int:
         return 0
 
 
+def updated_bytes(pid: int) -> int:
+    """Return what a worker has copied by writing to its arguments, which are mapped files.
+
+    Line by line, those pages are the script's already.
+    """
+    try:
+        maps = Path(f"/proc/{pid}/smaps").read_bytes()
+    except OSError:
+        return 0
+    return 1024 * sum(int(size) for path, size in _MAPPED_FILE.findall(maps) if b".so" not in path)
+
+
 def helpers_bytes(pid: int) -> int:
     """Return what the descendants alone have: for an idle worker, those of its earlier tasks."""
     try:
-        return sum(map(_proportional_bytes, _family(pid)[1:]))
+        return sum(map(_proportional_bytes, family_of(pid)[1:]))
     except OSError:
         return 0
 
@@ -40,11 +55,11 @@ def count_oom_kills() -> int:
     return int(found[1]) if found else 0
 
 
-def _family(pid: int) -> list[int]:
+def family_of(pid: int) -> list[int]:
     # psutil finds children by reading every process on the machine, which is too slow here.
     lists = Path(f"/proc/{pid}/task").glob("*/children")
     children = [int(child) for path in lists for child in path.read_text().split()]
-    return [pid, *(member for child in children for member in _family(child))]
+    return [pid, *(member for child in children for member in family_of(child))]
 
 
 def _proportional_bytes(pid: int) -> int:

@@ -236,7 +236,7 @@ class Session:
 
     def _start(self, booking: Booking) -> None:
         run, locate = booking.run, self.data.transfers.locate
-        work = Work(run.body, [locate(want.extent) for want in run.inputs])
+        work = Work.of(run.body, (locate(want.extent) for want in run.inputs))
         self._workers.start(run.unit, self._kinds[run.kind], work)
         if run.crew:
             self.feeds.started(run.unit)

@@ -1,12 +1,17 @@
 """How long a task has run, for its `timeout`.
 
 Time counts only as the node sees it pass, look by look. So a pause of the node or of its machine
-costs the task one look. Nor is it charged while it waits for a core, or for a reader of its text.
+costs the task one look. Nor is it charged while it or its programs wait for a core, or for a
+reader of its text.
 """
 
+import os
+from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
+
+from tessel.node.memory import family_of
 
 _LOOKS, _SHORTEST_SECONDS, _LONGEST_SECONDS = 20, 0.01, 1.0
 
@@ -18,12 +23,50 @@ class Sample(NamedTuple):
     held: float  #: Seconds of waiting for one, or for the reader.
 
 
-def sample(pid: int, now: float, stalled_seconds: float) -> Sample:
-    state, ran_ns, waited_ns = "", 0, 0
-    with suppress(OSError):  # It has just ended, or the kernel keeps no such times.
-        state = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2][:1].decode()
-        ran_ns, waited_ns, _ = map(int, Path(f"/proc/{pid}/schedstat").read_bytes().split())
-    return Sample(now, state, ran_ns / 1e9, waited_ns / 1e9 + stalled_seconds)
+class Sampler:
+    """Follows the threads of a worker and of its programs, which come and go."""
+
+    def __init__(self, cores: int) -> None:
+        self._cores = cores
+        self._times: dict[str, tuple[int, int]] = {}  # By thread: how long it has run, and waited.
+        self._ran = self._held = self._last = 0.0
+
+    def take(self, pid: int, now: float, stalled_seconds: float) -> Sample:
+        times, states = {}, set()
+        ran = waited = 0.0
+        for thread in _threads(pid):
+            with suppress(OSError):  # It has just ended, or the kernel keeps no such times.
+                states.add(_state(thread))
+                ran_ns, waited_ns, _ = map(int, Path(thread, "schedstat").read_bytes().split())
+                times[thread] = ran_ns, waited_ns
+                before = self._times.get(thread, (0, 0))
+                ran += max(ran_ns - before[0], 0) / 1e9
+                waited += max(waited_ns - before[1], 0) / 1e9
+        # Threads that wait for each other have had all the cores that the task asked for.
+        self._held += min(waited, max(now - self._last - ran / self._cores, 0.0))
+        self._times, self._ran, self._last = times, self._ran + ran, now
+        state = "T" if is_stopped(pid) else "R" if "R" in states else "S"
+        return Sample(now, state, self._ran, self._held + stalled_seconds)
+
+
+def is_stopped(pid: int) -> bool:
+    """Whether a signal has stopped the process. A debugger's stop is another state."""
+    with suppress(OSError):
+        return _state(f"/proc/{pid}") == "T"
+    return False
+
+
+def _threads(pid: int) -> Iterator[str]:
+    members = [pid]
+    with suppress(OSError):  # One has just ended.
+        members = family_of(pid)
+    for member in members:
+        with suppress(OSError):
+            yield from (entry.path for entry in list(os.scandir(f"/proc/{member}/task")))
+
+
+def _state(folder: str) -> str:
+    return Path(folder, "stat").read_bytes().rpartition(b") ")[2][:1].decode()
 
 
 class Stopwatch:

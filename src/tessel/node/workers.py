@@ -19,10 +19,10 @@ import msgspec
 
 from tessel.launch import templates
 from tessel.node.folders import make_pool_folder
-from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes
+from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes, updated_bytes
 from tessel.node.session import Session
 from tessel.node.stderr import StderrPipe
-from tessel.node.stopwatch import Stopwatch, sample
+from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped
 from tessel.store.parts import remove_files
 from tessel.wire import gauge, template
 from tessel.wire.background import spawn
@@ -32,6 +32,7 @@ from tessel.wire.nodes import Cause, Returned, Unfit
 from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
 
 _IDLE_SECONDS = 60.0
+_STOP_POLL_SECONDS, _MOST_STOPPED_LOOKS = 2.0, 10
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
 _OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
@@ -53,6 +54,7 @@ class _Worker:
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
     is_spent: bool = False
+    stopped_looks: int = 0  # In a row.
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -96,6 +98,7 @@ class WorkerPool:
         self._orders: deque[tuple[template.Fork | template.Kill, list[_File]]] = deque()
         self._sweep = self._loop.call_later(_IDLE_SECONDS, self._retire_idle)
         self._warming = self._loop.call_later(_WARM_SECONDS, self._warm)
+        self._stop_poll = self._loop.call_later(_STOP_POLL_SECONDS, self._replace_stopped)
 
     def define(self, definition: Define) -> None:
         self._definitions.append(definition)
@@ -139,6 +142,7 @@ class WorkerPool:
     def close(self) -> None:
         self._sweep.cancel()
         self._warming.cancel()
+        self._stop_poll.cancel()
         for worker in [*self._workers.values(), *self._by_unit.values()]:
             self._forget(worker)
         self._close_control()
@@ -282,12 +286,14 @@ class WorkerPool:
         """They hold only while the task's own code runs. `helpers` are bytes that are not its."""
         kind = worker.kind
         if kind and kind.timeout:
-            self._watch_time(worker, kind.timeout, Stopwatch(kind.timeout))
+            self._watch_time(worker, kind.timeout, Stopwatch(kind.timeout), Sampler(kind.cores))
         if kind and kind.memory:
             self._watch_memory(worker, kind.memory, helpers)
 
-    def _watch_time(self, worker: _Worker, timeout: float, watch: Stopwatch) -> None:
-        seen = sample(worker.pid, self._loop.time(), self._pipes[-1].stalled_seconds)
+    def _watch_time(
+        self, worker: _Worker, timeout: float, watch: Stopwatch, sampler: Sampler
+    ) -> None:
+        seen = sampler.take(worker.pid, self._loop.time(), self._pipes[-1].stalled_seconds)
         watch.look(seen if worker.read_gauge().is_in_task else None)
         if watch.seconds > timeout:
             self._lose(worker, Cause.CRASHED, f"ran past its timeout of {timeout:g} s")
@@ -295,7 +301,7 @@ class WorkerPool:
             self._lose(worker, Cause.KILLED, "was stopped by a signal")
         else:
             worker.timers["time"] = self._loop.call_later(
-                watch.interval, self._watch_time, worker, timeout, watch
+                watch.interval, self._watch_time, worker, timeout, watch, sampler
             )
 
     def _watch_memory(self, worker: _Worker, limit: int, helpers: int) -> None:
@@ -303,6 +309,8 @@ class WorkerPool:
         if (reading := worker.read_gauge()).is_in_task:
             baseline = reading.baseline + helpers
             used = private_bytes(worker.pid, exact_above=baseline + limit) - baseline
+            if used > limit:
+                used -= updated_bytes(worker.pid)
             later = worker.read_gauge()
             used -= later.baseline - reading.baseline
             if used > limit and later.turns == reading.turns:
@@ -343,6 +351,14 @@ class WorkerPool:
     def _stop_watching(self, worker: _Worker) -> None:
         while worker.timers:
             worker.timers.popitem()[1].cancel()
+
+    def _replace_stopped(self) -> None:
+        """Looks are counted, not timed, so a pause of the whole node costs no task its work."""
+        self._stop_poll = self._loop.call_later(_STOP_POLL_SECONDS, self._replace_stopped)
+        for worker in list(self._by_unit.values()):
+            worker.stopped_looks = worker.stopped_looks + 1 if is_stopped(worker.pid) else 0
+            if worker.stopped_looks >= _MOST_STOPPED_LOOKS:
+                self._lose(worker, Cause.KILLED, "was stopped by a signal")
 
     def _retire_idle(self) -> None:
         for worker in list(self._idle):

@@ -12,6 +12,7 @@ from tessel.values.uses import Uses
 from tessel.wire import tags
 
 _FORMAT, _FORMAT_WITH_FINGERPRINTS = 3, 2
+MOST_MARSHALLED_BYTES = 2**30  #: In one string. `marshal` refuses 2 GiB.
 #: An array's shape and strides, and the offset, shape, strides and dtype of a view of it.
 Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int, ...], str]
 #: How one object comes from another: None if it is that one, or else its window in that, or ().
@@ -51,14 +52,15 @@ class TaskReport:
 
     def __init__(
         self,
-        printed: bytes = b"",
+        printed: bytes | list[bytes] = b"",
         files: bytes = b"",
         seeded: tuple[str, ...] = (),
         drew: tuple[str, ...] = (),
         reviews: Any = (),
         failure: Any = None,
     ) -> None:
-        self.printed, self.files = printed, files
+        self.printed = b"".join(printed) if isinstance(printed, list) else printed
+        self.files = files
         self.uses: Uses | None = None  #: Of undeclared files. Only a worker has them here.
         self.seeded = seeded  #: Modules whose global generator the task seeded.
         self.drew = drew  #: Modules whose global generator it drew from without seeding it.
@@ -67,7 +69,11 @@ class TaskReport:
 
     def dump(self) -> bytes:
         reviews, failure = list(map(tuple, self.reviews)), self.failure and tuple(self.failure)
-        fields = self.printed, self.files, self.seeded, self.drew, reviews, failure
+        printed: bytes | list[bytes] = self.printed
+        if len(printed) > MOST_MARSHALLED_BYTES:
+            step = MOST_MARSHALLED_BYTES
+            printed = [self.printed[at : at + step] for at in range(0, len(printed), step)]
+        fields = printed, self.files, self.seeded, self.drew, reviews, failure
         data = marshal.dumps((_FORMAT, *fields), MARSHAL_VERSION)
         return data + tags.padding(len(data), 0)
 

@@ -65,6 +65,11 @@ class Gauge:
     def note_signal(self) -> None:
         self._cells[_SIGNALLED] = self._cells[_TURNS]
 
+    @property
+    def has_signalled(self) -> bool:
+        """Whether the task that has just ended sent a signal."""
+        return self._cells[_SIGNALLED] >= self._cells[_TURNS] - 1
+
     def _detach(self) -> None:
         """A child that the task has forked may return from it too."""
         self._cells = memoryview(bytearray(_LAYOUT.size)).cast("q")

@@ -7,6 +7,7 @@ negative numbers.
 """
 
 import re
+from collections.abc import Iterable
 
 import msgspec
 
@@ -132,7 +133,18 @@ class Work(Message):
     """Node to worker: run a unit."""
 
     body: bytes
-    extents: list[tuple[str, int]]  #: File, and offset in it.
+    places: list[tuple[int, int]]  #: Of its extents: a file's index, and an offset in that.
+    files: list[str] = msgspec.field(default_factory=list)
+
+    @classmethod
+    def of(cls, body: bytes, extents: Iterable[tuple[str, int]]) -> "Work":
+        files: dict[str, int] = {}
+        places = [(files.setdefault(file, len(files)), offset) for file, offset in extents]
+        return cls(body, places, list(files))
+
+    @property
+    def extents(self) -> list[tuple[str, int]]:
+        return [(self.files[index], offset) for index, offset in self.places]
 
 
 #: In place of a Feed's version: a reading lane has run all its calls; or, wait no longer.
@@ -190,6 +202,7 @@ class Outcome(Record):
     raised: list[int] = msgspec.field(default_factory=list)
     #: For each part that is a recipe, its bases. All are named by their extents' checksums.
     bases: dict[int, list[int]] = msgspec.field(default_factory=dict)
+    is_doubtful: bool = False  #: The last call failed, but that may be the node's doing.
 
 
 class Finished(Message):

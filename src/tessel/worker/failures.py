@@ -1,5 +1,7 @@
 """Describing a task's exception so that the script can raise it again."""
 
+import signal
+import subprocess
 import traceback
 from collections.abc import Callable
 from typing import Any
@@ -7,6 +9,20 @@ from typing import Any
 from tessel.values import reducers
 from tessel.values.modules import is_tessel_file
 from tessel.values.report import Failure
+
+_KILLS = signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+_KILLED_STATUSES = [status for number in _KILLS for status in (-number, 128 + number)]
+
+
+def is_of_killed_program(error: BaseException | None) -> bool:
+    """Whether a program got a signal that people send, as it or its shell says."""
+    seen = set()
+    while error is not None and id(error) not in seen:
+        if isinstance(error, subprocess.CalledProcessError):
+            return getattr(error, "returncode", 0) in _KILLED_STATUSES
+        seen.add(id(error))
+        error = error.__cause__ or error.__context__
+    return False
 
 
 def describe(error: BaseException, task: str, encode: Callable[[list[object]], bytes]) -> Failure:

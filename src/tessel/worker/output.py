@@ -20,11 +20,11 @@ import marshal
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, cast
 
-from tessel.values import hooks
+from tessel.values import hooks, report
 from tessel.values.memory_files import memory_file
 from tessel.wire.peeks import CALL_END, DIRECT, PRINTED
 
@@ -39,6 +39,18 @@ def _memory_file() -> int:
     file = memory_file(b"stdout")
     fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
     return file
+
+
+def _cut(piece: Any) -> Iterator[Any]:
+    """Yield a piece in parts that `marshal` takes, with empty ones of the other kind between."""
+    start = 0
+    while len(piece) - start > report.MOST_MARSHALLED_BYTES and type(piece) is bytes:
+        end = start + report.MOST_MARSHALLED_BYTES
+        # Not within a character of UTF-8.
+        end = next((at for at in range(end, end - 4, -1) if piece[at] >> 6 != 2), end)
+        yield from (piece[start:end], b"")
+        start = end
+    yield piece[start:]
 
 
 class _Sink(io.RawIOBase):
@@ -93,7 +105,7 @@ class Capture:
         length = self._position()
         if length == self._taken and not self._writes:
             return b""
-        return marshal.dumps(self._merge(length), 2)
+        return marshal.dumps([part for piece in self._merge(length) for part in _cut(piece)], 2)
 
     def _merge(self, length: int) -> list[Any]:
         """Return pieces that come from the descriptor and from `sys.stdout` by turns."""

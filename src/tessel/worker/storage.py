@@ -200,6 +200,7 @@ class Outputs:
     def __init__(self, folder: str) -> None:
         self.placed: list[int] = []  #: As in an `Outcome`.
         self.raised: list[int] = []
+        self.is_doubtful = False
         self.bases: dict[int, list[int]] = {}
         self.seconds: list[float] = []
         self._folder = folder

@@ -35,7 +35,8 @@ class Overflow:
             self._back_bytes += len(entry[2]) + _ENTRY_BYTES
         if self._back_bytes >= _PAGE_BYTES:
             self._back_bytes = 0
-            with suppress(OSError), hooks.unwatched:  # With no room, it stays in memory.
+            # With no room, or with an entry of 2 GiB, it stays in memory.
+            with suppress(OSError, ValueError), hooks.unwatched:
                 self._write_page()
 
     def first_ticket(self, most: int) -> int | None:

@@ -119,6 +119,10 @@ class Sandbox:
         if faults and not failed:
             raise FileFault(faults[0])
 
+    def may_have_filled_disk(self) -> bool:
+        """Call once after each failure."""
+        return self._disk.take_doubt()
+
     def forget(self) -> None:
         """Drop whatever has been done to the view since the last call left."""
         if not self._is_tidy or self._table.state[0] & NOTED:
