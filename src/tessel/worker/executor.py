@@ -110,7 +110,7 @@ class Executor:
                 if failed or carried.is_spent or not may_start(index):
                     break
                 failed = self._run_call(call)
-                if failed and not self._kinds[call.kind].retries:
+                if failed and not (self._kinds[call.kind].retries or outputs.is_doubtful):
                     passable = passable or body.passable()
                     if not (failed := call.ticket not in passable):
                         outputs.raised.append(call.ticket)
@@ -409,6 +409,8 @@ class Executor:
             os._exit(error.code or 0 if isinstance(error, SystemExit) else 1)  # type: ignore[arg-type]
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=True)
+        is_killed = failures.is_of_killed_program(error) and not self._gauge.has_signalled
+        self._outputs.is_doubtful = self._sandbox.may_have_filled_disk() or is_killed
         failure = failures.describe(error, self._kinds[call.kind].name, self._encode_now)
         self._reporting().failure = failure
         if self._arguments is not None and self._bound is not None:

@@ -1,0 +1,15 @@
+# A killed program, or a static one on a full disk, failed its task
+
+**Found by** a model-run review of the workers.
+
+**It showed as** `CalledProcessError` in the script.
+
+**Cause.** A parent cannot tell who sent a signal, and a static program's writes pass no hook.
+
+**Fix.** Such a failure is doubted, and the task is tried twice more, on another node if one can take it. For a signal,
+the task must have sent none itself. For a static program, the task must have written half of the disk's room. A task
+that swallows either error is still believed.
+
+**Test.** `tests/promises/test_programs_troubles.py`.
+
+**Cost.** A task that really fails in these ways runs three times.

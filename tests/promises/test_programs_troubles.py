@@ -1,0 +1,85 @@
+"""What the cluster does to a task's program is not the task's error."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from tests.promises.snippets import HEADER, run
+from tests.promises.test_limits import cramped  # noqa: F401
+from tests.support.scripts import write_files
+
+KILLED = """
+import subprocess
+
+@task
+def simulate(marks):
+    if not os.listdir(marks):
+        subprocess.run(["sh", "-c", 'mkdir "$0/$$"; exec sleep 600', marks], check=True)
+    return "again"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
+MODEL = """
+#include <fcntl.h>
+#include <stdlib.h>
+#include <unistd.h>
+static char block[1 << 20];
+int main(int count, char **words) {
+    int file = open(words[1], O_WRONLY | O_CREAT, 0644);
+    for (int n = 0; n < atoi(words[2]); n++)
+        if (write(file, block, sizeof block) < 0) return unlink(words[1]), 1;
+    return 0;
+}
+"""
+
+
+def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path):
+    (marks := tmp_path / "marks").mkdir()
+    write_files(tmp_path / "work", {"script.py": HEADER + KILLED})
+    with cluster.runner.start(tmp_path / "work", args=[marks]) as script:
+        script.wait_for(lambda: os.listdir(marks), "the program")
+        os.kill(int(os.listdir(marks)[0]), signal.SIGTERM)
+        outcome = script.finish()
+    assert outcome.stdout == "again\n", str(outcome)
+
+
+def test_a_program_that_is_always_killed_still_gives_its_error(cluster, tmp_path):
+    body = """
+        import subprocess
+
+        @task
+        def simulate():
+            subprocess.run("kill -9 $$", shell=True, check=True)
+
+        try:
+            tessel.sync(simulate())
+        except subprocess.CalledProcessError as error:
+            print(error.returncode)
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "-9\n", str(outcome)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_static_program_that_met_a_full_disk_runs_again(cramped, tmp_path):  # noqa: F811
+    body = """
+        import subprocess
+        from pathlib import Path
+
+        @task
+        def simulate(out: tessel.WriteFile, marks):
+            megabytes = "1" if os.listdir(marks) else "60"
+            Path(marks, "tried").touch()
+            subprocess.run(["./model", out, megabytes], check=True)
+
+        simulate("out", tessel.untracked(sys.argv[1]))
+        print(os.path.getsize("out"))
+    """
+    (marks := tmp_path / "marks").mkdir()
+    write_files(work := tmp_path / "work", {"model.c": MODEL})
+    subprocess.run(["cc", "-static", "model.c", "-o", "model"], cwd=work, check=True)
+    outcome = run(cramped, work, body, args=[marks])
+    assert outcome.stdout == f"{2**20}\n", str(outcome)
