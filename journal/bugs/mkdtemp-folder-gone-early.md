@@ -6,9 +6,14 @@
 
 **Cause.** Tasks use TMPDIR unwatched, and only `TemporaryDirectory` was excepted.
 
-**Fix.** Views also follow what the user's code gets from `mkdtemp`, `mkstemp` and `NamedTemporaryFile`. Each unit of
-work lists the followed paths, so from the 65th on they are made in one shared folder, which goes if it ends empty.
+**Fix.** If a call has been made since the script got a path from `mkdtemp`, `mkstemp` or `NamedTemporaryFile`, its main
+thread waits for tasks before it removes or rewrites that path, or anything in it that no call declares.
 
 **Test.** `tests/conformance/cases/temporaries.txt`.
 
-**Cost.** Tasks' uses of them are checked and stored. A progress file there needs `tessel.untracked`.
+**Cost.** A loop that makes and removes one around each call runs a call at a time, unless the call declares it.
+
+**Tried and undone.** Having views follow those paths. Tasks then had private copies, which broke scripts that work:
+lock files excluded nobody, a request never reached the script's server, and sockets failed in such a TMPDIR.
+
+**Left.** Tasks' uses of them are not ordered among themselves, nor against writes through an open handle.

@@ -13,5 +13,4 @@ own descriptors.
 
 **Test.** `tests/files/test_folders_in_use.py`.
 
-**Left.** The locks are missing while the call reads and updates the file. Other locks, such as the script's own `lockf`,
-are still dropped.
+**Left.** The locks are missing while the call updates the file. For reads, see `scripts-lock-dropped.md`.

@@ -195,6 +195,8 @@ class Caller:
                 return line.home.run(task, args, kwargs, caller, library)
             if not untouched():
                 self._waiter.ambient.look()
+            if self._open_files.paths and not is_helper:
+                self._open_files.before_call()
             submit, site = line.submit, line.site
             try:
                 ticket, written, must_wait = submit(args, kwargs)

@@ -11,6 +11,7 @@ import msgspec
 import xxhash
 
 from tessel.values.tree import Tree
+from tessel.wire import reading
 
 #: A file up to this size is always known by its content.
 SMALL_FILE_BYTES = 2**20
@@ -115,9 +116,9 @@ class Viewer:
             since, digest = now, 0
         if digest:
             return digest
-        with open(path, "rb", buffering=0) as file:
+        with reading.opened(path) as descriptor:
             hasher = xxhash.xxh3_64()
-            while chunk := file.read(min(status.st_size + 1, SMALL_FILE_BYTES)):
+            while chunk := os.read(descriptor, min(status.st_size + 1, SMALL_FILE_BYTES)):
                 hasher.update(chunk)
         digest = hasher.intdigest()
         if len(self._seen) >= _MAX_CACHED:

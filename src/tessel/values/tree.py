@@ -19,6 +19,8 @@ from os import lstat, stat_result  # By name: the script's process wraps `os.lst
 from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
 from typing import Any, NamedTuple
 
+from tessel.wire import reading
+
 #: How a task uses a path. A mode is a sum of these.
 READ, WRITE, DIRECTORY = 1, 2, 4
 #: Added to a mode by the script: an earlier task wrote the path; the path's folder is missing.
@@ -182,9 +184,9 @@ class Packed(Sequence[Buffer]):
             yield self[position]
             return
         left = self.items[position][2]
-        with open(path, "rb", buffering=0) as file:
+        with reading.opened(path) as descriptor:
             while left:
-                if not (chunk := file.read(min(left, _MAP_FROM_BYTES))):
+                if not (chunk := os.read(descriptor, min(left, _MAP_FROM_BYTES))):
                     raise RuntimeError(f"{path} was cut short by another program as it was read")
                 left -= len(chunk)
                 yield chunk
@@ -194,10 +196,13 @@ class Packed(Sequence[Buffer]):
         if not isinstance(piece, str):
             return piece
         if self._mapped[0] != piece:
-            with open(piece, "rb", buffering=0) as file:
-                size = self.items[position][2]
-                mapping = mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ)
-            self._mapped = piece, memoryview(mapping)
+            with reading.opened(piece) as descriptor:
+                if reading.is_locked(descriptor):  # A mapping has a descriptor of its own to close.
+                    content = memoryview(b"".join(self.chunks(position)))
+                else:
+                    size = self.items[position][2]
+                    content = memoryview(mmap.mmap(descriptor, size, access=mmap.ACCESS_READ))
+            self._mapped = piece, content
         return self._mapped[1]
 
 
@@ -263,14 +268,11 @@ def _content(path: str, status: stat_result) -> bytes | str:
     if S_ISREG(status.st_mode):
         if status.st_size >= _MAP_FROM_BYTES:
             return path
-        descriptor = os.open(path, os.O_RDONLY)
-        try:
+        with reading.opened(path) as descriptor:
             data = os.read(descriptor, status.st_size + 1)
             while len(data) != status.st_size and (more := os.read(descriptor, _MAP_FROM_BYTES)):
                 data += more
             return data
-        finally:
-            os.close(descriptor)
     if S_ISLNK(status.st_mode):
         return os.readlink(os.fsencode(path))
     if S_ISDIR(status.st_mode):

@@ -8,6 +8,7 @@ from os import readlink  # By name, because the one in `os` gets wrapped.
 from tessel.script.files.merge import is_held, open_paths
 from tessel.script.files.stashes import exists
 from tessel.script.files.tails import size_of
+from tessel.wire import reading
 
 SIDES = "-wal", "-shm", "-journal"
 HEADER = b"SQLite format 3\0"
@@ -17,8 +18,8 @@ _PRESENCE = {"": (510, 0x40000002), "-shm": (1, 128)}
 
 
 def is_database(path: str) -> bool:
-    with open(path, "rb") as file:
-        return file.read(len(HEADER)) == HEADER
+    with reading.opened(path) as descriptor:
+        return os.read(descriptor, len(HEADER)) == HEADER
 
 
 def is_live(path: str) -> bool:

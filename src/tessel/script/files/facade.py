@@ -33,6 +33,7 @@ from tessel.script.files.undeclared.looks import Looks
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.retirer import Retirer
 from tessel.script.files.undeclared.writes import Writes
+from tessel.script.files.updates import OWN_NAMES
 from tessel.script.files.watcher import Watcher
 from tessel.script.files.whereabouts import Whereabouts
 from tessel.script.link import Link
@@ -78,6 +79,8 @@ class Files:
         self._unneeded: list[int] = []  # Versions to drop once no unsubmitted call can read them.
         self._freed: list[int] = []  # Scratch folders to remove from the disk.
         self._linked: list[str] = []  # Paths of the last call that others may use meanwhile.
+        # Those as they were on disk, by its ticket, if a failure has kept them pending.
+        self._held_back: dict[int, dict[str, tree.Signature]] = {}
         self._publish_at = _MAX_PENDING
         self._stopped_at = 0
         self._fault: str | None = None
@@ -105,7 +108,8 @@ class Files:
         self._shower = Shower(
             link, table, disk, staging, publisher, lambda: cleared() * (not self._fault)
         )
-        looks = Looks(link, disk, snapshots, past, written, hints)
+        self.temporaries = Temporaries(link, disk)
+        looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries)
         self.open_files = looks.open_files
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites)
         gifts = Gifts(link, past, sites)
@@ -115,7 +119,6 @@ class Files:
             link, table, names, snapshots, scratch, disk, publisher, history, looks, resolve
         )
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
-        self.temporaries = Temporaries(link, disk)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
         self._watcher = Watcher(
@@ -237,6 +240,16 @@ class Files:
         """The script has seen this task's exception, so its files are as it left them."""
         self._publisher.caught.add(ticket)
         self.retirer.caught(ticket)
+        if held := self._held_back.pop(ticket, None):  # A handler may write to such a file at once.
+            with self._lock, unwatched:
+                entries = self._table.entries
+                paths = [
+                    path for path in held if path in entries and entries[path].ticket == ticket
+                ]
+                is_still = all(tree.signature(path, OWN_NAMES) == held[path] for path in paths)
+                if is_still and self._history.safe_until() > ticket:
+                    self._publisher.publish(paths)
+                    databases.regain_locks()
 
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
@@ -390,6 +403,11 @@ class Files:
             with unwatched:
                 self._publisher.publish([path for path in paths if path in self._table.entries])
                 databases.regain_locks()
+        else:
+            with unwatched:
+                self._held_back = {
+                    ticket: {path: tree.signature(path, OWN_NAMES) for path in paths}
+                }
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

@@ -16,6 +16,7 @@ from typing import Any, Self
 from tessel.script.files import _compiled, commands
 from tessel.script.threads import is_own_thread
 from tessel.values import _audit
+from tessel.wire import reading
 
 Handler = Callable[[tuple[Any, ...]], object]
 
@@ -143,6 +144,9 @@ def _install() -> None:
     _imp.exec_dynamic = _watch_and_run
     _audit.want("ctypes.dlsym")
     _handlers["ctypes.dlsym"] = [lambda _: _compiled.watch()]
+    for event in "fcntl.lockf", "fcntl.fcntl", "sqlite3.connect":
+        _audit.want(event)
+        _handlers[event] = [lambda _: setattr(reading, "may_hold_locks", True)]
     os.register_at_fork(after_in_child=_handlers.clear)
     # Scripts, and `glob` from Python 3.13, may have taken the functions by name already.
     holders = [

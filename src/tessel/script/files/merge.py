@@ -2,7 +2,6 @@
 
 import errno
 import fcntl
-import filecmp
 import os
 import shutil
 import signal
@@ -14,6 +13,7 @@ from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.script.files.stashes import exists
 from tessel.values import tree
+from tessel.wire import reading
 
 
 def is_folder(path: str) -> bool:
@@ -28,6 +28,7 @@ def has_links(path: str, skip: Container[str] = ()) -> bool:
 def open_paths(*, to_write: bool = False) -> set[str]:
     """Return the paths that this process has open or is working in."""
     paths = set()
+    reading.close_unlocked()
     for name in ("../cwd", *os.listdir("/proc/self/fd")):
         with suppress(OSError):
             if not to_write or (name.isdigit() and _is_writable(int(name))):
@@ -47,19 +48,14 @@ def _is_writable(descriptor: int) -> bool:
 
 def is_held(path: str) -> bool:
     """Whether a process on this machine has a file open for writing, as far as can be told."""
-    try:
-        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
-    except OSError:
-        return False
-    try:
-        # Whoever opens it during the lease causes a signal, and this one is ignored.
-        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
-        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-    except OSError as error:
-        return error.errno == errno.EAGAIN and not _refuses_leases(os.fstat(descriptor).st_dev)
-    finally:
-        os.close(descriptor)
+    with suppress(OSError), reading.opened(path, os.O_NONBLOCK) as descriptor:
+        try:
+            # Whoever opens it during the lease causes a signal, and this one is ignored.
+            fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        except OSError as error:
+            return error.errno == errno.EAGAIN and not _refuses_leases(os.fstat(descriptor).st_dev)
     return False
 
 
@@ -86,8 +82,15 @@ def are_same(one: str, other: str) -> bool:
         return False
     if S_ISLNK(kind):
         return readlink(one) == readlink(other)
-    filecmp.clear_cache()  # It goes by sizes and times, and staged names recur.
-    return S_ISREG(kind) and filecmp.cmp(one, other, shallow=False)
+    return S_ISREG(kind) and lstat(one).st_size == lstat(other).st_size and begins(one, other)
+
+
+def begins(start: str, path: str) -> bool:
+    """Whether all of one file is the beginning of another."""
+    with reading.opened(start) as part, reading.opened(path) as whole:
+        blocks = iter(lambda: os.read(part, 2**20), b"")
+        with open(whole, "rb", closefd=False) as file:
+            return all(file.read(len(block)) == block for block in blocks)
 
 
 def replace(source: str, target: str) -> None:

@@ -1,10 +1,10 @@
-"""The files and folders that the script gets from `tempfile`.
+"""The files and folders that the script gets from `tempfile`, which tasks may use undeclared.
 
-Tasks may use them without declaring it, so tasks' views follow them, unlike the rest of TMPDIR.
-With `--reuse` the names of `TemporaryDirectory` folders recur, so that it knows its calls again.
+`TemporaryDirectory` folders lie in a folder that tasks' views follow, unlike the rest of TMPDIR.
+With `--reuse` their names recur, so that it knows its calls again. The others are used in place,
+so the script waits for tasks before it removes or rewrites them.
 """
 
-import atexit
 import inspect
 import linecache
 import os
@@ -12,7 +12,6 @@ import tempfile
 import threading
 import weakref
 from collections import Counter
-from contextlib import suppress
 from functools import cached_property
 from types import FrameType
 from typing import Any
@@ -21,37 +20,38 @@ import xxhash
 
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
+from tessel.script.files.names import parents
 from tessel.script.link import Link
 from tessel.values import tree
 from tessel.wire.script import Untrack
 from tessel.wire.work import WATCHED
 
-_MAX_FOLLOWED = 64  # Each unit of work lists them all, so any more share a folder.
-
 
 class Temporaries:
     def __init__(self, link: Link, disk: Disk) -> None:
         self._link, self._disk = link, disk
+        self._made_at: dict[str, int] = {}  # The next ticket, for what tasks use in place.
         self._made: Counter[bytes] = Counter()  # By the text of the line.
         self._lock, self._process = threading.Lock(), os.getpid()
-        self._followed = 0
 
     def make_lasting(self, function: Any, args: Any, kwargs: Any) -> Any:
         """Call `mkdtemp`, `mkstemp` or `NamedTemporaryFile`, whose file may outlive the job."""
-        given = dict(zip(inspect.signature(function).parameters, args, strict=False)) | kwargs
-        is_bytes = bytes in map(type, given.values())
-        if os.getpid() != self._process or given.get("dir") is not None or is_bytes:
-            return function(*args, **kwargs)
-        with self._lock:
-            self._followed += 1
-            if self._followed > _MAX_FOLLOWED and tempfile.gettempdir() == self._shared[0]:
-                return function(**given | {"dir": self._shared[1]})
         made = function(*args, **kwargs)
-        path = made[1] if type(made) is tuple else getattr(made, "name", made)
-        if self._followed <= _MAX_FOLLOWED:
-            with unwatched:
-                self.track(os.path.realpath(os.fsdecode(path)))
+        self._note(made[1] if type(made) is tuple else getattr(made, "name", made))
         return made
+
+    def _note(self, made: str | bytes) -> None:
+        if os.getpid() == self._process:
+            with unwatched:
+                path = os.path.realpath(os.fsdecode(made))
+                if os.path.dirname(path) == os.path.realpath(tempfile.gettempdir()):
+                    self._made_at[path] = self._link.next_ticket
+
+    def may_be_in_use(self, path: str) -> bool:
+        """Whether a call has been made since the script got a path, or its folder, in that way."""
+        ticket = self._link.next_ticket
+        steps = (path, *parents(path)) if self._made_at else ()
+        return any(self._made_at.get(step, ticket) < ticket for step in steps)
 
     def make(self, args: Any, kwargs: Any, caller: FrameType) -> Any:
         folder: Any = tempfile.TemporaryDirectory(*args, **kwargs)
@@ -59,6 +59,7 @@ class Temporaries:
             return folder
         given = inspect.signature(tempfile.TemporaryDirectory).bind(*args, **kwargs).arguments
         if given.get("dir") is not None or not given.get("delete", True):
+            self._note(folder.name)
             return folder
         with self._lock:
             root, (parent, name) = self._root, os.path.split(folder.name)
@@ -86,15 +87,6 @@ class Temporaries:
         self._process = 0
 
     @cached_property
-    def _shared(self) -> tuple[str, str]:
-        """TMPDIR, and the folder in it."""
-        with unwatched:
-            os.chmod(folder := tempfile.mkdtemp(), 0o711)
-            self.track(os.path.realpath(folder))
-        atexit.register(_remove_if_empty, folder, os.getpid())
-        return os.path.dirname(folder), folder
-
-    @cached_property
     def _root(self) -> str:
         with unwatched, self._disk.publishing():
             temporary = os.path.realpath(tempfile.gettempdir())
@@ -104,9 +96,3 @@ class Temporaries:
             os.mkdir(root, 0o700)
         self.track(root)
         return root
-
-
-def _remove_if_empty(folder: str, process: int) -> None:
-    with suppress(OSError), unwatched:
-        if os.getpid() == process:
-            os.rmdir(folder)

@@ -18,6 +18,7 @@ from stat import S_IMODE, S_IRWXU, S_ISDIR, S_ISGID, S_ISREG
 from tessel.script.files import databases, rights
 from tessel.script.files.merge import (
     are_same,
+    begins,
     changed_meanwhile,
     is_held,
     open_paths,
@@ -247,8 +248,7 @@ class Update:
             return True
         if not self._disk[name].st_size:  # Any file starts with that.
             return old.partition(".")[0] in new or are_same(source, target)
-        with open(source, "rb") as new_file, open(target, "rb") as old_file:
-            return all(new_file.read(len(line)) == line for line in old_file)
+        return begins(target, source)
 
     def _needs_opening(self, folder: str) -> bool:
         """The owner of a read-only folder may have made it writable for a while."""

@@ -10,5 +10,6 @@ gifts       what a task that did not is given, when it runs again
 writes      from retired tasks to the disk
 looks       the script's own uses of files, which may have come too early
 open_files  those that the script holds open
+live_databases  SQLite databases among those
 hints       which of those are worth waiting for
 """

@@ -20,6 +20,7 @@ _WRITING = re.compile(
     r"|Dataset$|File|subprocess|system$|Popen|check_(call|output)|popen"
 )
 _STARTING = re.compile("subprocess|system|Popen|check_(call|output)|popen")
+_QUERYING = re.compile("sqlite3|connect$|create_engine|(to|read)_sql")
 _MAX_FUNCTIONS = 256
 
 
@@ -101,6 +102,10 @@ def starts_programs(function: object) -> bool:
 
 def mentions(function: object, path: str) -> bool:
     return _is_among(path, _words_in(_reached(function)))
+
+
+def uses_databases(function: object) -> bool:
+    return any(_QUERYING.match(name) for code in _reached(function) for name in code.co_names)
 
 
 def _is_among(path: str, words: set[str]) -> bool:

@@ -7,6 +7,7 @@ and again only if it was of use.
 
 import os
 import sys
+import threading
 import time
 from dataclasses import dataclass
 from enum import Enum, auto
@@ -15,8 +16,10 @@ from types import CodeType, FrameType
 
 from tessel.ambient import variables
 from tessel.script.files.disk import Disk
+from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.snapshots import Snapshots
+from tessel.script.files.temporaries import Temporaries
 from tessel.script.files.undeclared.checks import Written
 from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.open_files import OpenFiles
@@ -51,6 +54,7 @@ class How(Enum):
     AWAIT = auto()  #: The folder of a call's output, which the task may also make itself.
     WRITE = auto()
     REMOVE = auto()
+    MOVE = auto()  #: A folder, with all that should be in it by then.
     CHMOD = auto()
     UTIME = auto()
 
@@ -86,13 +90,15 @@ class Looks:
         past: Past,
         written: Written,
         hints: Hints,
+        temporaries: Temporaries,
     ) -> None:
         self._link, self._disk, self._snapshots, self._past = link, disk, snapshots, past
-        self._written, self._hints = written, hints
+        self._written, self._hints, self._temporaries = written, hints, temporaries
         self.open_files = OpenFiles(link, disk, past)
         self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
         self._lines: dict[tuple[object, ...], _Line] = {}
         self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
+        self._needless = 0, -1  # The tickets between which a look last waited in vain.
         self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
@@ -109,7 +115,12 @@ class Looks:
         if link.settled >= link.next_ticket:
             if line not in self._lines:
                 self._lines[line] = _Line.EARLY if sights.status_of(path) else _Line.LENIENT
+            since, until = self._needless
+            if until == link.next_ticket and self._came(how, path, look, since):
+                self._lines[line] = _Line.WAITS  # The look that waited for it will not next time.
             return self._lines[line] is _Line.WAITS
+        if may_wait and self._is_unwatched_input(how, path) and _may_wait():
+            link.wait()
         if line not in self._lines and self._hints.is_in_loop(look.code, look.number):
             self._lines[line] = _Line.EARLY
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
@@ -117,6 +128,8 @@ class Looks:
             since = link.settled
             link.wait()
             self._lines[line] = _Line.WAITS if self._came(how, path, look, since) else _Line.GOES_ON
+            if self._lines[line] is _Line.GOES_ON:
+                self._needless = since, link.next_ticket
         look.ticket = link.next_ticket
         if link.settled < look.ticket and how is not How.AWAIT:
             self._note(how, path, look)
@@ -128,6 +141,9 @@ class Looks:
     def before_move(self, source: str, target: str) -> None:
         """The script is about to rename a folder, whose own paths have been told of."""
         if self._link.settled < self._link.next_ticket:
+            if (caller := _find_caller(How.MOVE)) and is_folder(source):
+                caller[1].ticket = self._link.next_ticket
+                self._note(How.MOVE, source, caller[1])
             for name, _ in tree.walk(source)[1:]:
                 self.before(How.REMOVE, source + name, may_wait=False)
                 self.before(How.WRITE, target + name, may_wait=False)
@@ -147,6 +163,7 @@ class Looks:
         looks, (folder, _, name) = self._looks, path.rpartition("/")
         found = [looks[how].get(path) for how in (How.READ, How.ASK, How.PASS)]
         found += [looks[How.DECLARE].get(step) for step in (path, *parents(path))]
+        found += map(looks[How.MOVE].get, parents(path)) if looks[How.MOVE] else ()
         if snapshot := self._snapshots.known.get(path):
             found.append(Look(snapshot.reused_at, None, 0))
         if is_new_or_gone:
@@ -181,6 +198,14 @@ class Looks:
         if not is_new or self._written.ticket_of(path) > 0:
             return False
         return hints.start(path) or (hints.has_writers and is_own)
+
+    def _is_unwatched_input(self, how: How, path: str) -> bool:
+        """Whether a change may spoil a temporary path. Other threads may mean to signal tasks."""
+        if how not in (How.WRITE, How.REMOVE) or not self._temporaries.may_be_in_use(path):
+            return False
+        is_declared = not self._snapshots.known.keys().isdisjoint((path, *parents(path)))
+        is_main = threading.current_thread() is threading.main_thread()
+        return is_main and not is_declared and sights.status_of(path) is not None
 
     def _may_come(self, how: How, path: str, is_new: bool) -> bool:
         """Whether the script seems to want a missing path that a task is making."""

@@ -4,30 +4,45 @@ Its writes to those raise no event. So their changes are looked for at calls, an
 before a change should have found is no longer known. A call of a task that names such a file waits.
 """
 
+import os
+from time import monotonic
+
+from tessel.script.files import databases
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import open_paths
-from tessel.script.files.undeclared.hints import mentions
+from tessel.script.files.undeclared.hints import mentions, uses_databases
 from tessel.script.files.undeclared.past import Past
 from tessel.script.link import Link
 from tessel.script.sites import Site
 
 _CALLS_A_LOOK = 64  # From one line.
+_SECONDS_A_LOOK = 0.0002  # For each file.
 
 
 class OpenFiles:
     def __init__(self, link: Link, disk: Disk, past: Past) -> None:
         self._link, self._disk, self._past = link, disk, past
-        #: Those that may be open, with the line that opened each. If any, call `after_call`.
+        #: Those that may be open, with the line that opened each. If any, tell of each call.
         self.paths: dict[str, str] = {}
         self._site: Site | None = None
         self._calls_left = self._looks = 0
+        self._due = 0.0
         self._names: dict[tuple[Site, str], bool] = {}  # Whether its calls wait for that file.
 
     def saw_open(self, path: str, line: str) -> None:
         if len(self.paths) >= _CALLS_A_LOOK * 64:
             self._forget_closed(self._link.next_ticket)
         self.paths[path], self._site, self._looks = line, None, 0
+
+    def before_call(self) -> None:
+        """A change that comes before a call must not be dated after it."""
+        ticket = self._link.next_ticket
+        if self._site is None or self._link.settled >= ticket or monotonic() > self._due:
+            with unwatched:
+                for path, line in self.paths.copy().items():
+                    self._past.watch(path, ticket, line)
+            self._due = monotonic() + _SECONDS_A_LOOK * len(self.paths)
 
     def after_call(self, site: Site, ticket: int) -> None:
         if site is self._site and self._calls_left:
@@ -38,10 +53,13 @@ class OpenFiles:
             if not self._looks % _CALLS_A_LOOK:
                 self._forget_closed(ticket)
             self._looks += 1
-            for path, line in self.paths.copy().items():
+            for path, line in (paths := self.paths.copy()).items():
                 self._past.watch(path, ticket, line)
+            for path in paths:  # Only now, since a task that is waited for may read any of them.
                 if (site, path) not in self._names:
-                    self._names[site, path] = mentions(site.function, path)
+                    self._names[site, path] = mentions(site.function, path) or (
+                        uses_databases(site.function) and _is_database(path)
+                    )
                 if self._names[site, path]:
                     self._await(site, path)
 
@@ -59,3 +77,7 @@ class OpenFiles:
                 self._past.stop_watching(path, ticket)
                 del self.paths[path]
             self._names = {key: waits for key, waits in self._names.items() if key[1] in self.paths}
+
+
+def _is_database(path: str) -> bool:
+    return os.path.isfile(path) and os.access(path, os.R_OK) and databases.is_database(path)

@@ -13,6 +13,7 @@ from tessel.script.files.names import Names, shown
 from tessel.script.files.placing import Layer
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
+from tessel.script.files.undeclared import live_databases
 from tessel.script.files.undeclared.checks import Checker, Settled, Written, restamps, touches
 from tessel.script.files.undeclared.looks import Looks
 from tessel.script.files.undeclared.past import Past
@@ -23,6 +24,7 @@ from tessel.values import sights, tree
 from tessel.values.sights import FOLDER, MISSING
 from tessel.values.tree import Packed, Tree
 from tessel.values.uses import Deed, Write, path_of
+from tessel.wire import reading
 from tessel.wire.script import Report
 
 _MAX_NOTED_READS = 200_000
@@ -78,7 +80,7 @@ class Writes:
                 self._note_read(task.report, path, is_listed)
 
     def make(self, tasks: list[Settled]) -> None:
-        steps = self._steps(tasks)
+        steps = self._without_live_databases(self._steps(tasks), tasks)
         if not steps:
             return
         for step in steps:
@@ -107,6 +109,19 @@ class Writes:
                 self._make(step)
         if any(step.write.sight.shape is sights.Shape.LINK for step in steps):
             self._names.forget()
+
+    def _without_live_databases(self, steps: list[_Step], tasks: list[Settled]) -> list[_Step]:
+        """Make the steps for those, and return the others."""
+        writers = [task.uses for task in tasks if task.uses and task.uses.writes]
+        if not (live := live_databases.among(writers) if reading.may_hold_locks else None):
+            return steps
+        lasts = {live_databases.database_of(step.write.path): step for step in steps}
+        for path in live:
+            with self._disk.publishing():
+                if live_databases.update(path, writers):
+                    self._past.saw_task_write(path)
+                    self._record(lasts[path], [path, path + "-wal"], is_new_or_gone=False)
+        return [step for step in steps if live_databases.database_of(step.write.path) not in live]
 
     def _note_read(self, report: Report, path: str, is_listed: bool) -> None:
         task = task_name(self._sites.by_number[report.site].function)
