@@ -7,6 +7,7 @@ import signal
 import pytest
 
 from tests.files.test_endings import SOURCE
+from tests.files.test_second_runs import Study
 from tests.support.clusters import running_cluster
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
@@ -99,3 +100,47 @@ def test_a_folder_that_the_job_began_without_goes_away_whatever_it_holds(cluster
     assert (outcome.status, outcome.stdout) == (0, "False\n"), str(outcome)
     assert (work / "run" / "log").read_text() == "b"
     assert [path.read_text() for path in work.parent.rglob("notes")] == ["the user's"]
+
+
+ROWS = """
+for number in range(int(open(untracked("../count")).read())):
+    print(number, file=open("rows", "a"))
+    deposit("balance"); barrier()
+"""
+
+
+class TwoMachines(Study):
+    """Their homes have the same path, and neither can reach the other's."""
+
+    def go_to(self, machine, count):
+        (self.work / "../count").write_text(str(count))
+        (disk := self.home.with_name(machine)).mkdir(exist_ok=True)
+        if self.home.exists():
+            self.home.rename(self.home.with_name(self.machine))
+        disk.rename(self.home)
+        self.machine = machine
+
+
+@pytest.mark.parametrize("stop", ["fail", "crash"])
+def test_a_job_that_comes_back_to_its_first_machine_adds_its_rows_once(stop, cluster, tmp_path):
+    study = TwoMachines(cluster.runner, tmp_path)
+    for machine, count in ("one", 1), ("two", 2), ("one", 3):
+        study.go_to(machine, count)
+        getattr(study, stop)(ROWS)
+    study.go_to("two", 4)
+    study.run(ROWS)
+    assert (study.files()["rows"].split(), study.files()["balance"]) == (list("0123"), "0++++")
+
+
+@pytest.mark.parametrize(
+    ("stop", "options"), [("fail", ()), ("crash", ()), ("fail", ("--reuse",))], ids=str
+)
+def test_a_job_that_finished_elsewhere_is_not_undone_by_the_next(stop, options, cluster, tmp_path):
+    study = TwoMachines(cluster.runner, tmp_path)
+    study.go_to("one", 2)
+    getattr(study, stop)(ROWS, *options)
+    for machine in "two", "one":
+        study.go_to(machine, 2)
+        study.run(ROWS, *options)
+    assert (study.files()["rows"].split(), study.files()["balance"]) == (list("0101"), "0++++")
+    assert not os.listxattr(study.work)

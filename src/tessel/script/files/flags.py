@@ -11,6 +11,7 @@ from contextlib import suppress
 from functools import partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import xxhash
@@ -29,6 +30,8 @@ from tessel.wire.job_names import title_of
 
 _START_BYTES = 64  # A journal of 0.3 or later names its directory within these.
 _WITNESSES = 4  # All of a folder's attributes may have to fit into 4 kB.
+_MOST_SUPERSEDED = 16
+_T = TypeVar("_T")
 
 
 class _Notice(msgspec.Struct, array_like=True):
@@ -39,21 +42,84 @@ class _Notice(msgspec.Struct, array_like=True):
     witnesses: list[tuple[bytes, int]]
 
 
+class _Label:
+    """A few bytes that lie with a folder."""
+
+    def __init__(self, directory: str, key: str) -> None:
+        self._directory, self._key, self._attribute = directory, key, f"user.{key}"
+
+    def read(self, kind: type[_T]) -> _T | None:
+        for fetch in partial(os.getxattr, self._directory, self._attribute), self._read_file:
+            with suppress(OSError, msgspec.DecodeError):
+                return msgspec.msgpack.decode(fetch(), type=kind)
+        return None
+
+    def write(self, value: object) -> None:
+        data = msgspec.msgpack.encode(value)
+        try:
+            os.setxattr(self._directory, self._attribute, data)
+            sync_path(self._directory)
+        except OSError:
+            with suppress(OSError):
+                write_durably(self._file(), data)
+
+    def remove(self) -> None:
+        with suppress(OSError):
+            os.removexattr(self._directory, self._attribute)
+        with suppress(OSError):
+            self._file().unlink()
+
+    def remove_at_exit(self) -> None:
+        at_last("removexattr", os.fsencode(self._directory), self._attribute.encode())
+        with suppress(OSError):
+            at_last("unlink", bytes(self._file()))
+
+    def _read_file(self) -> bytes:
+        return self._file().read_bytes()
+
+    def _file(self) -> Path:
+        status = lstat(self._directory)
+        place = xxhash.xxh3_64_hexdigest(os.fsencode(self._directory))
+        for folder in folders_above(self._directory.rstrip("/")):
+            if lstat(folder).st_dev == status.st_dev and access(folder, os.W_OK):
+                return Path(folder, f".{self._key}-{place}")
+        raise PermissionError
+
+
+class Superseded:
+    """A folder's journals that a run took over from the ledger, since they were out of its reach.
+
+    Their job may have ended since. Back on their machine, they would pass for a lost job's.
+    """
+
+    def __init__(self, directory: str) -> None:
+        self._label = _Label(directory, "tessel-superseded")
+
+    def names(self) -> list[str]:
+        return self._label.read(list[str]) or []
+
+    def add(self, name: str) -> None:
+        if name not in (names := self.names()):
+            self._label.write([*names, name][-_MOST_SUPERSEDED:])
+
+    def discard(self, name: str) -> None:
+        if name in (names := self.names()):
+            names.remove(name)
+            self._label.write(names) if names else self._label.remove()
+
+
 class Flag:
     """That of one command in one folder."""
 
     def __init__(self, directory: str, name: str) -> None:
         self.directory = directory
-        self._key = f"tessel-{xxhash.xxh3_64_hexdigest(os.fsencode(title_of(name)))}"
-        self._attribute = f"user.{self._key}"
+        key = xxhash.xxh3_64_hexdigest(os.fsencode(title_of(name)))
+        self._label = _Label(directory, f"tessel-{key}")
         self._own: _Notice | None = None
 
     def read(self) -> _Notice | None:
-        for fetch in partial(os.getxattr, self.directory, self._attribute), self._read_file:
-            with suppress(OSError, msgspec.DecodeError):
-                notice = msgspec.msgpack.decode(fetch(), type=_Notice)
-                return notice if notice.directory == os.fsencode(self.directory) else None
-        return None
+        notice = self._label.read(_Notice)
+        return notice if notice and notice.directory == os.fsencode(self.directory) else None
 
     def raise_for(self, job: str, home: str, originals: dict[str, str]) -> None:
         """The job is about to overwrite these paths. Their values say where the originals are."""
@@ -64,38 +130,13 @@ class Flag:
         for path in new:
             name = os.fsencode(path.removeprefix(self.directory))
             own.witnesses.append((name, checksum_all(tree.Packed(originals[path]))))
-        self._own, data = own, msgspec.msgpack.encode(own)
-        try:
-            os.setxattr(self.directory, self._attribute, data)
-            sync_path(self.directory)
-        except OSError:
-            with suppress(OSError):
-                write_durably(self._file(), data)
+        self._own = own
+        self._label.write(own)
 
     def lower(self, job: str = "", *, at_exit: bool = False) -> None:
         """Remove it, if it is that job's."""
-        if not (notice := self.read()) or job not in ("", notice.job):
-            return
-        if at_exit:
-            at_last("removexattr", os.fsencode(self.directory), self._attribute.encode())
-            with suppress(OSError):
-                at_last("unlink", bytes(self._file()))
-            return
-        with suppress(OSError):
-            os.removexattr(self.directory, self._attribute)
-        with suppress(OSError):
-            self._file().unlink()
-
-    def _read_file(self) -> bytes:
-        return self._file().read_bytes()
-
-    def _file(self) -> Path:
-        status = lstat(self.directory)
-        place = xxhash.xxh3_64_hexdigest(os.fsencode(self.directory))
-        for folder in folders_above(self.directory.rstrip("/")):
-            if lstat(folder).st_dev == status.st_dev and access(folder, os.W_OK):
-                return Path(folder, f".{self._key}-{place}")
-        raise PermissionError
+        if (notice := self.read()) and job in ("", notice.job):
+            self._label.remove_at_exit() if at_exit else self._label.remove()
 
 
 class LostJob:
@@ -115,7 +156,8 @@ class LostJob:
         """Call it before the journals in `home` are used."""
         if not (notice := flag.read()):
             return cls._of_earlier_release(flag.directory, link, home)
-        if notice.job == link.ready().job_id or any(Path(home).glob(f"{notice.job}.*.log")):
+        journals = {file.name for file in Path(home).glob(f"{notice.job}.*.log")}
+        if notice.job == link.ready().job_id or journals - {*Superseded(flag.directory).names()}:
             return None
         paths = {os.path.join(notice.directory, name): was for name, was in notice.witnesses}
         if all(checksum_all(tree.Packed(os.fsdecode(path))) == paths[path] for path in paths):

@@ -9,7 +9,8 @@ Three sources are tried in turn.
    unexplained stops the run.
 
 The journal of another job of this name counts as this job's, unless the run is `--fresh`: that job
-neither finished nor was discarded here, so the heads have lost it.
+neither finished nor was discarded here, so the heads have lost it. But one that a run on another
+machine has taken over says nothing of the files any more.
 
 Nothing is deleted for good. What an original displaces becomes a leftover of this run, and an
 original that does not go back is saved.
@@ -24,7 +25,7 @@ from pathlib import Path
 from stat import S_IMODE
 
 from tessel.script.files import appends, databases
-from tessel.script.files.flags import Flag
+from tessel.script.files.flags import Flag, Superseded
 from tessel.script.files.homes import EndMark, home_of, locked, remove_if_unused
 from tessel.script.files.journal import Journal
 from tessel.script.files.leases import revoke
@@ -56,6 +57,7 @@ class Recovery:
         self._journal, self._trail, self._receipts = journal, trail, receipts
         self._home = os.path.dirname(journal.file)
         self._read: set[str] = set()  # Journals' file names.
+        self._superseded = Superseded(journal.directory)
         self._displaced: set[str] = set()
         self._intact: set[str] = set()  # Files that hold the job's work, with new times or modes.
         self.made: set[str] = set()  #: See `Disk.made_earlier`.
@@ -69,15 +71,19 @@ class Recovery:
         files = [f"{self._home}/{name}" for name in os.listdir(self._home) if name.endswith(".log")]
         files.remove(self._journal.file)
         files.sort(key=lambda file: (job in file, file), reverse=True)
+        runs = {os.path.basename(run.file): run for run in self._trail.earlier()}
         for file in files:
             name, earlier = os.path.basename(file), Journal.read(file)
             seal(earlier, taking_over=True)
             if not self._is_from_here(earlier, is_same_job=name.startswith(job)):
                 earlier.close(delete=not earlier.needed())
                 continue
-            if is_fresh:
+            is_superseded = name in self._superseded.names()
+            if is_fresh and not is_superseded:
                 _refuse_uneven(earlier)
-            else:
+            elif not is_fresh and (name in runs or not is_superseded):
+                if name in runs and runs[name].inherited:
+                    earlier.ends.clear()  # A later run's journal has them, and it has added more.
                 earlier.changing |= self._half_restored(name)
                 lost = _lost_originals(earlier)
                 if lost and not name.startswith(job):
@@ -97,6 +103,7 @@ class Recovery:
                 Appenders(path, file).leave()
             earlier.save_originals()
             earlier.close(delete=True)
+            self._superseded.discard(name)
 
     def displace(self, path: str, *, is_doubtful: bool = False) -> None:
         """Clear the way for an original. What cannot be moved is copied, and left in place."""
@@ -135,6 +142,9 @@ class Recovery:
             yield
             for copy, run in copies.items():
                 if run.directory == directory:
+                    name = os.path.basename(run.file)
+                    if name not in self._read and copy.needed() and not exists(run.file):
+                        self._superseded.add(name)
                     copy.save_originals()
                     _delete(copy, run)
                     # Files that it had set aside go back as this run meets their placeholders.
