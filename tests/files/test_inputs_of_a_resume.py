@@ -274,3 +274,43 @@ def test_a_fresh_run_asks_before_it_starts_from_files_of_two_moments(options, ba
     assert "m/restart" in study.run(UNEVEN, "--fresh", status=1).stderr
     study.run(UNEVEN, *options)
     assert study.files() == {"m/restart": "0+", "balance": balance}
+
+
+USED_UP = """
+@task
+def use_up(path: ReadWriteFile):
+    text = Path(path).read_text()
+    Path(path).write_text("")
+    return text
+
+@task
+def peek(path):
+    return open(path).read()
+
+@task
+def inbox():
+    return sorted(glob.glob("in/*"))
+
+texts = []
+for raw in %s:
+    %s
+    os.remove(raw)
+    if os.path.exists(untracked("../stop")):
+        break
+"""
+LISTED, PROGRAM = 'sorted(glob.glob("in/*"))', '; os.system("true")'
+LOOPS = {
+    "read": (LISTED, "texts.append(read(raw))" + PROGRAM),
+    "updated": (LISTED, "texts.append(use_up(raw))" + PROGRAM),
+    "tested": (f"filter(os.path.isfile, {LISTED})", "texts.append(read(raw))" + PROGRAM),
+    "undeclared": ("sync(inbox())", "texts.append(peek(raw))"),
+}
+
+
+@pytest.mark.parametrize("way", LOOPS)
+def test_a_listing_has_the_inputs_that_tasks_read_and_the_script_removed(way, study):
+    write_files(study.work, RAW | {"../stop": ""})
+    study.fail(lines := USED_UP % LOOPS[way])
+    (study.work / "../stop").unlink()
+    assert study.run(lines + "print(*sync(texts))").stdout == "one two\n"
+    assert study.files() == BEFORE

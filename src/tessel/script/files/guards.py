@@ -188,11 +188,31 @@ class Guards:
         self._spare_only_copy(path)
         if exists(path):
             is_input = hash(path) in self._read and not self._originals.firsts.is_task_input(path)
+            is_input = is_input or self._may_be_read_unheard(path)
             if is_input and path not in self.rewrites.unmade and self.rewrites.is_first(path):
                 self._take_away(path, leaving=True)
             else:
-                self._mark(path, self._guards_of(path, is_new=False), is_new=False, leaving=True)
+                guards = self._guards_of(path, is_new=False)
+                if guards and self._is_listed_input(path):
+                    guards = [guard for guard in guards if not self._is_lasting(guard)]
+                self._mark(path, guards, is_new=False, leaving=True)
         self._removed.add(hash(path))
+
+    def _may_be_read_unheard(self, path: str) -> bool:
+        """Whether a task has listed a file, which an unsettled one may then read undeclared."""
+        if self._link.settled >= self._link.next_ticket:
+            return False
+        is_known = self._originals.firsts.is_task_input(path) or self._uses.listings_above(path)
+        return not is_known and self._uses.is_listed_by_task(path)
+
+    def _is_listed_input(self, path: str) -> bool:
+        """Whether a resume that did not list a path would silently lack its tasks' results."""
+        if not (self._uses.listings_above(path) or self._uses.is_listed_by_task(path)):
+            return False
+        if all(use.kind not in (uses.TASK_READ, uses.UPDATE) for use in self._uses.around(path)):
+            return False
+        is_first = self.rewrites.holds_first if is_folder(path) else self.rewrites.is_first
+        return is_first(path) or self._originals.is_kept(path)
 
     def saw_move(self, source: str, target: str, *, is_input: bool) -> None:
         """If it is a task's input, its original has been kept."""

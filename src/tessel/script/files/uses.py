@@ -105,6 +105,9 @@ class Uses:
         found = self.of(path.rpartition("/")[0])
         return [use for use in found if use.kind == LIST and _has_lines(use)]
 
+    def is_listed_by_task(self, path: str) -> bool:
+        return any(use.kind == LIST and ":" in use.by for use in self.of(path.rpartition("/")[0]))
+
     def was_sought(self, path: str) -> bool:
         """Whether the script has asked about a path, or tested a listing that would have it."""
         if any(use.kind in (ASK, LIST) and _has_lines(use) for use in self.of(path)):
