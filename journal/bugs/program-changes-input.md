@@ -1,17 +1,17 @@
-# A resume did not undo a program's change to an input
+# A resume does not undo a program's change to an input (open)
 
 **Found by** a model-run review of resumes.
 
-**How it showed.** A task read `restart`, `os.system("printf + >> restart")` added to it, and a resume added again.
+**How it shows.** A task reads `restart`, `os.system("printf + >> restart")` adds to it, and a resume adds again.
 
-**Cause.** No original was kept, since the script's hooks do not see what a program writes.
+**Cause.** No original is kept, since the script's hooks do not see what a program writes.
 
-**Fix.** `commands.plainly_written` finds the targets of redirections, `tee` and `sed -i`. If the job has read one, it
-is treated as if the script wrote it, markers included. A program that writes by other means is still not undone.
+**Tried, and taken back.** The targets of a command's redirections, `tee` and `sed -i` were treated as the script's own
+writes, if the job had read them. That undoes only a part of a program's work. After `model && echo 3 > leg`, the resume
+put `leg` back but not the model's restart file, and ran every leg twice. A `>>` to a shared table took a colleague's row
+out. Both are right when nothing is undone.
 
-**Test.** `tests/resume/test_programs_updates.py`.
+Keeping every file that a command names was rejected too: it copies large inputs, and would undo the user's edits to them.
 
-**Cost.** One copy of each such file.
-
-**Tried.** Keeping every file that a command names was rejected: it copies large inputs, and would undo the user's edits
-to them.
+**Test.** `program_changes_input`, among the open bugs. `tests/resume/test_programs_updates.py` has the cases that the
+attempt broke.

@@ -9,7 +9,6 @@ import re
 import shlex
 import shutil
 from collections.abc import Iterator
-from itertools import groupby, pairwise
 from typing import Any, NamedTuple
 
 from tessel.script.files.merge import is_folder
@@ -27,10 +26,6 @@ _OPTIONS = {
 }
 #: Nothing that a shell would expand or redirect.
 _PLAIN_TEXT = re.compile(r"""[\w./=+:,@% '"-]+""")
-_SIGNS = ";&|<>()\n"
-_TOKEN = re.compile(rf"""(?:'[^']*'|"(?:\\.|[^"\\])*"|\\.|[^\s'"\\{_SIGNS}])+|[{_SIGNS}]+""", re.S)
-#: With one of these, a line may work elsewhere, or decide by itself whether its work is done.
-_OWN_MIND = {"cd", "pushd", "ssh", "if", "test", "[", "[[", "case", "while", "until", "||"}
 _SHELLS = "/bin/sh", "/bin/bash", "sh", "bash"
 
 
@@ -70,35 +65,6 @@ def started_by(event: str, arguments: tuple[Any, ...]) -> list[Command] | None:
             # From Python 3.14. It follows "subprocess.Popen", which has told of every path.
             return [Command("", "", [])]
     return None
-
-
-def plainly_written(command: Any) -> list[str]:
-    """Return the paths that any command is sure to write: by redirection, `tee` or `sed -i`."""
-    try:
-        if isinstance(command, str | bytes):
-            return _written_by_shell(_TOKEN.findall(os.fsdecode(command)))
-        if len(words := list(map(os.fsdecode, command))) == 3 and words[0] in _SHELLS:
-            return plainly_written(words[2]) if words[1] == "-c" else []
-        return _edited_by(words)
-    except (TypeError, ValueError):
-        return []
-
-
-def _written_by_shell(tokens: list[str]) -> list[str]:
-    if not _OWN_MIND.isdisjoint(tokens):
-        return []
-    paths = [path for sign, path in pairwise(tokens) if sign in (">", ">>", "&>", "&>>")]
-    for _, stretch in groupby(tokens, lambda token: token[0] in _SIGNS):
-        paths += _edited_by(list(stretch))
-    return [word for path in paths for word in shlex.split(path)]
-
-
-def _edited_by(words: list[str]) -> list[str]:
-    program = os.path.basename(words[0]) if words else ""
-    is_in_place = any(re.match(r"-[Ernsz]*i|--in-place", word) for word in words)
-    if program != "tee" and not (program == "sed" and is_in_place):
-        return []
-    return [word for last, word in pairwise(words) if word[:1] != "-" and last != "-f"]
 
 
 def events_of(commands: list[Command]) -> Iterator[Event]:

@@ -176,14 +176,6 @@ class Guards:
             else:
                 self._undo(path, is_new=False, in_place=in_place)
 
-    def has_read(self, path: str) -> bool:
-        return hash(path) in self._read
-
-    def saw_program_update(self, path: str) -> None:
-        """A program changes a task's input, whose original has been kept if it needs one."""
-        if self._originals.is_kept(path):
-            self._undo(path, is_new=False)
-
     def saw_removal(self, path: str) -> None:
         self._spare_only_copy(path)
         if exists(path):

@@ -13,7 +13,7 @@ from pathlib import PurePath
 from typing import Any
 
 from tessel.ambient import workdir
-from tessel.script.files import commands, uses
+from tessel.script.files import uses
 from tessel.script.files.databases import SIDES
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
@@ -425,18 +425,6 @@ class Watcher:
             name = self._name(_plain_part(os.path.join(folder, word)))
             if name and self._is_own(name.real):
                 self._usage.firsts.note_look(name.real + "/" * ("*" in word))
-        for word in commands.plainly_written(arguments[:2][-1]) if arguments else ():
-            name = self._name(os.path.join(folder, word))
-            if name and self._is_own(name.real) and os.path.isfile(name.real):
-                self._see_written(name.real)
-
-    def _see_written(self, path: str) -> None:
-        """A program is about to change a file. If the job has read that, a resume must undo it."""
-        if self._usage.firsts.is_task_input(path):
-            self._changing(path, leaving=False)
-            self._guards.saw_program_update(path)
-        elif self._guards.has_read(path):
-            self._open(path, os.O_WRONLY | os.O_TRUNC)
 
     def _spawn(self, arguments: tuple[Any, ...]) -> None:
         """Another program may use any file, but a scratch file only if it is told the path."""
