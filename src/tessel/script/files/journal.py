@@ -42,6 +42,7 @@ from tessel.script.files.stashes import (
     leave_placeholder,
     link_or_copy,
     move_back,
+    remove_from_stash,
     state_of,
     swap_for_placeholder,
     sync_tree,
@@ -210,7 +211,7 @@ class Journal(Log):
     def save_if_other(self, item: str, path: str) -> None:
         if exists(item) and differs(item, path):
             self.save(item, path)
-        tree.remove(item)
+        remove_from_stash(item)
 
     def is_accounted_for(self, path: str) -> bool:
         known = self.states.get(path, [])

@@ -7,7 +7,6 @@ where neither is right, it is *saved*: moved to a folder that Tessel never delet
 
 import filecmp
 import os
-import shutil
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from os import readlink  # By name, because the one in `os` gets wrapped.
@@ -15,7 +14,14 @@ from stat import S_ISLNK, S_ISREG
 
 from tessel.script.files.databases import has_log
 from tessel.script.files.merge import has_links, is_folder, is_in_use, merge
-from tessel.script.files.stashes import exists, folders_above, is_movable
+from tessel.script.files.stashes import (
+    exists,
+    folders_above,
+    is_movable,
+    move_out,
+    opened,
+    remove_from_stash,
+)
 from tessel.values import tree
 
 
@@ -46,20 +52,24 @@ class Leftover:
         if is_folder(left) and is_folder(path):
             for name in os.listdir(left):
                 self._drop_remade(f"{left}/{name}", f"{path}/{name}", _under(original, name))
+            if not original and not os.listdir(left):
+                remove_from_stash(left)
         elif is_top or not _is_untouched(path, original):
             self._discard(left, path, is_remade=True)
 
     def _give_back(self, left: str, path: str, original: str, is_written: bool) -> None:
         is_written = is_written or path in self.written
         if is_folder(left) and is_folder(path):
-            for name in os.listdir(left):
-                below = f"{left}/{name}", f"{path}/{name}", _under(original, name)
-                self._give_back(*below, is_written)
+            with opened(left, path):
+                for name in os.listdir(left):
+                    below = f"{left}/{name}", f"{path}/{name}", _under(original, name)
+                    self._give_back(*below, is_written)
         elif not exists(left):
             return
         elif not exists(path) and not is_written and _can_hold(os.path.dirname(path)):
             os.makedirs(os.path.dirname(path), exist_ok=True)
-            shutil.move(left, path)
+            with opened(os.path.dirname(path)):
+                move_out(left, path)
         elif exists(path) and _is_untouched(path, original):
             merge(left, path, set(), set(), set())
         else:
@@ -69,7 +79,7 @@ class Leftover:
         if exists(left) and (self.is_doubtful or not is_remade) and differs(left, path):
             self.save(left, path)
         else:
-            tree.remove(left)
+            remove_from_stash(left)
 
 
 def differs(one: str, other: str) -> bool:

@@ -17,19 +17,18 @@ original that does not go back is saved.
 """
 
 import os
-import shutil
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from stat import S_IMODE
+from stat import S_IMODE, S_ISREG
 
 from tessel.script.files import appends, databases
 from tessel.script.files.flags import Flag, Superseded
 from tessel.script.files.homes import EndMark, home_of, locked, remove_if_unused
 from tessel.script.files.journal import Journal
 from tessel.script.files.leases import revoke
-from tessel.script.files.leftovers import differs
+from tessel.script.files.leftovers import differences, differs
 from tessel.script.files.merge import merge
 from tessel.script.files.receipts import Receipts
 from tessel.script.files.sealing import seal, seal_dead_run
@@ -39,6 +38,8 @@ from tessel.script.files.stashes import (
     file_states,
     folders_above,
     is_placeholder,
+    move_out,
+    opened,
     state_of,
     sync_tree,
 )
@@ -59,6 +60,7 @@ class Recovery:
         self._read: set[str] = set()  # Journals' file names.
         self._superseded = Superseded(journal.directory)
         self._displaced: set[str] = set()
+        self._never_there: set[str] = set()  # Paths that the job began without.
         self._intact: set[str] = set()  # Files that hold the job's work, with new times or modes.
         self.made: set[str] = set()  #: See `Disk.made_earlier`.
         self.parents_made: set[str] = set()  #: See `Disk.parents_made_earlier`.
@@ -118,6 +120,17 @@ class Recovery:
         elif is_doubtful:  # Otherwise it is a step on the way to that leftover.
             copy_tree(path, spare := journal.temporary(self._home))
             journal.save(spare, path)
+
+    def strip_created(self) -> None:
+        """A folder's original has what the script made in it before a task took the folder."""
+        for path in sorted(filter(exists, self._never_there)):
+            if not self._displaced.isdisjoint(folders_above(path)):
+                left = self._journal.leftovers.get(path)
+                files = {name for name, status in tree.walk(path) if S_ISREG(status.st_mode)}
+                is_other = not files.isdisjoint(differences(path, left.item if left else ""))
+                self.displace(path, is_doubtful=is_other)
+                with opened(os.path.dirname(path)):
+                    tree.remove(path)
 
     @contextmanager
     def from_elsewhere(self, directory: str) -> Iterator[None]:
@@ -265,8 +278,10 @@ class Recovery:
                 journal.expect_leftover(path, is_doubtful=not is_own)
         for path in gone:
             self.displace(path, is_doubtful=True)
-            tree.remove(path)
+            with opened(os.path.dirname(path)):
+                tree.remove(path)
         self.created.update(gone)
+        self._never_there.update(tops)
         for path in list(earlier.originals):
             if not created.isdisjoint((path, *folders_above(path))):
                 self._give_up(earlier, path)
@@ -297,8 +312,9 @@ class Recovery:
                 earlier.save_if_other(item + name, path + name)
         edited = item or self._journal.temporary(self._home)
         for name, _ in now.items() - then.items():
-            os.makedirs(os.path.dirname(edited + name), exist_ok=True)
-            copy_tree(path + name, edited + name)
+            with opened(*(edited + folder for folder in ("", *folders_above(name)))):
+                os.makedirs(os.path.dirname(edited + name), exist_ok=True)
+                copy_tree(path + name, edited + name)
         self.displace(path, is_doubtful=path in earlier.changed)
         _put(edited if exists(edited) else "", path)
         return True
@@ -405,7 +421,8 @@ def _put(item: str, path: str) -> None:
         tree.remove(path)
     elif not exists(path):
         os.makedirs(os.path.dirname(path), exist_ok=True)
-        shutil.move(item, path)
+        with opened(os.path.dirname(path)):
+            move_out(item, path)
     else:  # Reach the files' other names too. The original stays whole until that is done.
         copy_tree(item, spare := item + ".spare")
         merge(spare, path, set(), set(), set())

@@ -115,6 +115,7 @@ class Run:
                     if path in journal.made:  # It is the user's, though nothing was there.
                         journal.record("unmade", path)
                 self.disk.flush()
+                recovery.strip_created()
                 originals.receipts.clear()
                 # A leftover may go back at any time, also with no master to tell.
                 originals.keep(

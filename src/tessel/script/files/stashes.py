@@ -3,9 +3,10 @@
 import ctypes
 import os
 import shutil
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
-from stat import S_ISDIR, S_ISLNK, S_ISREG
+from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG, S_IWUSR
 from typing import Any
 
 import xxhash
@@ -103,6 +104,37 @@ def move_back(item: str, path: str) -> None:
     tree.move(item, path)
 
 
+@contextmanager
+def opened(*folders: str) -> Iterator[None]:
+    """Make those of this account's folders that are read-only writable for a while."""
+    modes = {}
+    for folder in folders:
+        with suppress(OSError):
+            if S_ISDIR(mode := lstat(folder).st_mode) and not access(folder, os.W_OK):
+                os.chmod(folder, S_IMODE(mode) | S_IWUSR)
+                modes[folder] = S_IMODE(mode)
+    try:
+        yield
+    finally:
+        for folder in filter(exists, modes):
+            os.chmod(folder, modes[folder])
+
+
+def move_out(item: str, path: str) -> None:
+    """Move a part of a stash to a free path on any file system, though folders are read-only."""
+    with opened(os.path.dirname(item)):
+        try:
+            tree.move(item, path)
+        except OSError:
+            copy_tree(item, path)
+            tree.remove(item)
+
+
+def remove_from_stash(item: str) -> None:
+    with opened(os.path.dirname(item)):
+        tree.remove(item)
+
+
 def copy_tree(source: str, target: str, copy: Any = shutil.copy2) -> None:
     tree.remove(target)
     if S_ISDIR(lstat(source).st_mode):
@@ -118,7 +150,7 @@ def save(item: str, path: str, folder: str) -> str:
     while exists(saved) or any(exists(f) and not os.path.isdir(f) for f in folders_above(saved)):
         saved, number = f"{folder}/{number + 1}{path}", number + 1
     os.makedirs(os.path.dirname(saved), exist_ok=True)
-    shutil.move(item, saved)
+    move_out(item, saved)
     sync_tree(saved)
     sync_path(os.path.dirname(saved))
     return saved

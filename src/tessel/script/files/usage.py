@@ -168,6 +168,9 @@ class Usage:
                 originals.replay.before_write(path)
                 if originals.replay.holds(path):
                     originals.journal.record("written", path)
+        elif originals.has_journal and path in originals.journal.leftovers:
+            with originals.lock:  # This run's own output has displaced it.
+                originals.journal.record("written", path)
         inherited = originals.journal.originals if originals.replay else {}
         if inherited and (kept := inherited.keys() & {path, *parents(path)}):
             with originals.lock:  # After a power cut, only this line can explain the change.
