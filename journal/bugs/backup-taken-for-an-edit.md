@@ -12,5 +12,5 @@ not go on, since a user may also choose an earlier restart file as a new start.
 
 **Test.** `tests/resume/test_backups.py`.
 
-**Cost.** A line of the journal for each published update. Versions that the script wrote itself, and folders that
-differ in any file, are not recognised.
+**Cost.** A line of the journal for each published update. Of a file that the script itself rewrites, a version is noted
+as the next replaces it, if it has at most 256 kB. Larger ones, and folders that differ in any file, are not recognised.

@@ -16,3 +16,7 @@ Python code rewrites such a file that it has read. That is a refusal: it puts no
 reach.
 
 **Tried.** Putting originals back was rejected: markers, appended rows and leftovers need the hooks of a whole session.
+
+**Since.** A model-run review found that a plain overwrite with the job's own content was refused, and that an SQLite
+database was not guarded. A file that the run writes anew is now its own, and connecting counts as an update if the
+script's text has SQL that writes. Appends are not refused: a log would then block every `--sequential`.

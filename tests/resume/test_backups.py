@@ -10,7 +10,7 @@ from tests.support.scripts import SCRIPT, write_files
 SOURCE = """
     import os, sys, tessel
 
-    @tessel.task
+    {decorator}
     def step(path: tessel.{mode}):
         count = int(open("run/count").read())
         with open("run/count", "w") as file:
@@ -25,10 +25,15 @@ SOURCE = """
 
 
 @pytest.mark.parametrize(
-    ("mode", "path"), [("ReadWriteFile", "run/count"), ("ReadWriteDir", "run")]
+    ("decorator", "mode", "path"),
+    [
+        ("@tessel.task", "ReadWriteFile", "run/count"),
+        ("@tessel.task", "ReadWriteDir", "run"),
+        ("", "ReadWriteFile", "run/count"),
+    ],
 )
-def test_the_resume_stops_until_it_has_the_original(mode, path, cluster, tmp_path):
-    files = {SCRIPT: SOURCE.format(mode=mode, path=path), "run/count": "100"}
+def test_the_resume_stops_until_it_has_the_original(decorator, mode, path, cluster, tmp_path):
+    files = {SCRIPT: SOURCE.format(decorator=decorator, mode=mode, path=path), "run/count": "100"}
     write_files(tmp_path, files | {"stop1": "", "stop3": ""})
     count = tmp_path / "run/count"
     assert (cluster.runner.run(tmp_path).status, count.read_text()) == (3, "102")

@@ -1,9 +1,12 @@
 """Runs that keep no job of their own, beside a stopped job: `--sequential`, `--check`, `graph`."""
 
 import shutil
+import sqlite3
+from contextlib import closing
 
 import pytest
 
+from tests.files.test_second_runs import Study
 from tests.support.commands import TESSEL, tessel
 from tests.support.scripts import CHECK, EMBEDDED, SCRIPT, SEQUENTIAL, Runner, write_files
 
@@ -99,3 +102,23 @@ def test_a_graph_that_stops_with_nothing_to_undo_leaves_no_job(tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     assert "ZeroDivisionError" in GRAPH.run(tmp_path, env=home).stderr
     assert "No unfinished jobs" in tessel("jobs", env=home)
+
+
+def test_it_may_write_anew_what_the_job_left(cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    study.fail(lines := 'os.system("true"); write("balance"); print(open("balance").read())\n')
+    assert study.run(lines + 'write("balance")', "--sequential").stdout == "written\n"
+
+
+@pytest.mark.parametrize("option", ["--sequential", "--check"])
+def test_it_stops_before_it_adds_to_a_database_again(option, cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    with closing(sqlite3.connect(study.work / "base")) as base:
+        base.execute("create table t (n)")
+    connect = 'import sqlite3; base = sqlite3.connect("base")\n'
+    add = connect + 'base.execute("insert into t values (1)"); base.commit(); base.close()'
+    study.fail(add)
+    refusal = study.run(add, option, status=1).stderr
+    assert "twice" in refusal and "Traceback" not in refusal
+    show = connect + 'print(base.execute("select * from t").fetchall())'
+    assert study.run(show, option).stdout == "[(1,)]\n"

@@ -29,6 +29,27 @@ def test_hash_seed_does_not_matter(job):
     assert not job.finish(env={"PYTHONHASHSEED": "2"})[1]
 
 
+SET_LOOP = """
+from model import draw
+import control
+print(sorted((name, float(draw(name))) for name in {f"station{n}" for n in range(20)}))
+control.pause()
+"""
+MODEL = """
+import tessel, control
+@tessel.task
+def draw(name):
+    control.ran(name)
+    return len(name)
+"""
+
+
+def test_a_loop_over_a_set_may_come_in_another_order(tmp_path):
+    job = Job(tmp_path, PYTHON, {SCRIPT: SET_LOOP, "model.py": MODEL})
+    job.stop_part_way(env={"PYTHONHASHSEED": "1"})
+    assert not job.finish(env={"PYTHONHASHSEED": "2"})[1]
+
+
 def test_fresh_discards_the_unfinished_job(job):
     job.stop_part_way()
     job.write({"log.txt": FILES["log.txt"]})

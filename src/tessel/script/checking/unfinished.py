@@ -17,6 +17,8 @@ from tessel.script.files.names import parents
 from tessel.script.files.stashes import exists, state_of
 from tessel.script.link import JobStopped
 
+_EVENTS = "open", "os.rename", "sqlite3.connect"
+
 
 class UnfinishedJob:
     def __init__(self, journal: Log) -> None:
@@ -26,6 +28,7 @@ class UnfinishedJob:
         for use in set[uses.Use]().union(*journal.uses.values()):
             if use.kind in (uses.UPDATE, uses.UPDATE_AGAIN):
                 self._updates.setdefault(use.by, set()).add(use.path)
+        self._writes_sql = bool(journal.databases) and uses.Uses().writes_sql()
         self._read: set[str] = set()
         self._judged: set[str] = set()  # What these hold from now on is this run's own work.
         self._is_looking = False
@@ -52,19 +55,26 @@ class UnfinishedJob:
                 self._before_update(path)
 
     def _hear(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event not in ("open", "os.rename") or self._is_looking or sys.is_finalizing():
+        if event not in _EVENTS or self._is_looking or sys.is_finalizing():
             return
-        name, flags = (
-            (arguments[0], arguments[2]) if event == "open" else (arguments[1], os.O_TRUNC)
-        )
-        if isinstance(name, int) or "\0" in (name := os.fsdecode(name)):
+        if event == "open":
+            name, flags = arguments[0], arguments[2]
+        elif event == "os.rename":
+            name, flags = arguments[1], os.O_TRUNC
+        else:
+            name, flags = arguments[0], os.O_RDWR if self._writes_sql else os.O_RDONLY
+        if not isinstance(name, str | bytes | os.PathLike) or "\0" in (name := os.fsdecode(name)):
             return
         if not self._original_of(path := os.path.realpath(name)):
             return
+        if event == "open" and flags & os.O_RDWR and path in self._journal.databases:
+            return  # SQLite opens it so even to read it.
         if not flags & (os.O_WRONLY | os.O_TRUNC):
             self._read.add(path)
         if flags & (os.O_WRONLY | os.O_RDWR | os.O_TRUNC) and path in self._read:
             self._before_update(path)
+        elif flags & os.O_TRUNC and event == "open":
+            self._judged.add(path)
 
     def _original_of(self, path: str) -> tuple[str, str] | None:
         """Return the path that was kept, at or above this one, and where this one's original is."""

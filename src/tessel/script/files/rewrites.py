@@ -24,7 +24,7 @@ from tessel.store.parts import checksum_all
 from tessel.values import clocks, tree
 
 _FREELY_COPIED_BYTES = 2**28  # The script may only look things up in a larger database.
-_WRITES_SQL = rb"(?i)insert\s+(into|or)|update\s+\S+\s+set|delete\s+from|to_sql|commit\("
+_MOST_NOTED_BYTES = 2**18  # Of a file whose versions are told from edits.
 _MOST_MARKED = 64  # Files. A table for all members is among the first that a script appends to.
 _SHARE_OF_ROOM = 4  # An original may take a quarter of what its disk has free.
 _SYNCED_SINGLY, _SYNCED_TOGETHER = 16, 256  # Folders. A line that is lost costs no wrong answer.
@@ -100,6 +100,7 @@ class Rewrites:
             elif state_of(path) not in applied:
                 raise twice(self._uses.place(), path, "")
         if path in self.kept:
+            self._note_version(path)
             return
         with originals.changing():
             if path in journal.created:  # From now on, a user's edit of it is respected.
@@ -172,6 +173,14 @@ class Rewrites:
                     " script now skips. Have the script skip this line too"
                 )
 
+    def _note_version(self, path: str) -> None:
+        """If this content comes back from a backup, a resumed run must not take it for an edit."""
+        if path not in self.databases and 0 < (size_of(path) or 0) <= _MOST_NOTED_BYTES:
+            checksum = checksum_all(tree.Packed(path))
+            with self._originals.lock:
+                if checksum not in (journal := self._originals.journal).held.get(path, ()):
+                    journal.record("held", path, [checksum])
+
     def _can_keep(self, path: str) -> bool:
         if not exists(path):
             return True
@@ -179,7 +188,7 @@ class Rewrites:
             return False
         size = lstat(path).st_size
         if path in self.databases:
-            is_cheap = size <= _FREELY_COPIED_BYTES or self._uses.mentions(_WRITES_SQL)
+            is_cheap = size <= _FREELY_COPIED_BYTES or self._uses.writes_sql()
             if not (is_cheap and databases.settle(path)):
                 return False
         return _fits(size, path)

@@ -30,6 +30,7 @@ TASK_READ, UPDATE, UPDATE_AGAIN = "task-read", "update", "update-again"
 READS = READ, TASK_READ, UPDATE, PASS
 _BY_SCRIPT = ASK, LIST, READ, PASS
 _MAKERS = "os", "pathlib", "shutil"  # These modules make folders for their callers.
+_WRITES_SQL = rb"(?i)insert\s+(into|or)|update\s+\S+\s+set|delete\s+from|to_sql|commit\("
 _LIBRARIES = {"tessel", *sys.stdlib_module_names}
 
 
@@ -156,6 +157,9 @@ class Uses:
         numbered = enumerate(self._source.splitlines(), 1)
         text = b"\n".join(line for number, line in numbered if lines is None or number in lines)
         return bool(re.search(pattern, text))
+
+    def writes_sql(self) -> bool:
+        return self.mentions(_WRITES_SQL)
 
     def numbers(self) -> list[int]:
         """Return the script's lines on the stack, innermost first."""
