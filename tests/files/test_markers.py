@@ -208,3 +208,22 @@ def test_rows_of_a_database_that_another_job_uses_stay(study):
     assert "something else has used" in study.run(lines.format(1)).stderr
     with closing(sqlite3.connect(study.work / "base")) as base:
         assert (7,) in base.execute("select * from t").fetchall()
+
+
+AS_SHELVE_DOES = """
+import sqlite3
+Path("a shelf").touch()
+base = sqlite3.connect(Path("a shelf").absolute().as_uri() + "?mode=rw", uri=True)
+base.execute("create table if not exists t (n)")
+base.execute("insert into t values (1)"); base.commit()
+print(base.execute("select * from t").fetchall()); base.close()
+"""
+
+
+@pytest.mark.parametrize("is_there", [False, True])
+def test_a_database_that_is_touched_first_is_updated_once(is_there, study):
+    if is_there:
+        with closing(sqlite3.connect(study.work / "a shelf")) as base:
+            base.execute("create table t (n)")
+    study.fail(AS_SHELVE_DOES)
+    assert study.run(AS_SHELVE_DOES).stdout == "[(1,)]\n"

@@ -18,7 +18,7 @@ from tessel.script.files.merge import open_paths
 from tessel.script.files.originals import Originals
 from tessel.script.files.replay import twice
 from tessel.script.files.stashes import exists, state_of
-from tessel.script.files.tails import Appenders, size_of
+from tessel.script.files.tails import ABSENT, Appenders, size_of
 from tessel.script.link import JobStopped
 from tessel.store.parts import checksum_all
 from tessel.values import clocks, tree
@@ -46,6 +46,8 @@ class Rewrites:
         earlier = originals.journal.applied if originals.has_journal else {}
         self._applied = {path: set(lines) for path, lines in earlier.items()}
         self._uncopied: set[str] = set()
+        self._touched: dict[str, int | None] = {}  # Their sizes then, if they were first.
+        self._first_databases: set[str] = set()
         self._folders = 0
 
     def create(self, paths: list[str], *, is_marker: bool) -> None:
@@ -59,10 +61,21 @@ class Rewrites:
             if is_marker or self._folders <= _SYNCED_SINGLY or not self._folders % _SYNCED_TOGETHER:
                 journal.sync()
 
+    def saw_touch(self, path: str) -> None:
+        """That makes a file look new. `shelve` does it just before it opens its database."""
+        is_first = not exists(path) or self.is_first(path)
+        self._touched = {path: size_of(path)} if is_first else {}
+
+    def saw_database(self, path: str) -> None:
+        self.databases.add(path)
+        if (size := self._touched.pop(path, None)) is not None and size_of(path) == max(0, size):
+            (self.unmade if size == ABSENT else self._first_databases).add(path)
+
     def is_first(self, path: str) -> bool:
         """Whether a file holds what a resumed run would find there, and not make again."""
         if (
             path in self.kept
+            or path in self._first_databases
             or path in self.unmade
             or path in self.stood
             or self._has_earlier(path)

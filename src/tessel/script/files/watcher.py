@@ -11,6 +11,7 @@ from functools import partial
 from os import readlink
 from pathlib import PurePath
 from typing import Any
+from urllib.parse import unquote
 
 from tessel.ambient import workdir
 from tessel.script.files import uses
@@ -227,12 +228,15 @@ class Watcher:
         return name
 
     def _connect(self, database: object) -> None:
-        if not (name := self._name(_plain_part(database))) or ":memory:" in str(database):
+        path = _plain_part(database)
+        if type(database) is str and database.startswith("file:"):
+            path = unquote(str(path))
+        if not (name := self._name(path)) or ":memory:" in str(database):
             return
         if re.search("mode=(ro|memory)|immutable=", str(database)):
             self._open(name.real, os.O_RDONLY)
         else:
-            self._guards.rewrites.databases.add(name.real)
+            self._guards.rewrites.saw_database(name.real)
             self._open(name.real, os.O_RDWR)
 
     def _reach_out(self) -> None:
@@ -295,6 +299,8 @@ class Watcher:
         # A folder's new mode may shut out what tasks have yet to put there.
         if name := self._look(CONTENTS if how is How.CHMOD else ITSELF, path, folder):
             self._note(how, name)
+            if how is How.UTIME:
+                self._guards.rewrites.saw_touch(name.real)
             self._usage.saw_change(name.real)
 
     def _ask(self, path: object, folder: int | None) -> None:
