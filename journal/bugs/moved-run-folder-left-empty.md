@@ -9,9 +9,10 @@ pass on the moved folder was empty, and the old one came back. With `shutil.copy
 all tasks settled, and learnt nothing. And a task's write was not checked against moves of the folders above it.
 
 **Fix.** A look that finds what another's needless wait has brought waits from then on. A write into a folder that the
-script has moved since the call is refused.
+script has moved since the call is refused. And moving or removing an empty folder always waits for tasks that seem to
+write undeclared files.
 
-**Test.** `each-run-folder-is-moved-after-its-call` in `tests/undeclared/cases/script.txt`.
+**Test.** `each-run-folder-is-moved-after-its-call` and `run-folders-are-removed-if-empty` in `tests/undeclared/cases/script.txt`.
 
-**Left.** A folder that the script removes too early still comes back, with the task's files. To refuse that would stop
-scripts whose results are right.
+**Left.** A folder with other files in it comes back, with the task's, if the script removes it too early: if the first
+pass's task wrote nothing there. To refuse that would stop scripts whose results are right.

@@ -247,7 +247,10 @@ class Update:
         if name not in self._ours and other not in self._disk and old == new:
             return True
         if not self._disk[name].st_size:  # Any file starts with that.
-            return old.partition(".")[0] in new or are_same(source, target)
+            stem, suffix = os.path.splitext(old)
+            is_dated = bool(suffix) and new.startswith(stem) and new.endswith(suffix)
+            is_extended = new.startswith(old) or new.endswith(old)
+            return is_dated or is_extended or are_same(source, target)
         return begins(target, source)
 
     def _needs_opening(self, folder: str) -> bool:

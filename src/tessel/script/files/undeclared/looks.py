@@ -119,17 +119,17 @@ class Looks:
             if until == link.next_ticket and self._came(how, path, look, since):
                 self._lines[line] = _Line.WAITS  # The look that waited for it will not next time.
             return self._lines[line] is _Line.WAITS
-        if may_wait and self._is_unwatched_input(how, path) and _may_wait():
-            link.wait()
         if line not in self._lines and self._hints.is_in_loop(look.code, look.number):
             self._lines[line] = _Line.EARLY
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
-        if is_wise and _may_wait():
+        is_at_stake = self._is_unwatched_input(how, path) or self._is_unfilled(how, path)
+        if (is_wise or (may_wait and is_at_stake)) and _may_wait():
             since = link.settled
             link.wait()
-            self._lines[line] = _Line.WAITS if self._came(how, path, look, since) else _Line.GOES_ON
-            if self._lines[line] is _Line.GOES_ON:
-                self._needless = since, link.next_ticket
+            if self._came(how, path, look, since):
+                self._lines[line] = _Line.WAITS
+            elif is_wise:
+                self._lines[line], self._needless = _Line.GOES_ON, (since, link.next_ticket)
         look.ticket = link.next_ticket
         if link.settled < look.ticket and how is not How.AWAIT:
             self._note(how, path, look)
@@ -206,6 +206,15 @@ class Looks:
         is_declared = not self._snapshots.known.keys().isdisjoint((path, *parents(path)))
         is_main = threading.current_thread() is threading.main_thread()
         return is_main and not is_declared and sights.status_of(path) is not None
+
+    def _is_unfilled(self, how: How, path: str) -> bool:
+        """Whether the script takes away an empty folder, which it may have made for a task."""
+        if how is not How.REMOVE or not self._hints.has_writers or path in self._snapshots.known:
+            return False
+        earlier = (self._looks[how].get(step) for step in (path, *parents(path)))
+        if any(look and look.ticket == self._link.next_ticket for look in earlier):
+            return False  # It has emptied the folder itself, to remove a tree.
+        return is_folder(path) and os.access(path, os.R_OK) and not sights.names_in(path)
 
     def _may_come(self, how: How, path: str, is_new: bool) -> bool:
         """Whether the script seems to want a missing path that a task is making."""
