@@ -85,3 +85,43 @@ def test_results_from_before_a_change_stay_withdrawn(job):
     job.stop_part_way()
     outcome, ran = job.finish()
     assert not ran, outcome.stderr
+
+
+TRIES_A_PROGRAM = """
+    import os, subprocess
+    from control import pause, ran
+    from tessel import *
+
+    @task
+    def asks():
+        ran("asks")
+        return os.access("model.sh", os.X_OK)
+
+    @task
+    def tries():
+        ran("tries")
+        try:
+            return subprocess.call(["./model.sh"])
+        except PermissionError:
+            return "refused"
+
+    @task
+    def reads():
+        ran("reads")
+        return len(open("model.sh").read())
+
+    print(sync([asks(), tries(), reads()]))
+    pause()
+"""
+
+
+@pytest.mark.parametrize(
+    ("mode", "printed", "again"),
+    [(0o755, "[True, 0, 9]", {"asks", "tries"}), (0o464, "[False, 'refused', 9]", set())],
+)
+def test_a_file_made_executable_runs_those_that_could_tell(mode, printed, again, cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: TRIES_A_PROGRAM, "model.sh": "#!/bin/sh"})
+    job.stop_part_way()
+    (job.folder / "model.sh").chmod(mode)
+    outcome, ran = job.run()
+    assert (outcome.stdout.strip(), set(ran)) == (printed, again), str(outcome)

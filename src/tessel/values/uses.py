@@ -36,6 +36,7 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     given_names: list[str] = []  #: Those in a listed folder that did not come from the disk,
     declared_names: list[str] = []  #: and those that its digest leaves out.
     changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
+    mode: int = 0  #: Of a file on disk that the task asked about, or tried to run.
 
     @property
     def is_listing(self) -> bool:

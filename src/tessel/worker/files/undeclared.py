@@ -120,6 +120,8 @@ class Undeclared:
                 seen[path] = Read(name_of(path), sight, self.given.at(path) is not None)
                 if sight.mtime_ns and read.found:
                     seen[path].changed_ns = read.found.ctime_ns
+                if read.found and read.how & (How.LOOKED | How.EXECUTED):
+                    seen[path].mode = 0 if seen[path].was_given else read.found.mode
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
                 is_tested = read.how & How.LOOKED and not is_parent

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from itertools import takewhile
 from os import stat_result
-from stat import S_IWUSR
+from stat import S_ISREG, S_IWUSR, S_IXUSR
 from typing import NamedTuple
 
 from tessel.ambient import variables
@@ -241,6 +241,8 @@ class Checker:
             return sight not in (MISSING, UNSTEADY)
         if seen.shape is not sight.shape or seen.size != sight.size or seen == UNSTEADY:
             return False
+        if report.floor < 0 and self._runs_otherwise(read, held, report):
+            return False
         if seen.digest and sight.digest:
             return seen.digest == sight.digest
         # Since an earlier run, `cp -p` may have put another file of the same size and time there.
@@ -252,6 +254,13 @@ class Checker:
             return False
         whole = self._past.viewer.sight(held.place, sights.status_of(held.place), whole=True)
         return whole.digest == seen.digest
+
+    def _runs_otherwise(self, read: Read, held: Held, report: Report) -> bool:
+        """Whether a file has been made executable since an earlier run, or no longer is."""
+        if not S_ISREG(read.mode) or held.place != read.path:
+            return False
+        status = None if self._past.later(read.path, report.ticket) else sights.status_of(read.path)
+        return status is not None and bool((status.st_mode ^ read.mode) & S_IXUSR)
 
 
 def _other_cause(report: Report, by_script: bool) -> Cause:
