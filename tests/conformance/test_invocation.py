@@ -95,6 +95,22 @@ def test_modes_behind_type_statements(cluster, tmp_path):
     assert (outcome.status, outcome.stdout) == (0, "[1]\n"), str(outcome)
 
 
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="needs type parameters")
+def test_task_looks_at_the_hints_of_a_generic_method(cluster, tmp_path):
+    source = """
+        import typing, tessel
+        class Box[T]:
+            def swap[U](self, item: U) -> T: ...
+        @tessel.task
+        def look():
+            return typing.get_type_hints(Box.swap)
+        print(*tessel.sync(look()))
+    """
+    write_files(tmp_path, {SCRIPT: source})
+    outcome = cluster.runner.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, "item return\n"), str(outcome)
+
+
 def test_task_sees_the_index_of_an_array_job(cluster, tmp_path):
     source = """
         import os, tessel
