@@ -125,3 +125,40 @@ def test_a_file_made_executable_runs_those_that_could_tell(mode, printed, again,
     (job.folder / "model.sh").chmod(mode)
     outcome, ran = job.run()
     assert (outcome.stdout.strip(), set(ran)) == (printed, again), str(outcome)
+
+
+NEVER_STORED = """
+    from pathlib import Path
+    from control import pause
+    from tessel import *
+
+    @task
+    def simulate(member):
+        return [float(open("forcing").read())] * 2000
+
+    @task
+    def is_sound(field):
+        return min(field) > 0
+
+    Path("forcing").write_text("1")
+    fields, checks = [], []
+    for member in range(1000):  # Enough for their line to be trusted.
+        checks.append(is_sound(field := simulate(member)))
+        # fields.append(field)
+    assert all(sync(checks))
+    Path("forcing").write_text("5")
+    pause()
+    # print(sync(task(max)(fields[900])))
+"""
+
+
+def test_a_result_that_was_never_stored_is_not_remade_from_a_changed_file(cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: NEVER_STORED})
+    job.stop_part_way()
+    job.edit(SCRIPT, "    # fields", "    fields")
+    job.edit(SCRIPT, "    # print", "    print")
+    outcome, _ = job.run()
+    if "Run the same command again" in outcome.stderr:
+        assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
+        outcome, _ = job.run()
+    assert (outcome.status, outcome.stdout) == (0, "1.0\n"), str(outcome)

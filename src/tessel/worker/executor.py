@@ -203,6 +203,9 @@ class Executor:
         arguments.verify()  # While its files are there, for what a lazy argument has loaded.
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)
+            self._undeclared.refuse_changed_input(
+                call.outputs[program.results * (result is None) :]
+            )
         for blank in self._blanks:
             blanks.require_written(blank, arguments.name_of(blank))
         groups = self._results(program, result)
@@ -225,6 +228,7 @@ class Executor:
         result = self._call(program, program.function, args, {})
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)
+            self._undeclared.refuse_changed_input(call.outputs[result is None :])
         if type(result) in ATOMS:
             self._add(call.ticket + 1, codec.encode([result]))
         else:

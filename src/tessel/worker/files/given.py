@@ -8,9 +8,9 @@ import time
 from stat import S_IFREG
 
 from tessel.values import sights, tree
-from tessel.values.sights import FOLDER, MISSING, Sight
+from tessel.values.sights import FOLDER, MISSING, Shape, Sight
 from tessel.values.tree import Packed, Tree
-from tessel.values.uses import Deed, Uses
+from tessel.values.uses import Deed, Read, Uses
 from tessel.wire.tags import to_carry
 from tessel.wire.work import Body, Call
 from tessel.worker.files.exempt import with_parents
@@ -32,6 +32,7 @@ class Given:
         self._tickets: list[int] = []  # Those that the running call was given.
         self.sights: dict[str, Sight] = {}  #: What the running call was given, by path.
         self._hidden: set[str] = set()  # Where it does not see the disk.
+        self._found_before: list[Read] = []  # By the running call, if it is done and runs again.
 
     @property
     def has_any(self) -> bool:
@@ -45,7 +46,7 @@ class Given:
             tickets.update(*(self._carried.get(version, ()) for version in call.inputs))
         if call.ticket in tickets:  # It is done, and runs again. Its writes may be on disk by now.
             tickets.remove(call.ticket)
-            reads = Uses.load(self._inputs.read(call.ticket))[0].reads
+            reads = self._found_before = Uses.load(self._inputs.read(call.ticket))[0].reads
             self._loaded[-_UNDO] = undo = Uses()
             for read in reads:
                 if read.sight == MISSING and not read.or_folder:
@@ -79,7 +80,21 @@ class Given:
             carried.append(call.ticket)
         if carried:
             self._carried.update(dict.fromkeys(call.outputs, carried))
-        self._tickets, self.sights, self._hidden = [], {}, set()
+        self._tickets, self.sights, self._hidden, self._found_before = [], {}, set(), []
+
+    def changed_input(self, uses: Uses, outputs: range) -> str:
+        """Return a file that a done call now finds otherwise, if no checksum would show that."""
+        if not self._found_before or not any(map(self._is_used_unchecked, outputs)):
+            return ""
+        now = {read.name: read.sight for read in uses.reads}
+        own = {write.name for write in uses.writes}
+        for read in self._found_before:
+            old, new = read.sight, now.get(read.name, read.sight)
+            if old.shape is new.shape is Shape.FILE and read.name not in own:
+                is_hashed = old.digest and new.digest
+                if old.size != new.size or (is_hashed and old.digest != new.digest):
+                    return read.path
+        return ""
 
     def at(self, path: str) -> Sight | None:
         """Return what the call was given at a path, if it does not see the disk there."""
@@ -95,6 +110,11 @@ class Given:
         for path in given:
             (names.add if path in self.sights else names.discard)(os.path.basename(path))
         return names, sorted(map(os.path.basename, given))
+
+    def _is_used_unchecked(self, version: int) -> bool:
+        body = self._body
+        is_used = version not in body.unstored or any(version in call.inputs for call in body.calls)
+        return is_used and version not in body.expected
 
     def _load(self, version: int) -> Uses:
         if version not in self._loaded:

@@ -88,6 +88,11 @@ class Undeclared:
         while self._held:
             tree.remove(self._held.pop())
 
+    def refuse_changed_input(self, outputs: range) -> None:
+        """The master then stops the job, and a resume does the call anew in its place."""
+        if self._taken and (path := self.given.changed_input(self._taken, outputs)):
+            raise RuntimeError(f"{path} has changed since this task first ran")
+
     def finish(self, call: work.Call) -> Uses | None:
         uses, self._taken = self._taken, None
         self.given.hand_on(call, uses)
