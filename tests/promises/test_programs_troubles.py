@@ -7,8 +7,10 @@ import subprocess
 
 import pytest
 
+from tessel.worker.processes import is_running
 from tests.promises.snippets import HEADER, run
 from tests.promises.test_limits import cramped  # noqa: F401
+from tests.support.commands import wait_until
 from tests.support.scripts import write_files
 
 KILLED = """
@@ -21,6 +23,29 @@ def simulate(marks):
     return "again"
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
+SURVIVOR = """
+import subprocess
+from pathlib import Path
+
+MODEL = '''
+cd /
+if mkdir "$0/first" 2> /dev/null; then
+    mkdir "$0/first/$1 $$"
+    read line < "$0/gate"
+    echo row | tee -a "$TABLE"
+fi
+'''
+
+@task
+def simulate(table: tessel.ReadWriteFile, marks, option):
+    words = ["setsid", option, "sh", "-c", MODEL, marks, str(os.getpid())]
+    variables = {**os.environ, "TABLE": os.path.abspath(table)}
+    subprocess.run(words, env=variables, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    while not list(Path(marks).glob("first/*")):
+        time.sleep(0.02)
+
+simulate("table", tessel.untracked(sys.argv[1]), sys.argv[2])
 """
 MODEL = """
 #include <fcntl.h>
@@ -44,6 +69,26 @@ def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path):
         os.kill(int(os.listdir(marks)[0]), signal.SIGTERM)
         outcome = script.finish()
     assert outcome.stdout == "again\n", str(outcome)
+
+
+@pytest.mark.parametrize("is_killed", [True, False], ids=["killed", "done"])
+def test_only_a_done_tasks_daemon_starts_programs_after_its_worker(cluster, tmp_path, is_killed):
+    """They have no view, so they write the user's own files."""
+    (marks := tmp_path / "marks").mkdir()
+    write_files(work := tmp_path / "work", {"script.py": HEADER + SURVIVOR, "table": b""})
+    os.mkfifo(marks / "gate")
+    with open(marks / "gate", "r+b", buffering=0) as gate:
+        with cluster.runner.start(work, args=[marks, "-w" if is_killed else "-f"]) as script:
+            wait_until(lambda: list(marks.glob("first/*")), "the program")
+            worker, program = map(int, os.listdir(marks / "first")[0].split())
+            if is_killed:
+                os.kill(worker, signal.SIGKILL)
+            outcome = script.finish()
+        assert outcome.status == 0, str(outcome)
+        wait_until(lambda: not is_running(worker), "the worker's end")
+        gate.write(b"on\n")
+        wait_until(lambda: not is_running(program), "the program's end")
+    assert (work / "table").read_text() == ("" if is_killed else "row\n")
 
 
 def test_a_program_that_is_always_killed_still_gives_its_error(cluster, tmp_path):

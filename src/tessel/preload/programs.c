@@ -118,7 +118,7 @@ static int execute_in_view(const Place *place, const Program *program, char *con
         strcpy(folders && *folders ? end : end - 1, folders ? folders : "");
         set_variable(environment, libraries);
     }
-    sprintf(address, VIEW_VARIABLE "=%d %s", (int)(end - start), view_address);
+    sprintf(address, VIEW_VARIABLE "=%d,%u %s", (int)(end - start), busy_home(), view_address);
     set_variable(environment, address);
     if (how->spawn && how->spawn->actions && how->spawn->actions == wanted_directory.actions)
         set_variable(environment, wanted_directory.setting);
@@ -281,7 +281,7 @@ static char *wrap_command(const char *command) {
     if (!text)
         return NULL;
     end = quote(stpcpy(end, "export LD_PRELOAD="), preloads);
-    end += sprintf(end, " " VIEW_VARIABLE "='0 %s'; exec /bin/sh -c ", view_address);
+    end += sprintf(end, " " VIEW_VARIABLE "='0,%u %s'; exec /bin/sh -c ", busy_home(), view_address);
     strcpy(quote(end, command), " sh");
     return text;
 }

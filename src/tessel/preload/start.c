@@ -34,7 +34,10 @@ void start(void) {
         return;
     char *address;
     size_t added = strtoul(strchr(*setting, '=') + 1, &address, 10);
-    attach(address + !!*address);
+    unsigned home = *address == ',' ? strtoul(address + 1, &address, 10) : 0;
+    address += !!*address;
+    attach(address);
+    end_if_abandoned(address, home);
     drop_variable(setting);
     if ((setting = find_variable(environ, DIRECTORY_VARIABLE))) {
         if (KERNEL(chdir, strchr(*setting, '=') + 1) < 0)

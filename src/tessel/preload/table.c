@@ -7,6 +7,7 @@
 
 #include "faults.h"
 
+#include <signal.h>
 #include <sys/mman.h>
 
 enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27 };
@@ -25,6 +26,8 @@ typedef struct {
     uint32_t opens;      /* Of paths that are not exempt. */
     int32_t retaining;   /* How many of the worker's caches are being filled. */
     int32_t fault;       /* See `note_fault`. */
+    uint32_t is_busy;    /* The worker has a unit, or died with one. */
+    uint32_t home;       /* The worker's; see `home`. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
@@ -38,12 +41,14 @@ char view_address[128];
 #define ENTRY(offset) ((Entry *)((char *)table + (offset)))
 #define SET(field, bits) __atomic_fetch_or(&(field), bits, __ATOMIC_ACQ_REL)
 
-static unsigned bucket_of(const char *name) {
+static uint32_t hash_of(const char *name) {
     uint32_t hash = 2166136261;
     while (*name)
         hash = (hash ^ (unsigned char)*name++) * 16777619;
-    return hash % BUCKETS;
+    return hash;
 }
+
+static unsigned bucket_of(const char *name) { return hash_of(name) % BUCKETS; }
 
 /* Offsets fall along a chain. One that does not was left by a child that outlived its call. */
 static Entry *search(uint32_t offset, const char *name) {
@@ -148,6 +153,39 @@ void attach(const char *address) {
     }
 }
 
+static long read_start(const char *path, char *text, size_t size) {
+    int file = KERNEL(openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
+    long length = KERNEL(read, file, text, size);
+    KERNEL(close, file);
+    return length;
+}
+
+/* Processes with the same home agree on what a process id means. It is 0 if it is not known. */
+static uint32_t home(void) {
+    char text[128] = "";
+    long length = read_start("/proc/sys/kernel/random/boot_id", text, 64);
+    if (length <= 0 || KERNEL(readlinkat, AT_FDCWD, "/proc/self/ns/pid", text + length, 63) <= 0)
+        return 0;
+    return hash_of(text) | 1;
+}
+
+unsigned busy_home(void) { return table->is_busy ? table->home : 0; }
+
+/* A program outside the worker's process group can outlive an attempt that was killed. With no view
+ * to join, what it starts would write the user's own files. `its_home` is from `busy_home`. */
+void end_if_abandoned(const char *address, unsigned its_home) {
+    char path[64], size = 0;
+    if (table || !its_home || strncmp(address, "/proc/", 6) || its_home != home())
+        return;
+    int worker = atoi(address + 6);
+    snprintf(path, sizeof path, "/proc/%d/statm", worker);
+    read_start(path, &size, 1); /* One that has yet to be waited for has no memory. */
+    if (size == '0' || (KERNEL(kill, worker, 0) < 0 && errno == ESRCH)) {
+        KERNEL(kill, 0, SIGKILL); /* The whole group, or a loop in a shell would spin. */
+        _exit(127);
+    }
+}
+
 /* The rest is for the worker. */
 
 /* Returns the descriptor of the new table, or -1. */
@@ -165,6 +203,7 @@ int tessel_view_create(const char *root, const char *name) {
     struct stat status;
     status_of(root, &status);
     table->device = status.st_dev;
+    table->home = home();
     table->root_length = stpcpy(table->root, root) - table->root;
     table->first = table->end = sizeof(Table);
     return file;

@@ -140,6 +140,8 @@ char **find_variable(char *const *environment, const char *name);
 /* table.c */
 extern char view_address[]; /* The value of VIEW_VARIABLE that leads a child to this view. */
 void attach(const char *address);
+unsigned busy_home(void);
+void end_if_abandoned(const char *address, unsigned its_home);
 void count_open(void);
 bool is_viewing(void);
 const char *view_root(void);

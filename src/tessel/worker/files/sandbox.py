@@ -49,6 +49,7 @@ class Sandbox:
         self, calls: list[Call], unstored: set[int], inputs: Inputs, outputs: Outputs
     ) -> None:
         """Start a unit."""
+        self._table.set_busy(is_busy=True)
         self._calls, self._inputs, self._counted = calls, inputs, False
         root, notes = self.view.root, self._notes
         self._collector = Collector(root, self._shelf, unstored, inputs, outputs, notes)
@@ -61,6 +62,7 @@ class Sandbox:
         """End a unit."""
         self._collector.end()
         self.undeclared.end()
+        self._table.set_busy(is_busy=False)
 
     def abandon(self) -> None:
         """End a unit that will run again, and give back its room."""
@@ -71,6 +73,7 @@ class Sandbox:
                 use.pins.remove()
         self._is_tidy = False
         self.forget()
+        self._table.set_busy(is_busy=False)
 
     def enter(self, description: bytes, call: Call) -> list[object]:
         """Put a call's files in place, and return the values of its path parameters."""

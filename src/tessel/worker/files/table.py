@@ -21,7 +21,7 @@ GUARDED = 1 << 25
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 
-_STATE, _FIRST, _END = range(3)
+_STATE, _FIRST, _END, _IS_BUSY = 0, 1, 2, 6
 _ENTRY = struct.Struct("4xIIIqqqQ")
 
 
@@ -61,6 +61,10 @@ class Table:
 
     def __exit__(self, *_: object) -> None:
         self._pause(-1)
+
+    def set_busy(self, *, is_busy: bool) -> None:
+        """If the worker dies while it is busy, its programs can start no others."""
+        self.state[_IS_BUSY] = is_busy
 
     def mark(self, path: str, flags: int) -> None:
         """Give a path these flags until the next `clear`."""
