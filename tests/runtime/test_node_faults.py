@@ -20,6 +20,7 @@ from tests.promises.conftest import testbed  # noqa: F401
 from tests.promises.snippets import run as run_snippet
 from tests.promises.test_limits import cramped  # noqa: F401
 from tests.support.clusters import running_cluster
+from tests.support.commands import tessel
 from tests.support.scripts import write_files
 
 MEMBER = Member("node", "machine", ("127.0.0.1", 1), 1, 1)
@@ -62,6 +63,25 @@ def test_a_head_from_an_old_copy_stops_every_run_until_it_is_restored(tmp_path):
         swap_head("refused", "latest")
         resumed = [run(7) for _ in range(4)][-1]  # The nodes have seen the refused runs' epochs.
     assert len(first.split()) == 7 and resumed.stdout == first, str(resumed)
+
+
+def test_nodes_that_took_a_stopped_jobs_copies_over_know_an_old_head(tmp_path):
+    write_files(work := tmp_path / "work", {"script.py": DRAWS})
+    with running_cluster(tmp_path / "cluster", nodes=2, slots=1) as cluster:
+        head, there = cluster.folder / "data/head0", ("--cluster", cluster.folder)
+        cluster.runner.run(work, stdin="2")
+        cluster.down()
+        shutil.copytree(head, tmp_path / "old")
+        cluster.up()
+        cluster.runner.run(work, stdin="12")
+        tessel("up", *there, "--nodes", 4)
+        tessel("drain", *there, "node0", "node1")
+        cluster.down()
+        shutil.rmtree(head)
+        (tmp_path / "old").rename(head)
+        tessel("up", *there)
+        refused = [cluster.runner.run(work, stdin="12") for _ in range(2)][-1]  # Past the epoch.
+    assert refused.status == 1 and "lost records" in refused.stderr, str(refused)
 
 
 class Line:

@@ -69,6 +69,7 @@ def resume_from_old_records(seed, folder):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_old_records_are_told_by_the_announcements_alone(seed, tmp_path, monkeypatch):
+    monkeypatch.setattr(Copies, "_mark_new_copy", lambda self, host: None)  # It would tell too.
     resume_from_old_records(seed, tmp_path / "with")
     monkeypatch.setattr(Copies, "announce", lambda self, new: setattr(self, "_position", new))
     with pytest.raises(AssertionError, match=r"out of date|last copy"):

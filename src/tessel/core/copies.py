@@ -276,6 +276,10 @@ class Copies:
             self._to_free.setdefault(host, Free([], []))
         self._witnesses.clear()
 
+    def pass_on(self, mark: Position) -> None:
+        """With no master, new copies get the furthest position that any node has been told of."""
+        self._position = max(self._position, mark, key=lambda position: position.length)
+
     def on_held(self, host: Host, held: Held, now: float) -> None:
         pack = self.packs.get(held.pack)
         if pack is None or host not in pack.asked:
@@ -288,6 +292,7 @@ class Copies:
         else:
             pack.unreadable.pop(host, None)
         if self._end_hold(pack, host):
+            self._mark_new_copy(host)
             if len(self._waiting) <= _CHEAP_TO_REVIEW:
                 self._retry_waiting()
             pack.failures = 0 if host in self._complete(pack) else pack.failures + 1
@@ -373,6 +378,10 @@ class Copies:
             self.room[target] -= pack.live_bytes
         self._ask(pack, target, sources, [])
         return True
+
+    def _mark_new_copy(self, host: Host) -> None:
+        """Have it told the ledger's position, since it may outlast those that were."""
+        self._to_free.setdefault(host, Free([], []))
 
     def _end_hold(self, pack: Pack, host: Host) -> bool:
         """Return whether the host was making a copy."""

@@ -61,6 +61,7 @@ class Caretaker:
 
     def on_attached(self, host: Host, message: Attached) -> None:
         self._copies.join(host, message.packs)
+        self._copies.pass_on(message.position)
         if host.member.name in self._room:
             self._copies.room[host] = self._room[host.member.name]
 
