@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from tessel.head.return_rules import Start, Wait, decide, sponsors
 from tessel.wire.heads import Standing
 from tests.cluster.heads import Heads
@@ -34,6 +36,22 @@ def test_heads_that_were_given_up_rejoin_and_never_outvote_the_recovered_one(etc
         shutil.move(tmp_path / "old1", heads.disk(1))
         heads.kill()
         heads.start()
+        ledger.check()
+
+
+@pytest.mark.parametrize("survivor", [0, 1])
+def test_a_recovery_keeps_all_that_the_head_had_and_so_do_those_that_join_it(
+    etcd, tmp_path, survivor
+):
+    with Heads(tmp_path, 3) as heads:
+        heads.start().wait_ready().kill(2)
+        ledger = Ledger(heads)
+        ledger.append()  # Both of the others have these, but have saved no commit of the last.
+        heads.kill()
+        heads.start(survivor).wait_for_problem(survivor, "tessel recover")
+        tessel("recover", "--cluster", heads.cluster.path, "--from", f"head{survivor}")
+        ledger.check()
+        heads.start(1 - survivor, 2)
         ledger.check()
 
 

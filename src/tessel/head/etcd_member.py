@@ -9,6 +9,7 @@ import tempfile
 import zlib
 from pathlib import Path
 
+from tessel.head import etcd_log
 from tessel.launch import etcd
 from tessel.launch.lifetime import start_child
 from tessel.wire.cluster import Cluster, HeadPlan
@@ -44,6 +45,13 @@ class EtcdMember:
         options = etcd.member_options(self._cluster, self._plan, self._folder, members, new=new)
         options += ["--force-new-cluster"] if alone else []
         self._process = start_child([self._program, *options], env=etcd.environment())
+
+    def commit_log(self, last_index: int) -> None:
+        """Call before starting alone, with what `read_log_end` has just found."""
+        try:
+            etcd_log.commit_up_to(self._folder, last_index)
+        except (OSError, ValueError) as error:
+            log.warning("the last entries of etcd's log may be dropped: %s", error)
 
     def stop(self) -> None:
         """Kill it: that is safe, and a polite stop can spend seconds looking for a successor."""

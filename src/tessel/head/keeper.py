@@ -129,6 +129,8 @@ class Keeper:
         self._next_generation = order.generation if (order := self._current_order()) else 0
         if how is Start.ALONE:
             self._begin_generation()
+            if self.standing.log_end:
+                self._member.commit_log(self.standing.log_end[1])
         self._member.start(self._heads, new=how is Start.FOUND, alone=how is Start.ALONE)
         if how is Start.ALONE:
             self._order = None
