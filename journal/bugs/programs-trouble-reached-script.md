@@ -6,7 +6,8 @@
 
 **Cause.** A parent cannot tell who sent a signal, and a static program's writes pass no hook.
 
-**Fix.** Such a failure is doubted, and the task is tried twice more, on another node if one can take it. For a signal,
+**Fix.** Such a failure is doubted, and the task is tried twice more, on another node if one has a free core.
+Waiting for another node was tried, and held a real error back until that one's long task ended. For a signal,
 the task must have sent none itself. For a static program, the task must have written half of the disk's room. A task
 that swallows either error is still believed.
 

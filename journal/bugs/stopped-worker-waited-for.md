@@ -6,7 +6,8 @@
 
 **Cause.** Only tasks with a `timeout` were watched.
 
-**Fix.** A node replaces a worker that it finds stopped ten times in a row, 2 s apart. A task that is blocked on a hung
+**Fix.** A node replaces a worker that it finds stopped ten times in a row, 2 s apart, and that has not run in between,
+as it does under `cpulimit`. A task that is blocked on a hung
 mount looks like a slow one, and is still waited for.
 
 **Test.** `tests/runtime/test_workers_limits.py`.

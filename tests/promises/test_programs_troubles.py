@@ -10,6 +10,7 @@ import pytest
 from tessel.worker.processes import is_running
 from tests.promises.snippets import HEADER, run
 from tests.promises.test_limits import cramped  # noqa: F401
+from tests.support.clusters import running_cluster
 from tests.support.commands import wait_until
 from tests.support.scripts import write_files
 
@@ -106,6 +107,32 @@ def test_a_program_that_is_always_killed_still_gives_its_error(cluster, tmp_path
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "-9\n", str(outcome)
+
+
+def test_a_doubted_error_waits_for_no_other_node(tmp_path):
+    body = """
+        import subprocess
+
+        @task
+        def version(marks):
+            while not os.listdir(marks):
+                time.sleep(0.02)
+            subprocess.run("exit 129", shell=True, check=True)
+
+        @task
+        def simulate(marks):
+            os.makedirs(f"{marks}/began", exist_ok=True)
+            time.sleep(600)
+
+        marks = tessel.untracked(sys.argv[1])
+        found = version(marks)
+        simulate(marks)
+        tessel.sync(found)
+    """
+    (marks := tmp_path / "marks").mkdir()
+    with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
+        outcome = run(cluster.runner, tmp_path / "work", body, args=[marks])
+    assert "exit status 129" in outcome.stderr, str(outcome)
 
 
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 
+from tessel.node import workers
 from tessel.node.stopwatch import Sampler
 from tessel.values import report
 from tessel.wire.framing import append_frame
@@ -60,6 +61,13 @@ def test_a_worker_that_stays_stopped_is_replaced(cluster, tmp_path):
     (marks := tmp_path / "marks").mkdir()
     outcome = run(cluster.runner, tmp_path / "work", body, args=[marks])
     assert outcome.stdout == "again\n", str(outcome)
+
+
+def test_a_worker_that_runs_between_its_stops_is_not(monkeypatch):
+    monkeypatch.setattr(workers, "is_stopped", lambda pid: True)
+    monkeypatch.setattr(workers, "turns", lambda pid: os.urandom(16))
+    worker = workers._Worker(0)
+    assert not any(worker.seems_stopped_for_good() for _ in range(100))
 
 
 def test_printed_text_is_cut_to_what_marshal_takes(monkeypatch):

@@ -263,9 +263,8 @@ class Dispatcher:
         return {host: None for host in hosts if behind.get(host, 0.0) <= seconds}
 
     def _elsewhere(self, host: Host, allowed: dict[Host, None]) -> dict[Host, None]:
-        """Leave a host out, if another has room or is at work, and so will have."""
-        others = {other: None for other in allowed if other is not host}
-        return others if others or self.placement.load > host.load else allowed
+        """Prefer others with a free core. The error may be the task's own, so it waits for none."""
+        return {h: None for h in allowed if h is not host and h.load < h.open_cores} or allowed
 
     def _pays_its_way(self, task: int) -> bool:
         """Whether a task frees at least as much space as it is likely to take, and soon."""

@@ -56,6 +56,13 @@ def is_stopped(pid: int) -> bool:
     return False
 
 
+def turns(pid: int) -> bytes:
+    """Return something that changes whenever the process gets a core."""
+    with suppress(OSError):
+        return Path(f"/proc/{pid}/schedstat").read_bytes()
+    return b""
+
+
 def _threads(pid: int) -> Iterator[str]:
     members = [pid]
     with suppress(OSError):  # One has just ended.

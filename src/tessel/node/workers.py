@@ -22,7 +22,7 @@ from tessel.node.folders import make_pool_folder
 from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes, updated_bytes
 from tessel.node.session import Session
 from tessel.node.stderr import StderrPipe
-from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped
+from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped, turns
 from tessel.store.parts import remove_files
 from tessel.wire import gauge, template
 from tessel.wire.background import spawn
@@ -54,7 +54,15 @@ class _Worker:
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
     is_spent: bool = False
-    stopped_looks: int = 0  # In a row.
+    stopped_looks: int = 0  # In a row,
+    stopped_turns: bytes = b""  # and with these. A limiter such as `cpulimit` lets it run between.
+
+    def seems_stopped_for_good(self) -> bool:
+        """Take one more look."""
+        before, self.stopped_turns = self.stopped_turns, turns(self.pid)
+        is_still = self.stopped_turns == before and is_stopped(self.pid)
+        self.stopped_looks = self.stopped_looks + 1 if is_still else 0
+        return self.stopped_looks >= _MOST_STOPPED_LOOKS
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -356,8 +364,7 @@ class WorkerPool:
         """Looks are counted, not timed, so a pause of the whole node costs no task its work."""
         self._stop_poll = self._loop.call_later(_STOP_POLL_SECONDS, self._replace_stopped)
         for worker in list(self._by_unit.values()):
-            worker.stopped_looks = worker.stopped_looks + 1 if is_stopped(worker.pid) else 0
-            if worker.stopped_looks >= _MOST_STOPPED_LOOKS:
+            if worker.seems_stopped_for_good():
                 self._lose(worker, Cause.KILLED, "was stopped by a signal")
 
     def _retire_idle(self) -> None:
