@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 
-from tessel.node import workers
+from tessel.node import stopwatch, workers
 from tessel.node.stopwatch import Sampler
 from tessel.values import report
 from tessel.wire.framing import append_frame
@@ -42,6 +42,15 @@ def test_the_wait_of_a_tasks_programs_for_a_core_is_seen():
         for shell in shells:
             os.killpg(shell.pid, signal.SIGKILL)
             shell.wait()
+
+
+def test_waits_of_many_threads_do_not_add_up(tmp_path, monkeypatch):
+    for number in range(100):
+        (thread := tmp_path / str(number)).mkdir()
+        (thread / "stat").write_text("1 (poller) S 1")
+        (thread / "schedstat").write_text(f"1000 {10**9 // 4} 1")
+    monkeypatch.setattr(stopwatch, "_threads", lambda pid: map(str, tmp_path.iterdir()))
+    assert Sampler(1).take(os.getpid(), 1.0, 0).held == 0.25
 
 
 def test_a_worker_that_stays_stopped_is_replaced(cluster, tmp_path):

@@ -41,7 +41,7 @@ class Sampler:
                 times[thread] = ran_ns, waited_ns
                 before = self._times.get(thread, (0, 0))
                 ran += max(ran_ns - before[0], 0) / 1e9
-                waited += max(waited_ns - before[1], 0) / 1e9
+                waited = max(waited, (waited_ns - before[1]) / 1e9)  # Their waits overlap.
         # Threads that wait for each other have had all the cores that the task asked for.
         self._held += min(waited, max(now - self._last - ran / self._cores, 0.0))
         self._times, self._ran, self._last = times, self._ran + ran, now
