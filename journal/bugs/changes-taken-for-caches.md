@@ -9,8 +9,8 @@
 were checked.
 
 **Fix.** The generators are refused. A worker checks every generator, array, list and dict in what its caches keep, after
-each task. An object's private dict that starts empty is taken for its memo, and is not checked. For the `defaultdict`, see
-`defaultdict-misses-keys.md`.
+each task. An object's private dict that starts empty is taken for its memo, and is not checked. The `defaultdict` is
+still open.
 
 **Test.** In `tests/script/cases/shortcuts.txt`: `generator-in-a-cached-property`, `cached-seeds-are-spawned`,
 `cached-array-is-scaled`. Also `cached-table-has-a-row-changed` and `cached-object-has-a-memo`.

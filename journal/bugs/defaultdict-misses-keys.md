@@ -1,15 +1,13 @@
-# A `defaultdict` lacked the keys that tasks had looked up
+# A `defaultdict` lacks the keys that tasks have looked up
 
 **Found by** a model-run test of values in memory.
 
 **How it showed.** An average over the table was too high.
 
-**Cause.** New default entries were excused as no write, and then forgotten.
+**Cause.** New default entries are excused as no write, and then forgotten.
 
-**Fix.** The worker reports the keys. A line that lists the table waits, if a call has taken it, and makes the same
-look-ups. Refusing all new keys had stopped correct scripts, and so would giving up the waits after a few in vain.
+**Still open.** Use `.get` in the task, or declare the table `ReadWrite`.
 
-**Test.** `listed-default-dict-has-the-keys-that-tasks-looked-up` and the next three in
-`tests/script/cases/side_effects.txt`.
-
-**Cost.** A loop that lists a table and gives it to a call waits in each round. A listing under another name is not seen.
+**Tried.** Refusing all new keys stopped correct scripts. Then workers reported the keys, and a line that listed the table
+waited and made the same look-ups. A model-run review showed new wrong answers: objects came back as copies, pruned keys
+returned, a table grew under a loop over it, and the factory ran twice. That was worse, and is undone.

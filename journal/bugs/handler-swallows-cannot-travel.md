@@ -6,7 +6,7 @@
 
 **Cause.** `CannotTravel` is a `TypeError`, and line by line it is never raised.
 
-**Fix.** If a handler of the script's would go on after it without naming it, the run stops and says so.
+**Fix.** If a handler of the script's would go on after it without naming it, or `TypeError` alone, the run stops and says so.
 
 **Test.** `handler-would-drop-a-call-whose-argument-cannot-travel` and the next three in
 `tests/script/cases/side_effects.txt`.

@@ -6,7 +6,8 @@
 
 **Cause.** Only the calling file's managers were known.
 
-**Fix.** Those of all the user's files are.
+**Fix.** Those at the top of all the user's files are, unless they raise the error again. Counting those and methods
+too made ordinary loops serial.
 
 **Test.** `context-manager-of-another-file-catches` in `tests/script/cases/side_effects.txt`.
 

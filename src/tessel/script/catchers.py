@@ -72,8 +72,27 @@ def _is_manager(node: ast.AST, file: str) -> bool:
 
 def _managers_for(file: str) -> set[str]:
     """Return a file's own such managers, and those of the user's other files that it may import."""
-    others = {name for other in [*sources.texts] for name in _catching_managers(other)}
+    others = {name for other in [*sources.texts] for name in _exported_managers(other)}
     return _catching_managers(file) | (others and others - _defined_in(file))
+
+
+@sources.of_text
+def _exported_managers(file: str) -> set[str]:
+    """Leave out methods, whose names say too little, and those that only report an exception."""
+    names = _catching_managers(file)
+    return {
+        node.name
+        for node in (sources.tree_of(file).body if names else ())
+        if isinstance(node, ast.FunctionDef | ast.ClassDef) and node.name in names
+        if isinstance(node, ast.ClassDef) or any(map(_may_go_on, ast.walk(node)))
+    }
+
+
+def _may_go_on(node: ast.AST) -> bool:
+    if not isinstance(node, ast.ExceptHandler):
+        return False
+    returns = any(isinstance(part, ast.Return) for part in ast.walk(node))
+    return returns or not isinstance(node.body[-1], ast.Raise)
 
 
 def _defined_in(file: str) -> set[str]:

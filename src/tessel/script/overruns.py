@@ -34,7 +34,8 @@ def in_place_of(error: BaseException, site: Site) -> BaseException:
 def _passed_over(error: BaseException) -> str | None:
     if isinstance(error, CannotTravel) and loader.has_script:
         for frame, statement, _, handler in _handlers(error):
-            if handler.type and "CannotTravel" in ast.unparse(handler.type):
+            named = ast.unparse(handler.type) if handler.type else ""
+            if "CannotTravel" in named or named == "TypeError":
                 break
             if not isinstance(handler.body[-1], ast.Raise):
                 return (

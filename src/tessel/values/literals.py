@@ -5,6 +5,7 @@ has its own copy, which would change the pickle's bytes. So each copy is swapped
 """
 
 import ast
+import re
 import sys
 from collections.abc import Iterator
 from typing import Any, TypeVar
@@ -14,6 +15,22 @@ _known: dict[str, str] = {}
 #: Whether `numpy.nan` and `math.nan` travel by name, since `is`, `in` and sets tell them from other
 #: NaNs. That is slower and changes fingerprints, so a job does it only if its code has such a test.
 keeps_nans = False
+_TESTS_NAN = re.compile(
+    r"\bis (not )?(\w+\.)?nan\b|\b(np|numpy|math)\.nan (not )?in\b|\.(count|index)\((\w+\.)?nan\)"
+)
+
+
+def tests_nan(text: str) -> bool:
+    """Say whether a file's code, apart from its comments and strings, has such a test."""
+    try:
+        nodes = list(ast.walk(ast.parse(text))) if _TESTS_NAN.search(text) else []
+    except (SyntaxError, ValueError):
+        return False
+    for node in nodes:
+        if isinstance(node, ast.Constant) and isinstance(node.value, str | bytes):
+            node.value = ""
+    tests = (node for node in nodes if isinstance(node, ast.Compare | ast.Call))
+    return any(_TESTS_NAN.search(ast.unparse(node)) for node in tests)
 
 
 def note(tree: ast.Module) -> None:

@@ -34,9 +34,6 @@ _NODES_ALONE = re.compile(r"TESSEL_.*|.*_VISIBLE_DEVICES|HOSTNAME|.*TMPDIR|PYTHO
 _FEATURES = re.compile(r"\b(?:avx2?|avx512(?:f|dq)|fma|asimd|sve2?|GenuineIntel|AuthenticAMD)\b")
 _INSTALLED = re.compile(r"([^-]+)-([^-]+)\.dist-info")
 _VARIABLE = re.compile(r"""["'${]([A-Z][A-Z0-9_]+)\b""")
-_TESTS_NAN = re.compile(
-    r"\bis (not )?(\w+\.)?nan\b|\b(np|numpy|math)\.nan (not )?in\b|\.(count|index)\((\w+\.)?nan\)"
-)
 _SETTING = re.compile(r"environ(?:\[(?=.*\] =)|\.update\(|\.setdefault\()'?(\w*)")
 
 _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, where they differ.
@@ -44,9 +41,9 @@ _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, wher
 
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
-    text = "\n".join(_users_texts())
-    named = sorted({*_named_variables(text), *borrowed_names()})
-    literals.keeps_nans |= "nan" in text and bool(_TESTS_NAN.search(text))
+    texts = list(_users_texts())
+    named = sorted({*_named_variables("\n".join(texts)), *borrowed_names()})
+    literals.keeps_nans |= any(map(literals.tests_nan, texts))
     inherited = {
         k: v for k, v in origin.environment.items() if k in named or not NODES_OWN.fullmatch(k)
     }

@@ -1,20 +1,18 @@
 """One call's arguments in a worker (see `tessel.values.calls`), and what the task did to them."""
 
-import contextlib
 import itertools
 import marshal
 import operator
 import sys
-from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from tessel.values import arrays, codec, definitions, hooks, places
+from tessel.values import arrays, codec, definitions, places
 from tessel.values.compare import difference
 from tessel.values.decoder import Decoder
-from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.errors import TaskMisuse
 from tessel.values.kinds import parameter_name
 from tessel.values.marks import Ref
 from tessel.values.members import decoded_identities, mutable_objects
@@ -279,10 +277,6 @@ class Arguments(Decoder):
         ):
             if (path := difference(old, new, foreign)) is not None:
                 raise changed_read(name, path, is_argument=is_argument)
-        for number, (old, new) in enumerate(zip(untouched.objects, self.objects, strict=False)):
-            if number >= self._own and type(new) is defaultdict and len(new) > len(old):
-                with contextlib.suppress(CannotTravel):  # See `script.ambient.defaults`.
-                    hooks.tell("defaults", number, b"".join(codec.encode([*new][len(old) :])))
 
     def _compare_input(self, loaded: Loaded) -> None:
         untouched = codec.decode(self._versions.read(loaded.version))

@@ -11,8 +11,9 @@ from tessel.script.gating.path_flow import words
 from tessel.script.gating.syntax import walk
 
 _MAKING = words("__init__ __post_init__ __getstate__")
-_NO_RESETS = words("append extend add get keys values items copy index count")
-_READERS = words("len sum min max sorted print")
+# None of these gives a part of it, which could be a cache too.
+_NO_RESETS = words("append extend add index count")
+_READERS = words("len sum print")
 _ANY = ""  # Stands for every attribute.
 
 
@@ -51,6 +52,6 @@ def _only_read_or_added_to(node: ast.AST) -> list[ast.expr]:
             return [whole]
         case ast.Call(ast.Name(function), args) if function in _READERS:
             return args
-        case ast.Subscript(whole, _, ast.Load()) | ast.FormattedValue(whole):
+        case ast.FormattedValue(whole):
             return [whole]
     return []

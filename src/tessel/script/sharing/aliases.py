@@ -21,9 +21,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script import native
-from tessel.script.ambient.defaults import Defaults
 from tessel.script.future import Future
-from tessel.script.gating import looks
 from tessel.script.link import Link
 from tessel.script.printing.output import Output
 from tessel.script.renaming import pointers
@@ -82,7 +80,6 @@ class Aliases:
         self._copies = Copies(self._tells_twins_apart)
         self._log, self._newest = self._copies.log.add, self._copies.log.newest
         self._keeper = Keeper(objects, self._log)
-        self._defaults = Defaults(output)
         self._suspects, self._for_sweeps = Suspects(), Allowance(_SHARE_FOR_FEW)
         #: By site, for calls in a loop: the numbers of a call's objects, and what `_lend` gave.
         self._last_lent: dict[int, tuple[dict[int, int], dict[int, int], set[Kept]] | None] = {}
@@ -164,8 +161,6 @@ class Aliases:
         self._last_given = inputs, tokens
         if written and tokens:
             self._hand_over(ticket, inputs, writes, encoder, tokens)
-        if looks.tables and encoder.objects:
-            self._defaults.note_call(ticket, encoder.numbers, encoder.objects)
         if len(self._newest) > _LONG_LOG:
             with self._copies.lock:
                 self._copies.log.compress()
