@@ -8,6 +8,7 @@
 
 **Fix.** If a call has been made since the script got a path from `mkdtemp`, `mkstemp` or `NamedTemporaryFile`, its main
 thread waits for tasks before it removes or rewrites that path, or anything in it that no call declares.
+Other threads do not wait to make a file there: a timer's stop file used to come only after the task that polled for it.
 
 **Test.** `tests/conformance/cases/temporaries.txt`.
 

@@ -185,6 +185,8 @@ class Looks:
         is_own = status is None or status.st_mtime_ns >= self._started_ns
         is_named = hints.name(path) and (is_new or hints.spell(path) or (is_repeated and is_own))
         if status is None:
+            if how is How.WRITE and not _is_main() and self._temporaries.may_be_in_use(path):
+                return False  # It may be a stop file, which a running task is waiting for.
             is_wanted = hints.has_writers and line is not _Line.LENIENT
             return is_named or (is_wanted and self._may_come(how, path, is_new))
         if how is How.LIST:
@@ -204,8 +206,7 @@ class Looks:
         if how not in (How.WRITE, How.REMOVE) or not self._temporaries.may_be_in_use(path):
             return False
         is_declared = not self._snapshots.known.keys().isdisjoint((path, *parents(path)))
-        is_main = threading.current_thread() is threading.main_thread()
-        return is_main and not is_declared and sights.status_of(path) is not None
+        return _is_main() and not is_declared and sights.status_of(path) is not None
 
     def _is_unfilled(self, how: How, path: str) -> bool:
         """Whether the script takes away an empty folder, which it may have made for a task."""
@@ -312,6 +313,10 @@ def _find_caller(how: How) -> tuple[How, Look] | None:
     if frame:
         look.code, look.number = code, frame.f_lineno
     return how, look
+
+
+def _is_main() -> bool:
+    return threading.current_thread() is threading.main_thread()
 
 
 def _may_wait() -> bool:
