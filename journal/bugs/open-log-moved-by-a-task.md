@@ -8,7 +8,7 @@
 
 **Fix.** Only in part: the call is refused, and nothing is changed, if the log is removed, replaced or cut short and its
 name turns up elsewhere, or another file starts with its content. A task that both rewrites the log and gives it another
-name is not recognised. An empty log is known by its whole name in another: its stem alone refused a task that removed
+name is not recognised. An empty log is known by its name, or its stem as a word, in another: any use of its stem refused a task that removed
 `run.log` and wrote `run1.txt`.
 
 **Test.** `tests/files/test_folders_in_use.py`.

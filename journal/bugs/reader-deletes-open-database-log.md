@@ -11,6 +11,7 @@ event, so nothing made them wait.
 
 **Fix.** While the script has a database open, a call of a task that uses one waits, for as long as that line's tasks
 use it. Their files are settled in a copy and compared. Only a real change is made, through SQLite's backup.
+The script's locks are then taken again, or the next program to read the database would delete its log.
 
 **Test.** `tests/undeclared/cases/databases.txt`.
 

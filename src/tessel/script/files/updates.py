@@ -249,8 +249,8 @@ class Update:
         if not self._disk[name].st_size:  # Any file starts with that.
             stem, suffix = os.path.splitext(old)
             is_dated = bool(suffix) and new.startswith(stem) and new.endswith(suffix)
-            is_extended = new.startswith(old) or new.endswith(old)
-            return is_dated or is_extended or are_same(source, target)
+            is_extended = new.startswith((old, *(stem + mark for mark in "._-")))
+            return is_dated or is_extended or new.endswith(old) or are_same(source, target)
         return begins(target, source)
 
     def _needs_opening(self, folder: str) -> bool:

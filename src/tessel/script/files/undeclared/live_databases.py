@@ -55,6 +55,7 @@ def update(path: str, tasks: list[Uses]) -> bool:
                 " declare it as a ReadFile or ReadWriteFile"
             )
         databases.overwrite(new, path)
+        databases.regain_locks()
         return True
 
 
