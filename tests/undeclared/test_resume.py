@@ -108,7 +108,7 @@ TRIES_A_PROGRAM = """
     @task
     def reads():
         ran("reads")
-        return len(open("model.sh").read())
+        return os.path.exists("model.sh") and len(open("model.sh").read())
 
     print(sync([asks(), tries(), reads()]))
     pause()

@@ -33,6 +33,7 @@ _ASKS_SIZE = re.compile(
     rb"\x04(\0\0\0)?(tell|seek)|truncate|getsize|st_size|getmtime|st_mtime"
     rb"|(?i:utf[-_]?(8[-_]sig|16|32))"  # These start an empty file with a mark.
 )
+_ASKS_MODE = re.compile(rb"X_OK|st_mode|\x05(\0\0\0)?which")
 _STARTS_PROGRAMS = re.compile(rb"subprocess|system|[Pp]open")
 _GLOBS, _MAKES_FOLDERS = re.compile(rb"glob(?!al)|mfdataset"), re.compile(rb"mkdir|makedirs")
 
@@ -43,12 +44,14 @@ class _Habits(NamedTuple):
     asks_size: bool  #: Of a file that it appends to.
     starts_programs: bool  #: Which may ask for anything.
     runs_mkdir: bool  #: And may rely on its failing.
+    asks_mode: bool  #: Of a file that it looks at.
 
     @classmethod
     def of(cls, code: bytes) -> "_Habits":
         starts_programs = bool(_STARTS_PROGRAMS.search(code))
         runs_mkdir = starts_programs and b"mkdir" in code
-        return cls(bool(_ASKS_SIZE.search(code)), starts_programs, runs_mkdir)
+        asks_size, asks_mode = bool(_ASKS_SIZE.search(code)), bool(_ASKS_MODE.search(code))
+        return cls(asks_size, starts_programs, runs_mkdir, asks_mode)
 
 
 class Undeclared:
@@ -125,7 +128,7 @@ class Undeclared:
                 seen[path] = Read(name_of(path), sight, self.given.at(path) is not None)
                 if sight.mtime_ns and read.found:
                     seen[path].changed_ns = read.found.ctime_ns
-                if read.found and read.how & (How.LOOKED | How.EXECUTED):
+                if read.found and read.how & (How.LOOKED * habits.asks_mode | How.EXECUTED):
                     seen[path].mode = 0 if seen[path].was_given else read.found.mode
             if path in made and path in seen and read.found is None:
                 is_parent = any(os.path.dirname(each) == path for each in made)
