@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from tessel.script.files.branches import Branches
 from tests.files.test_second_runs import AFTER_MODEL, BEFORE, Study
 from tests.support.scripts import write_files
 
@@ -314,3 +315,64 @@ def test_a_listing_has_the_inputs_that_tasks_read_and_the_script_removed(way, st
     (study.work / "../stop").unlink()
     assert study.run(lines + "print(*sync(texts))").stdout == "one two\n"
     assert study.files() == BEFORE
+
+
+def test_a_loop_that_gathers_nothing_does_not_run_its_programs_again(study):
+    write_files(study.work, RAW | {"../stop": ""})
+    study.fail(
+        lines := TASKS + USED_UP % (LISTED, 'convert(raw, "out"); os.system("cat out >> all")')
+    )
+    (study.work / "../stop").unlink()
+    study.run(lines)
+    assert study.files()["all"] == "ONETWO"
+
+
+@pytest.mark.parametrize("end", ["mark.touch(); os.remove(raw)", "os.remove(raw); mark.touch()"])
+def test_an_input_stays_away_if_the_script_skips_it_by_a_marker(end, study):
+    write_files(study.work, RAW)
+    lines = f"""
+texts = []
+for raw in {LISTED}:
+    if (mark := Path(raw[-1])).exists():
+        continue
+    texts.append(read(raw)){PROGRAM}
+    {end}"""
+    study.fail(lines)
+    study.run(lines)
+    assert study.files() == BEFORE | {"a": "", "b": ""}
+
+
+GATHERER = """
+@task
+def mean(path: ReadFile, settings): ...
+@task
+def add(path: ReadFile, total: Accumulate): ...
+def note(path): means.append(mean(path, settings))
+def convert(path, folder): name = folder / path; mean(name, settings)
+means, count, total, settings = [], 0, zeros(3), {}
+folder = Path("out")
+table = open("table", "w")
+for path in listdir():
+"""
+
+
+@pytest.mark.parametrize(
+    ("line", "gathers"),
+    [
+        ("means.append(mean(path, settings))", True),
+        ("count += 1", True),
+        ("add(path, total)", True),
+        ("model.add_to(total, path)", True),
+        ("note(path)", True),
+        ("table.write(path)", True),
+        ("print(path, file=table)", True),
+        ("value = mean(path, settings); print(path, value)", True),
+        ("mean(path, settings); print(path)", False),
+        ("convert(path, folder)", False),
+        ("name = folder / path; subprocess.run(['gzip', name], env=settings)", False),
+    ],
+)
+def test_whether_a_loop_gathers(line, gathers):
+    last = GATHERER.count("\n") + 1
+    branches = Branches(f"{GATHERER}    {line}".encode())
+    assert branches.gathers(frozenset({last - 1, last})) == gathers

@@ -5,7 +5,9 @@ and each branch or loop that tests such a name has a *reach*: the lines that it 
 """
 
 import ast
-from collections.abc import Collection, Iterator, Sequence
+import builtins
+import sys
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -17,8 +19,12 @@ _LOOPS = ast.For, ast.While
 _TESTS = ast.Compare, ast.IfExp, ast.Sub
 _CAUGHT = {"OSError", "IOError", "Exception", "BaseException"}
 _EXITS = {"exit", "quit", "_exit", "error"}
+_COLLECTING = {"write", "writelines", "writerow", "writerows", "insert", "setdefault", "put"}
+_OBJECT_MODES = {"Write", "ReadWrite", "Accumulate"}
+_SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
 
 _Name = tuple[ast.AST, str]  # With the function or module that binds it.
+_Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
 class Reach(NamedTuple):
@@ -37,6 +43,7 @@ class Branches:
         self._functions = {node.name: node for node in nodes if isinstance(node, _FUNCTIONS)}
         self._heads = {node: list(_head(node)) for node in nodes if isinstance(node, ast.stmt)}
         self._catching: dict[tuple[int, str], bool] = {}
+        self._gathering: dict[frozenset[int], bool] = {}
         self._locals = {
             (self._scope(node), node.arg if isinstance(node, ast.arg) else node.id)
             for node in nodes
@@ -67,6 +74,53 @@ class Branches:
         if (line, error) not in self._catching:
             self._catching[line, error] = self._catches(line, _CAUGHT | {error})
         return self._catching[line, error]
+
+    def gathers(self, lines: frozenset[int]) -> bool:
+        """Whether a pass over these lines seems to leave something that a new process would lack.
+
+        That is a change to a variable from before them, or a task's result that they print.
+        """
+        if lines not in self._gathering:
+            self._gathering[lines] = bool(lines) and self._gathers(lines)
+        return self._gathering[lines]
+
+    def _gathers(self, lines: frozenset[int]) -> bool:
+        inside = [statement for statement in self._heads if statement.lineno in lines]
+        if any(isinstance(node, ast.Yield) for each in inside for node in self._heads[each]):
+            return True
+        scopes = set(map(self._scope, inside))
+        for statement in inside:  # The list grows as it is read.
+            for function in map(self._functions.get, _words(self._heads[statement])):
+                if function and not function.decorator_list and function not in inside:
+                    inside += [node for node in ast.walk(function) if isinstance(node, ast.stmt)]
+        earlier: set[_Name] = set()
+        objects: set[_Name] = set()  # Those of them that a call could change.
+        for statement in self._heads.keys() - inside:
+            head = self._heads[statement]
+            if statement.lineno < min(lines) or self._scope(statement) not in scopes:
+                names = {*self._names(head, ast.Store)}
+                names.update((statement, node.arg) for node in head if isinstance(node, ast.arg))
+                earlier |= names
+                is_constant = isinstance(
+                    getattr(statement, "value", 0), ast.Constant | ast.JoinedStr
+                )
+                objects.update(() if is_constant or _SETTINGS & _words(head) else names)
+        results = {name for name, function in self._functions.items() if function.decorator_list}
+        results.add("sync")
+        for statement in inside:
+            head = self._heads[statement]
+            is_loop = isinstance(statement, ast.For)
+            if not is_loop and earlier & {*self._bound_by(statement, with_arguments=False)}:
+                return True
+            if any(
+                objects & {*self._names(_changed_by(n, self._functions), ast.Load)} for n in head
+            ):
+                return True
+            if not is_loop and results & _words(head):
+                if "print" in _words(head):
+                    return True
+                results.update(name for _, name in self._names(head, ast.Store))
+        return False
 
     def _catches(self, line: int, caught: set[str]) -> bool:
         for node in (node for each in self._at([line]) for node in self._outwards(each)):
@@ -194,6 +248,22 @@ def _head(node: ast.AST) -> Iterator[ast.AST]:
         if not isinstance(child, ast.stmt):
             yield child
             yield from _head(child)
+
+
+def _changed_by(call: ast.AST, functions: Mapping[str, _Function]) -> list[ast.AST]:
+    """Return the operands that a call may change, other than by the methods of `_bound_by`."""
+    if not isinstance(call, ast.Call):
+        return []
+    operands: list[ast.AST] = [*call.args, *(each.value for each in call.keywords)]
+    if isinstance(call.func, ast.Attribute):
+        if call.func.attr in _COLLECTING:
+            return [call.func.value]
+        return [] if _words(ast.walk(call.func)) & sys.stdlib_module_names else operands
+    if hasattr(builtins, name := getattr(call.func, "id", "")):
+        return [each.value for each in call.keywords if each.arg == "file"]
+    task = functions.get(name)
+    is_reader = task and task.decorator_list and not _OBJECT_MODES & _words(ast.walk(task))
+    return [] if is_reader else operands
 
 
 def _height(statement: ast.stmt) -> int:

@@ -185,8 +185,8 @@ class Guards:
                 self._take_away(path, leaving=True)
             else:
                 guards = self._guards_of(path, is_new=False)
-                if guards and self._is_listed_input(path):
-                    guards = [guard for guard in guards if not self._is_lasting(guard)]
+                if guards and self._is_listed_input(path) and not self._has_own_marker(path):
+                    guards = [guard for guard in guards if not self._would_lose_results(guard)]
                 self._mark(path, guards, is_new=False, leaving=True)
         self._removed.add(hash(path))
 
@@ -197,8 +197,22 @@ class Guards:
         is_known = self._originals.firsts.is_task_input(path) or self._uses.listings_above(path)
         return not is_known and self._uses.is_listed_by_task(path)
 
+    def _has_own_marker(self, path: str) -> bool:
+        """Whether the script skips this line, and lasting work, by another path that it makes."""
+        here, rewrites = self._uses.numbers(), self.rewrites
+        for by, sought in list(self._sought.items()):
+            lines = self._reach(by, True).lines
+            if sought != path and not lines.isdisjoint(here) and lines & self._lasting:
+                is_old = is_folder(sought) or rewrites.is_first(sought)
+                if by in self._marked or sought in rewrites.unmade or not is_old:
+                    return True
+        return False
+
+    def _would_lose_results(self, guard: _Guard) -> bool:
+        return self._is_lasting(guard) and self._uses.branches.gathers(guard.lines)
+
     def _is_listed_input(self, path: str) -> bool:
-        """Whether a resume that did not list a path would silently lack its tasks' results."""
+        """Whether the job began with a path, found it in a listing, and gave it to a task."""
         if not (self._uses.listings_above(path) or self._uses.is_listed_by_task(path)):
             return False
         if all(use.kind not in (uses.TASK_READ, uses.UPDATE) for use in self._uses.around(path)):
