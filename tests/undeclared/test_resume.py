@@ -108,7 +108,7 @@ TRIES_A_PROGRAM = """
     @task
     def reads():
         ran("reads")
-        return os.path.exists("model.sh") and len(open("model.sh").read())
+        return len(open("model.sh").read())
 
     print(sync([asks(), tries(), reads()]))
     pause()
@@ -125,6 +125,15 @@ def test_a_file_made_executable_runs_those_that_could_tell(mode, printed, again,
     (job.folder / "model.sh").chmod(mode)
     outcome, ran = job.run()
     assert (outcome.stdout.strip(), set(ran)) == (printed, again), str(outcome)
+
+
+def test_the_scripts_own_chmod_runs_nothing_again(cluster, tmp_path):
+    source = TRIES_A_PROGRAM.replace("tries(), ", "").replace(
+        "    pause()", '    os.chmod("model.sh", os.stat("model.sh").st_mode | 0o111); pause()'
+    )
+    job = Job(tmp_path, cluster.runner, {SCRIPT: source, "model.sh": "#!/bin/sh"})
+    job.stop_part_way()
+    assert not job.finish()[1]
 
 
 NEVER_STORED = """

@@ -50,8 +50,9 @@ class _Habits(NamedTuple):
     def of(cls, code: bytes) -> "_Habits":
         starts_programs = bool(_STARTS_PROGRAMS.search(code))
         runs_mkdir = starts_programs and b"mkdir" in code
-        asks_size, asks_mode = bool(_ASKS_SIZE.search(code)), bool(_ASKS_MODE.search(code))
-        return cls(asks_size, starts_programs, runs_mkdir, asks_mode)
+        # The code comes with its files' text. A resume does not undo a `chmod` in there.
+        asks_mode = bool(_ASKS_MODE.search(code)) and b"chmod" not in code
+        return cls(bool(_ASKS_SIZE.search(code)), starts_programs, runs_mkdir, asks_mode)
 
 
 class Undeclared:
