@@ -351,7 +351,8 @@ def note(path): means.append(mean(path, settings))
 def convert(path, folder): name = folder / path; mean(name, settings)
 means, count, total, settings = [], 0, zeros(3), {}
 folder = Path("out")
-table = open("table", "w")
+table = Path("table").open("w")
+log = open("log", "a")
 for path in listdir():
 """
 
@@ -369,6 +370,8 @@ for path in listdir():
         ("value = mean(path, settings); print(path, value)", True),
         ("mean(path, settings); print(path)", False),
         ("convert(path, folder)", False),
+        ("log.write(path); print(mean(path, settings), file=log)", False),
+        ("name = '{a}'.format_map(settings)", False),
         ("name = folder / path; subprocess.run(['gzip', name], env=settings)", False),
     ],
 )

@@ -7,7 +7,7 @@ and each branch or loop that tests such a name has a *reach*: the lines that it 
 import ast
 import builtins
 import sys
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -21,10 +21,10 @@ _CAUGHT = {"OSError", "IOError", "Exception", "BaseException"}
 _EXITS = {"exit", "quit", "_exit", "error"}
 _COLLECTING = {"write", "writelines", "writerow", "writerows", "insert", "setdefault", "put"}
 _OBJECT_MODES = {"Write", "ReadWrite", "Accumulate"}
+_APPENDING = {"a", "ab", "at", "a+"}
 _SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
 
 _Name = tuple[ast.AST, str]  # With the function or module that binds it.
-_Function = ast.FunctionDef | ast.AsyncFunctionDef
 
 
 class Reach(NamedTuple):
@@ -101,10 +101,7 @@ class Branches:
                 names = {*self._names(head, ast.Store)}
                 names.update((statement, node.arg) for node in head if isinstance(node, ast.arg))
                 earlier |= names
-                is_constant = isinstance(
-                    getattr(statement, "value", 0), ast.Constant | ast.JoinedStr
-                )
-                objects.update(() if is_constant or _SETTINGS & _words(head) else names)
+                objects.update(names if _may_bind_object(statement, head) else ())
         results = {name for name, function in self._functions.items() if function.decorator_list}
         results.add("sync")
         for statement in inside:
@@ -112,15 +109,31 @@ class Branches:
             is_loop = isinstance(statement, ast.For)
             if not is_loop and earlier & {*self._bound_by(statement, with_arguments=False)}:
                 return True
-            if any(
-                objects & {*self._names(_changed_by(n, self._functions), ast.Load)} for n in head
-            ):
+            changed = [operand for node in head for operand in self._changed_by(node)]
+            if not objects.isdisjoint(self._names(changed, ast.Load)):
                 return True
             if not is_loop and results & _words(head):
-                if "print" in _words(head):
+                if "print" in _words(head) and all(getattr(n, "arg", "") != "file" for n in head):
                     return True
                 results.update(name for _, name in self._names(head, ast.Store))
         return False
+
+    def _changed_by(self, call: ast.AST) -> list[ast.AST]:
+        """Return the operands that a call may change, other than by the methods of `_bound_by`."""
+        if not isinstance(call, ast.Call):
+            return []
+        operands: list[ast.AST] = [*call.args, *(each.value for each in call.keywords)]
+        if isinstance(call.func, ast.Attribute):
+            if call.func.attr in _COLLECTING:
+                return [call.func.value]
+            # Another module's function may be a task. A method is none.
+            owners = set(self._names(ast.walk(call.func), ast.Load)) - self._locals
+            return operands if {name for _, name in owners} - sys.stdlib_module_names else []
+        if hasattr(builtins, name := getattr(call.func, "id", "")):
+            return [each.value for each in call.keywords if each.arg == "file"]
+        task = self._functions.get(name)
+        is_reader = task and task.decorator_list and not _OBJECT_MODES & _words(ast.walk(task))
+        return [] if is_reader else operands
 
     def _catches(self, line: int, caught: set[str]) -> bool:
         for node in (node for each in self._at([line]) for node in self._outwards(each)):
@@ -250,20 +263,14 @@ def _head(node: ast.AST) -> Iterator[ast.AST]:
             yield from _head(child)
 
 
-def _changed_by(call: ast.AST, functions: Mapping[str, _Function]) -> list[ast.AST]:
-    """Return the operands that a call may change, other than by the methods of `_bound_by`."""
-    if not isinstance(call, ast.Call):
-        return []
-    operands: list[ast.AST] = [*call.args, *(each.value for each in call.keywords)]
-    if isinstance(call.func, ast.Attribute):
-        if call.func.attr in _COLLECTING:
-            return [call.func.value]
-        return [] if _words(ast.walk(call.func)) & sys.stdlib_module_names else operands
-    if hasattr(builtins, name := getattr(call.func, "id", "")):
-        return [each.value for each in call.keywords if each.arg == "file"]
-    task = functions.get(name)
-    is_reader = task and task.decorator_list and not _OBJECT_MODES & _words(ast.walk(task))
-    return [] if is_reader else operands
+def _may_bind_object(statement: ast.stmt, head: list[ast.AST]) -> bool:
+    """Not a setting, nor a file opened to append, whose rows outlast the process."""
+    if isinstance(getattr(statement, "value", None), ast.Constant | ast.JoinedStr):
+        return False
+    words, texts = _words(head), {node.value for node in head if isinstance(node, ast.Constant)}
+    if "open" in words:
+        return texts.isdisjoint(_APPENDING)
+    return words.isdisjoint(_SETTINGS)
 
 
 def _height(statement: ast.stmt) -> int:
