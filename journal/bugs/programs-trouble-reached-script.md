@@ -11,6 +11,9 @@ Waiting for another node was tried, and held a real error back until that one's 
 the task must have sent none itself. For a static program, the task must have written half of the disk's room. A task
 that swallows either error is still believed.
 
+The worker is replaced after each such attempt. At first it was not, and a model whose shell had been killed wrote into the
+next attempt's file.
+
 **Test.** `tests/promises/test_programs_troubles.py`.
 
 **Cost.** A task that really fails in these ways runs three times.

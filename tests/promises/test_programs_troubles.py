@@ -92,6 +92,23 @@ def test_only_a_done_tasks_daemon_starts_programs_after_its_worker(cluster, tmp_
     assert (work / "table").read_text() == ("" if is_killed else "row\n")
 
 
+def test_a_doubted_attempts_worker_is_not_used_again(cluster, tmp_path):
+    """What its killed shell had started would write into the next attempt's files."""
+    body = """
+        import subprocess
+
+        @task
+        def simulate(marks):
+            os.makedirs(f"{marks}/{os.getpid()}", exist_ok=True)
+            subprocess.run("kill -9 $$", shell=True, check=True)
+
+        tessel.sync(simulate(tessel.untracked(sys.argv[1])))
+    """
+    (marks := tmp_path / "marks").mkdir()
+    outcome = run(cluster.runner, tmp_path / "work", body, args=[marks])
+    assert "SIGKILL" in outcome.stderr and len(os.listdir(marks)) >= 3, str(outcome)
+
+
 def test_a_program_that_is_always_killed_still_gives_its_error(cluster, tmp_path):
     body = """
         import subprocess

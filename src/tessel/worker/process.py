@@ -62,7 +62,9 @@ class Worker:
             elif isinstance(message, Work):  # A Feed here has come too late.
                 news = self._run(message)
                 self._screen_interrupts()  # A task may have set the handler anew.
-                self._channel.send(*[Spent()] * self._executor.is_spent, news)
+                # A killed shell's programs may live on, and must not meet the next attempt's files.
+                is_doubtful = isinstance(news, Finished) and news.outcome.is_doubtful
+                self._channel.send(*[Spent()] * (self._executor.is_spent or is_doubtful), news)
 
     def _run(self, work: Work) -> Message:
         body = _decode_body(work.body)

@@ -50,6 +50,7 @@ class Sandbox:
     ) -> None:
         """Start a unit."""
         self._table.set_busy(is_busy=True)
+        self._outputs = outputs
         self._calls, self._inputs, self._counted = calls, inputs, False
         root, notes = self.view.root, self._notes
         self._collector = Collector(root, self._shelf, unstored, inputs, outputs, notes)
@@ -62,7 +63,7 @@ class Sandbox:
         """End a unit."""
         self._collector.end()
         self.undeclared.end()
-        self._table.set_busy(is_busy=False)
+        self._table.set_busy(is_busy=self._outputs.is_doubtful)  # The worker is then killed.
 
     def abandon(self) -> None:
         """End a unit that will run again, and give back its room."""
