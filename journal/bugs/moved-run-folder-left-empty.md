@@ -10,9 +10,9 @@ all tasks settled, and learnt nothing. And a task's write was not checked agains
 
 **Fix.** A look that finds what another's needless wait has brought waits from then on. A write into a folder that the
 script has moved since the call is refused. And moving or removing an empty folder always waits for tasks that seem to
-write undeclared files.
+write undeclared files. `rmtree` does not: a loop with an unused `TemporaryDirectory` then ran a call at a time.
 
 **Test.** `each-run-folder-is-moved-after-its-call` and `run-folders-are-removed-if-empty` in `tests/undeclared/cases/script.txt`.
 
-**Left.** A folder with other files in it comes back, with the task's, if the script removes it too early: if the first
+**Left.** A folder comes back, with the task's files, if `rmtree` removes it too early: if the first
 pass's task wrote nothing there. To refuse that would stop scripts whose results are right.

@@ -11,7 +11,9 @@ import threading
 import time
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import partial
 from stat import S_ISDIR, S_ISREG
+from traceback import walk_stack
 from types import CodeType, FrameType
 
 from tessel.ambient import variables
@@ -94,7 +96,7 @@ class Looks:
     ) -> None:
         self._link, self._disk, self._snapshots, self._past = link, disk, snapshots, past
         self._written, self._hints, self._temporaries = written, hints, temporaries
-        self.open_files = OpenFiles(link, disk, past)
+        self.open_files = OpenFiles(link, disk, past, partial(self._is_unwatched_input, How.WRITE))
         self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
         self._lines: dict[tuple[object, ...], _Line] = {}
         self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
@@ -212,10 +214,8 @@ class Looks:
         """Whether the script takes away an empty folder, which it may have made for a task."""
         if how is not How.REMOVE or not self._hints.has_writers or path in self._snapshots.known:
             return False
-        earlier = (self._looks[how].get(step) for step in (path, *parents(path)))
-        if any(look and look.ticket == self._link.next_ticket for look in earlier):
-            return False  # It has emptied the folder itself, to remove a tree.
-        return is_folder(path) and os.access(path, os.R_OK) and not sights.names_in(path)
+        is_empty = is_folder(path) and os.access(path, os.R_OK) and not sights.names_in(path)
+        return is_empty and not _is_inside("rmtree")  # Which takes it whatever it holds.
 
     def _may_come(self, how: How, path: str, is_new: bool) -> bool:
         """Whether the script seems to want a missing path that a task is making."""
@@ -313,6 +313,10 @@ def _find_caller(how: How) -> tuple[How, Look] | None:
     if frame:
         look.code, look.number = code, frame.f_lineno
     return how, look
+
+
+def _is_inside(function: str) -> bool:
+    return any(frame.f_code.co_name == function for frame, _ in walk_stack(sys._getframe()))
 
 
 def _is_main() -> bool:

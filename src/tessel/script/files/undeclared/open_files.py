@@ -5,6 +5,7 @@ before a change should have found is no longer known. A call of a task that name
 """
 
 import os
+from collections.abc import Callable, Iterable
 from time import monotonic
 
 from tessel.script.files import databases
@@ -21,7 +22,10 @@ _SECONDS_A_LOOK = 0.0002  # For each file.
 
 
 class OpenFiles:
-    def __init__(self, link: Link, disk: Disk, past: Past) -> None:
+    def __init__(
+        self, link: Link, disk: Disk, past: Past, is_unwatched: Callable[[str], bool]
+    ) -> None:
+        self._is_unwatched = is_unwatched
         self._link, self._disk, self._past = link, disk, past
         #: Those that may be open, with the line that opened each. If any, tell of each call.
         self.paths: dict[str, str] = {}
@@ -44,7 +48,12 @@ class OpenFiles:
                     self._past.watch(path, ticket, line)
             self._due = monotonic() + _SECONDS_A_LOOK * len(self.paths)
 
-    def after_call(self, site: Site, ticket: int) -> None:
+    def after_call(self, site: Site, ticket: int, arguments: Iterable[object]) -> None:
+        for each in arguments:
+            if type(each) is str and each in self.paths:
+                with unwatched:  # Nothing would show that a task had read a temporary file late.
+                    if self._is_unwatched(each) and each in open_paths(to_write=True):
+                        self._link.wait()
         if site is self._site and self._calls_left:
             self._calls_left -= 1
             return
