@@ -1,5 +1,6 @@
 """A job that is stopped as it ends, or whose records are lost, applies its updates once."""
 
+import json
 import os
 import shutil
 import signal
@@ -14,6 +15,7 @@ from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 SOURCE = """
 import ctypes, os, signal, sys, time
 from tessel import *
+from tessel.script.files.run import Run
 from tessel.script.link import Link
 
 @task
@@ -33,13 +35,18 @@ def close(self, close=Link.close, **how):
     reach("after")
     return summary
 
+def clear(self, finished, close=Run.close):
+    reach("clearing")
+    close(self, finished)
+    reach("cleared")
+
 class Last:
     def __del__(self, reach=reach):
         reach("exit")
 
 if when[:1] == ["last-handler"]:  # Handlers run in reverse order.
     ctypes.CDLL(None)["__cxa_atexit"](ctypes.CDLL(None)["raise"], int(when[1]), None)
-Link.close, last = close, Last()
+Link.close, Run.close, last = close, clear, Last()
 deposit("balance")
 barrier()
 reach("middle")
@@ -65,7 +72,7 @@ def test_an_interrupt_at_the_end_is_too_late(moment, runner, work):
     assert runner.run(work).files["balance"][1] == b"0++++"
 
 
-@pytest.mark.parametrize("moment", ["before", "after", "exit", "last-handler"])
+@pytest.mark.parametrize("moment", ["before", "after", "clearing", "exit", "last-handler"])
 def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, work, tmp_path):
     env = {"TESSEL_HOME": str(tmp_path / "home")}
     assert runner.run(work, stdin=f"{moment} {signal.SIGKILL:d}", env=env).status != 0
@@ -108,6 +115,16 @@ def test_a_finished_embedded_job_is_not_listed_while_a_node_is_slow_to_stop(work
         finally:
             supervisor.resume()
     assert tessel("jobs", "--json", env=env).strip() == "[]"
+
+
+@pytest.mark.parametrize("options", [[], ["--reuse"]])
+def test_nor_is_it_unfinished_once_its_originals_have_gone(options, work, tmp_path):
+    env = {"TESSEL_HOME": str(tmp_path / "home")}
+    outcome = EMBEDDED.run(work, options=options, stdin=f"cleared {signal.SIGKILL:d}", env=env)
+    assert outcome.status == -signal.SIGKILL, str(outcome)
+    listed = json.loads(tessel("jobs", "--json", env=env))
+    assert [job["state"] for job in listed] == ["kept"] * len(options)
+    assert "has finished" in EMBEDDED.run(work, options=options, env=env).stderr
 
 
 def test_the_folder_of_a_killed_master_is_cleared_by_the_next(cluster, work, tmp_path):

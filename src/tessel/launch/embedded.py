@@ -73,8 +73,10 @@ class Embedded:
                         return
                     self._supervisor = self._start()
 
-    def stop(self, *, discard: bool, keep: bool = False) -> None:
-        """End the members. `discard` removes all that they stored, and `keep` marks it kept."""
+    def dismiss(self, *, discard: bool, keep: bool) -> None:
+        """Begin to `stop`. With either option, the job is no longer listed as unfinished."""
+        if self._is_stopping:
+            return
         if keep:
             write_durably(self.path / "kept", b"%d" % describe(self.path).stored_bytes)
         with self._changing:
@@ -82,6 +84,10 @@ class Embedded:
         self._supervisor.terminate()
         if discard:  # A slow member must not leave a finished job listed.
             (self.path / "cluster.json").unlink()
+
+    def stop(self, *, discard: bool, keep: bool = False) -> None:
+        """End the members. `discard` removes all that they stored, and `keep` marks it kept."""
+        self.dismiss(discard=discard, keep=keep)
         self._supervisor.wait()
         if discard:
             _remove(self.path)

@@ -216,10 +216,12 @@ class Session(engine.Engine):
             cleanup.callback(self._progress.close, finished)
             if self._waiter is not None:
                 cleanup.callback(self._waiter.objects.close)
+            keep = self._is_finished and summary is not None and summary.is_kept
             if self._embedded:
-                keep = self._is_finished and summary is not None and summary.is_kept
                 cleanup.callback(self._stop_embedded, self._embedded, finished, keep)
             cleanup.callback(self._files.close, finished)
+            if self._embedded and self._is_finished:  # A listed job must still have its originals.
+                self._embedded.dismiss(discard=not keep, keep=keep)
         self._close("the job has ended")
         if self._report and summary:
             try:
