@@ -215,7 +215,7 @@ class Looks:
         if how is not How.REMOVE or not self._hints.has_writers or path in self._snapshots.known:
             return False
         is_empty = is_folder(path) and os.access(path, os.R_OK) and not sights.names_in(path)
-        return is_empty and not _is_inside("rmtree")  # Which takes it whatever it holds.
+        return is_empty and not _is_discarding()
 
     def _may_come(self, how: How, path: str, is_new: bool) -> bool:
         """Whether the script seems to want a missing path that a task is making."""
@@ -315,8 +315,10 @@ def _find_caller(how: How) -> tuple[How, Look] | None:
     return how, look
 
 
-def _is_inside(function: str) -> bool:
-    return any(frame.f_code.co_name == function for frame, _ in walk_stack(sys._getframe()))
+def _is_discarding() -> bool:
+    """Whether a folder goes whatever it holds, or is one that `Temporaries` has just replaced."""
+    codes = (frame.f_code for frame, _ in walk_stack(sys._getframe()))
+    return any(code.co_name == "rmtree" or code is Temporaries.make.__code__ for code in codes)
 
 
 def _is_main() -> bool:
