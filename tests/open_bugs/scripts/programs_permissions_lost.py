@@ -9,7 +9,7 @@ from tessel import WriteFile, task
 
 @task
 def draft(out: WriteFile):
-    subprocess.run(["sh", "model.sh", out], check=True)
+    subprocess.run(["perl", "model.pl", out], check=True)
 
 
 @task
@@ -17,7 +17,7 @@ def revise(out: WriteFile):
     Path(out).write_text("still embargoed")
 
 
-Path("model.sh").write_text('umask 077; echo embargoed > "$1"\n')
+Path("model.pl").write_text('umask 077; open F, ">", $ARGV[0]; print F "embargoed"')
 draft("out.txt")
 revise("out.txt")
 print(oct(os.stat("out.txt").st_mode))
