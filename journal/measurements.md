@@ -178,3 +178,19 @@ Release 0.2.0 and `efc3f82` in turn, three times each, on an idle 32-core AMD EP
 
 The last two had reached 95% and 93% on 32 slots while [uses of pending values did not wait](bugs/operations-on-pending-values.md). The figures above for a slow node
 needed [rival attempts](bugs/rival-attempts.md), which are gone too.
+
+### With the last fixes
+
+The same method, for 0.2.0 and `51eeaa6`. An earlier sitting, of `a54b7f3`, is in brackets; its `flat` figures were not kept.
+
+| Case | 0.2.0 | `51eeaa6` |
+| --- | --- | --- |
+| `flat`, thousands done a second | 108, 144, 134 | 87, 105, 96 |
+| `chain`, µs a link | 41.2, 33.6, 44.3 (38.2, 32.7, 33.8) | 60.0, 57.9, 60.5 (56.0, 57.1, 62.3) |
+| `ensemble-50ms`, % of ideal | 97.5, 97.2, 97.5 (97.6, 97.7, 97.8) | 96.8, 96.7, 96.5 (97.1, 97.1, 96.8) |
+| `ensemble-1ms`, % of ideal | 77.2, 78.5, 78.5 (79.0, 79.8, 78.8) | 75.2, 75.2, 74.6 (75.0, 77.1, 74.2) |
+| `roundtrip` p50, ms | 2.93, 3.68, 4.03 (2.84, 3.13, 2.98) | 4.50, 3.57, 4.35 (3.43, 3.99, 4.43) |
+| `roundtrip` p99, ms | 4.86, 5.48, 6.28 (4.02, 4.51, 5.50) | 6.82, 5.69, 6.57 (5.88, 6.58, 7.18) |
+| `startup`, s | 0.89, 1.03, 1.10 (1.03, 0.99, 1.05) | 1.28, 1.35, 1.25 (1.23, 1.31, 1.52) |
+
+A link of a chain costs 18 µs more than at `efc3f82`. Which fix that is owed to was not measured.
