@@ -1,8 +1,9 @@
 """Needs Python 3.14. A task lists a class's settings, one of whose types is imported only for type checkers."""
 
-import annotationlib
 import sys
 from typing import TYPE_CHECKING
+
+import annotationlib
 
 import tessel
 

@@ -16,5 +16,5 @@ field = np.ones(4)
 try:
     fill(field)
 except ValueError:
-    pass
+    print("it failed")
 print(field)
