@@ -88,6 +88,13 @@ def test_kills_from_outside_never_become_the_tasks_error(held):
         assert held.finish(script)["executed"] == 51
 
 
+def test_nor_do_the_signals_that_batch_systems_send(held):
+    with held.start() as script:
+        for number in signal.SIGUSR1, signal.SIGUSR2:
+            held.kill_worker(script, number)
+        assert held.finish(script)["executed"] == 51
+
+
 def test_a_job_waits_for_a_second_node_and_says_so(testbed, held):
     for node in testbed.nodes[1:]:
         node.kill()

@@ -35,7 +35,6 @@ _IDLE_SECONDS = 60.0
 _STOP_POLL_SECONDS, _MOST_STOPPED_LOOKS = 2.0, 10
 _MEMORY_POLL_SECONDS, _MEMORY_POLL_SHARE = 0.1, 0.1  # The most of the node's time that it takes.
 _WARM_SECONDS = 0.1  # By then, a job has given up its claims on the nodes that it won't use.
-_OUTSIDE_SIGNALS = {-signal.SIGKILL, -signal.SIGTERM, -signal.SIGINT, -signal.SIGHUP}
 _File = socket.socket | BinaryIO
 _SIGNAL_NAMES = {number.value: number.name for number in signal.Signals}
 
@@ -74,16 +73,18 @@ class _Worker:
         assert self.gauge_file
         return gauge.read(self.gauge_file)
 
-    def explain_exit(self, status: int) -> tuple[Cause, str]:
+    def explain_exit(self, status: int, met_full_disk: bool) -> tuple[Cause, str]:
         """Return whose doing the worker's end was, and what it was."""
         reading, detail = self.read_gauge(), _describe_exit(status)
+        if met_full_disk:
+            return Cause.FULL, "No space left on device, for a task's mapped file"
         if status == template.BROKEN_STATUS and not reading.turns:
             return Cause.KILLED, "found a worker that could not start"
-        if status not in _OUTSIDE_SIGNALS and status != -signal.SIGBUS:
+        if -status not in template.OUTSIDE_SIGNALS and status != -signal.SIGBUS:
             return Cause.CRASHED, detail
         if not reading.is_in_task:
             return Cause.KILLED, detail
-        # SIGBUS is what a full or broken disk does to a mapped file.
+        # SIGBUS is also what a broken disk does to a mapped file.
         if reading.signalled == reading.turns or status == -signal.SIGBUS:
             return Cause.FELLED, detail
         if status == -signal.SIGKILL and count_oom_kills() > self.oom_kills:
@@ -254,12 +255,13 @@ class WorkerPool:
             case template.Forked(number, pid) if number in self._workers:
                 self._workers[number].pid = pid
                 self._enforce_limits(self._workers[number])
-            case template.Exited(number, status) if number in self._workers:
+            case template.Exited(number, status, met_full_disk) if number in self._workers:
                 worker = self._workers[number]
                 if worker in self._idle:
                     self._idle.remove(worker)
                 self._stop_watching(worker)
-                self._pipes[-1].then(partial(self._lose, worker, *worker.explain_exit(status)))
+                cause, detail = worker.explain_exit(status, met_full_disk)
+                self._pipes[-1].then(partial(self._lose, worker, cause, detail))
             case template.Unprepared(reason):
                 self._pipes[-1].then(partial(self._session.line.send, Unfit(reason)))
             case None:

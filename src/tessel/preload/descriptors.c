@@ -116,6 +116,9 @@ WRITING(ssize_t, sendfile, 0, (int file, int from, off_t *at, size_t size), file
 WRITING(ssize_t, copy_file_range, 0,
         (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,
         from_at, file, at, size, flags)
+WRITING(ssize_t, splice, 0,
+        (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,
+        from_at, file, at, size, flags)
 WRITING(int, ftruncate, 0, (int file, off_t size), file, size)
 WRITING(int, fallocate, 0, (int file, int mode, off_t at, off_t size), file, mode, at, size)
 ALIAS(pwrite64, pwrite);
@@ -129,6 +132,8 @@ void *mmap(void *address, size_t size, int protection, int flags, int file, off_
     long result = KERNEL(mmap, address, size, protection, flags, file, at);
     if (result == -1 && reclaim(file))
         result = KERNEL(mmap, address, size, protection, flags, file, at);
+    if (result != -1)
+        watch_mapping(file, protection, flags);
     return (void *)result;
 }
 ALIAS(mmap64, mmap);

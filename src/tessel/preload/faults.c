@@ -7,14 +7,20 @@
 
 #include "faults.h"
 
+#include <aio.h>
+#include <signal.h>
 #include <stdio_ext.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 
 enum { LONGEST_WRITE = 0x7fff0000 }; /* Linux cuts one off a page short of 2 GiB. */
+enum { FULL_BYTES = 64 * 1024 };     /* `faults.py` has the same number. */
 
 extern FILE *_IO_list_all;
 void _IO_list_lock(void);
 void _IO_list_unlock(void);
+int __vdprintf_chk(int file, int level, const char *format, va_list rest);
 
 bool is_disk_error(int error) {
     return error == ENOSPC || error == EDQUOT || error == EIO || error == EROFS ||
@@ -28,6 +34,12 @@ static bool is_nodes_file(int descriptor) {
                    S_ISREG(status.st_mode) && is_on_nodes_disk(&status);
     errno = error;
     return is_ours;
+}
+
+static bool is_disk_full(void) {
+    struct statfs disk;
+    return is_viewing() && KERNEL(statfs, view_root(), &disk) == 0 &&
+           disk.f_blocks && disk.f_bavail * disk.f_frsize < FULL_BYTES;
 }
 
 void check_file(int descriptor) {
@@ -70,7 +82,7 @@ static void check_stream(FILE *stream) {
 }
 
 /* A stream that another thread has locked is left to it. */
-static void finish_stream(FILE *stream) {
+void finish_stream(FILE *stream) {
     if (ftrylockfile(stream))
         return;
     if (__fpending(stream) && is_nodes_file(stream->_fileno))
@@ -86,6 +98,20 @@ __attribute__((destructor)) void flush_streams(void) {
     for (FILE *stream = _IO_list_all; stream; stream = stream->_chain)
         finish_stream(stream);
     _IO_list_unlock();
+}
+
+static pid_t first_process;
+
+__attribute__((constructor)) static void note_process(void) { first_process = KERNEL(getpid); }
+
+/* `exec` forgets them all. It may be called in a signal handler, where no lock can be waited for,
+ * so there must be no other thread. A forked child's streams are its parent's. */
+void check_streams_before_exec(void) {
+    struct stat threads; /* The folder has two links, and one more for each. */
+    if (KERNEL(getpid) == first_process && status_of("/proc/self/task", &threads) &&
+        threads.st_nlink == 3)
+        for (FILE *stream = _IO_list_all; stream; stream = stream->_chain)
+            check_stream(stream);
 }
 
 #define FLUSHING(name)                                                                             \
@@ -124,6 +150,80 @@ int fclose(FILE *stream) {
     if (result && is_ours && is_disk_error(errno))
         note_fault(errno);
     return result;
+}
+
+/* These write through a stream that is gone when they return. */
+
+static int checked_print(int file, int result) {
+    if (result < 0)
+        check_file(file);
+    return result;
+}
+
+int vdprintf(int file, const char *format, va_list rest) {
+    return checked_print(file, NEXT(vdprintf)(file, format, rest));
+}
+
+int __vdprintf_chk(int file, int level, const char *format, va_list rest) {
+    return checked_print(file, NEXT(__vdprintf_chk)(file, level, format, rest));
+}
+
+int dprintf(int file, const char *format, ...) {
+    va_list rest;
+    va_start(rest, format);
+    int result = vdprintf(file, format, rest);
+    va_end(rest);
+    return result;
+}
+
+int __dprintf_chk(int file, int level, const char *format, ...) {
+    va_list rest;
+    va_start(rest, format);
+    int result = __vdprintf_chk(file, level, format, rest);
+    va_end(rest);
+    return result;
+}
+
+/* libc's own threads make asynchronous writes. A request may be in the middle of being filled in
+ * again, so a short count alone proves nothing. */
+static void check_request(const struct aiocb *request, int error) {
+    if (request->aio_lio_opcode != LIO_WRITE)
+        return;
+    bool is_short = !error && (size_t)request->__return_value < request->aio_nbytes;
+    if ((is_disk_error(error) || (is_short && is_disk_full())) &&
+        is_nodes_file(request->aio_fildes))
+        note_fault(error ? error : ENOSPC);
+}
+
+/* Before glibc 2.34 it is in librt, which may have been loaded out of this library's sight. */
+int aio_error(const struct aiocb *request) {
+    __typeof__(aio_error) *next = NEXT(aio_error);
+    int error = next ? next(request) : __atomic_load_n(&request->__error_code, __ATOMIC_ACQUIRE);
+    check_request(request, error);
+    return error;
+}
+ALIAS(aio_error64, aio_error);
+
+ssize_t aio_return(struct aiocb *request) {
+    check_request(request, request->__error_code);
+    return request->__return_value;
+}
+ALIAS(aio_return64, aio_return);
+
+/* A write to a mapped file is refused by SIGBUS. The process still dies of it. */
+static void on_bus_error(int number) {
+    if (is_disk_full())
+        note_fault(ENOSPC);
+    signal(number, SIG_DFL);
+    raise(number);
+}
+
+void watch_mapping(int descriptor, int protection, int flags) {
+    struct sigaction action;
+    if (protection & PROT_WRITE && flags & MAP_SHARED && !(flags & MAP_ANONYMOUS) &&
+        is_nodes_file(descriptor) && !sigaction(SIGBUS, NULL, &action) &&
+        action.sa_handler == SIG_DFL)
+        sigaction(SIGBUS, &(struct sigaction){.sa_handler = on_bus_error}, NULL);
 }
 
 /* Network file systems report a failed write as late as this. */

@@ -2,6 +2,8 @@
  * address, which `start.c` takes out again before the program can see them. */
 #include "view.h"
 
+#include "faults.h"
+
 #include <spawn.h>
 
 enum { MAX_SCRIPTS = 4, SETTINGS = 6, SETTING_BYTES = 2 * PATH_MAX };
@@ -93,6 +95,7 @@ static int execute(const char *path, char *const *arguments, char *const *enviro
     if (spawn)
         return NEXT_OF_VERSION(posix_spawn, "GLIBC_2.15")(
             spawn->child, path, spawn->actions, spawn->attributes, arguments, environment);
+    check_streams_before_exec();
     KERNEL(execve, path, arguments, environment);
     return errno;
 }

@@ -1,11 +1,18 @@
 """The conversation between a node and a job's template process, one message a packet."""
 
+import signal
+
 import msgspec
 
 from tessel.wire.framing import Message
 
 MAX_PACKET_BYTES = 2**16
 BROKEN_STATUS = 70  #: A worker exits with this after an error in its own code.
+#: Those that people and batch systems send, and that no mistake in a task's code brings about.
+OUTSIDE_SIGNALS = (
+    *(signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP),
+    *(signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2),
+)
 
 
 class Fork(Message):
@@ -26,6 +33,7 @@ class Forked(Message):
 class Exited(Message):
     worker: int
     status: int  #: Negative for a signal.
+    met_full_disk: bool = False  #: It died of SIGBUS, with no room left for its files.
 
 
 class Unprepared(Message):

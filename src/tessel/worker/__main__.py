@@ -24,6 +24,7 @@ from tessel.wire import template as wire
 from tessel.wire.gauge import Gauge
 from tessel.wire.work import Setup
 from tessel.worker.executor import prepare
+from tessel.worker.files.faults import is_full
 from tessel.worker.process import Worker
 
 
@@ -77,8 +78,15 @@ class Template:
             if (worker := workers.get(pid)) is not None:
                 _kill_group(pid)
                 del self._workers[worker]
-                self._node.send(wire.encode(wire.Exited(worker, os.waitstatus_to_exitcode(status))))
+                code = os.waitstatus_to_exitcode(status)
+                news = wire.Exited(worker, code, code == -signal.SIGBUS and self._is_disk_full())
+                self._node.send(wire.encode(news))
                 shutil.rmtree(self._folder / str(worker), ignore_errors=True)
+
+    def _is_disk_full(self) -> bool:
+        with contextlib.suppress(OSError):
+            return is_full(str(self._folder))
+        return False
 
     def _become_worker(self, worker: int, descriptor: int, gauge: int) -> NoReturn:
         try:

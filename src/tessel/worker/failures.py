@@ -1,6 +1,5 @@
 """Describing a task's exception so that the script can raise it again."""
 
-import signal
 import subprocess
 import traceback
 from collections.abc import Callable
@@ -9,9 +8,9 @@ from typing import Any
 from tessel.values import reducers
 from tessel.values.modules import is_tessel_file
 from tessel.values.report import Failure
+from tessel.wire.template import OUTSIDE_SIGNALS
 
-_KILLS = signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP
-_KILLED_STATUSES = [status for number in _KILLS for status in (-number, 128 + number)]
+_KILLED_STATUSES = [status for number in OUTSIDE_SIGNALS for status in (-number, 128 + number)]
 
 
 def is_of_killed_program(error: BaseException | None) -> bool:

@@ -1,6 +1,6 @@
 """Whether the node's disk has let a call down, whatever the task made of that.
 
-See `preload/faults.c`, which sees the errors of all but static programs and mapped files.
+See `preload/faults.c`, which sees the errors of all but static programs.
 """
 
 import contextlib
@@ -33,7 +33,7 @@ class DiskFaults:
         if number <= 0:
             os.stat(self._root)  # A cleaner of old files may have removed it.
             is_doubtful = failed or number == _UNSEEN_WRITES
-            if not is_doubtful or shutil.disk_usage(self._root).free >= _FULL_BYTES:
+            if not is_doubtful or not is_full(self._root):
                 return
             number = errno.ENOSPC
         raise OSError(number, f"{os.strerror(number)}, for the files of a task in {self._root}")
@@ -42,6 +42,10 @@ class DiskFaults:
         """Whether a failed call's static program may have filled the disk, and then cleared up."""
         doubt, self._may_have_filled = self._may_have_filled, False
         return doubt
+
+
+def is_full(folder: str) -> bool:
+    return shutil.disk_usage(folder).free < _FULL_BYTES
 
 
 def _written_bytes() -> int:

@@ -1,0 +1,15 @@
+# Some writes met a full disk unseen, and an empty output was published
+
+- **Found by** a model-run test of the core.
+- **Showed** when a node's disk was full for a moment. A program that wrote by `dprintf`, `freopen`, `aio_write`, `splice` or a
+  mapping, or that called `exec` after a stream had failed, left an empty output, and the task was done.
+- **Cause.** libc or the kernel makes those writes past the hook for `write`, and no hook read their errors.
+- **Fix.** `preload/faults.c` reads the results of `dprintf`, `aio_error` and `aio_return`, and `splice` is hooked as `sendfile` is.
+  A stream is checked before `freopen` and `exec` forget it. A process that maps a file of the node's disk to write it gets a handler
+  for SIGBUS, unless it has one. That notes a full disk, and the process then dies as before.
+- **Test.** `tests/promises/test_unseen_writes.py`.
+- **Cost.** One more system call for most `exec`s, and three for a shared, writable mapping.
+- **Rejected.** Reserving a mapping's blocks, since databases map huge sparse files. Locking streams at `exec`, which may be
+  called in a signal handler or after `vfork`.
+- **Still unseen,** unless the task fails while the disk is full: `io_uring` and `libaio`; a stream that failed before `_exit`, or
+  before `exec` in a forked child or a program with threads; SIGBUS that a program handles itself, or that a quota causes.

@@ -1,0 +1,130 @@
+"""Writes that libc or the kernel makes, past the hook for `write`, may meet a full disk too."""
+
+import shutil
+import subprocess
+
+import pytest
+
+from tessel.core.dispatch import MAX_KILLS
+from tests.promises.snippets import run
+from tests.promises.test_limits import cramped  # noqa: F401
+from tests.support.scripts import write_files
+
+MODEL = """
+#define _GNU_SOURCE
+#include <aio.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <unistd.h>
+#define BY(way) if (!strcmp(words[1], way))
+static char text[10001];
+int main(int count, char **words) {
+    int file = open(words[2], O_RDWR | O_CREAT, 0644), ends[2];
+    memset(text, 'x', 10000);
+    BY("dprintf") dprintf(file, "%s", text);
+    BY("freopen") if (freopen(words[2], "w", stdout)) {
+        printf("%s", text);
+        return !freopen("/dev/null", "w", stdout);
+    }
+    BY("exec") {
+        FILE *stream = fdopen(file, "w");
+        setvbuf(stream, NULL, _IONBF, 0);
+        fputs(text, stream);
+        execlp("true", "true", NULL);
+    }
+    BY("aio") {
+        struct aiocb request = {.aio_fildes = file, .aio_buf = text, .aio_nbytes = 10000};
+        for (aio_write(&request); aio_error(&request) == EINPROGRESS;) usleep(1000);
+    }
+    BY("splice") if (!pipe(ends) && write(ends[1], text, 10000) > 0)
+        splice(ends[0], NULL, file, NULL, 10000, 0);
+    BY("mmap") if (!ftruncate(file, 10000))
+        memcpy(mmap(0, 10000, PROT_WRITE, MAP_SHARED, file, 0), text, 10000);
+    return 0;
+}
+"""
+WAYS = "dprintf", "freopen", "exec", "aio", "splice", "mmap"
+# The ballast is written by a process with no view, as a stranger's would be.
+FILLED = """
+    import subprocess
+    from pathlib import Path
+
+    FILL = "import ctypes; ctypes.CDLL('libc.so.6').system(b'cat /dev/zero > ballast 2>&-')"
+
+    @task
+    def simulate(way, out: tessel.WriteFile, folder):
+        mark = Path(folder, way)
+        drives = filter(os.path.ismount, Path(folder, "drives").iterdir())
+        drives = [] if mark.exists() else [tessel.untracked(drive) for drive in drives]
+        mark.touch()
+        for drive in drives:
+            subprocess.run([sys.executable, "-c", FILL], cwd=drive, check=True)
+        status = subprocess.run(["./model", way, out]).returncode
+        for drive in drives:
+            os.remove(drive / "ballast")
+        return status
+
+    for way in sys.argv[2:]:
+        status = tessel.sync(simulate(way, way, tessel.untracked(sys.argv[1])))
+        print(way, status, os.path.getsize(way))
+"""
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize(
+    ("flags", "ways"),
+    [(["-O0"], WAYS), (["-O2", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"], WAYS[:4])],
+    ids=["plain", "fortified"],
+)
+def test_a_program_that_met_a_full_disk_runs_again(cramped, tmp_path, flags, ways):  # noqa: F811
+    write_files(work := tmp_path / "work", {"model.c": MODEL})
+    subprocess.run(["cc", "-w", *flags, "model.c", "-o", "model", "-lrt"], cwd=work, check=True)
+    outcome = run(cramped, work, FILLED, args=[tmp_path, *ways])
+    assert outcome.stdout.splitlines() == [f"{way} 0 10000" for way in ways], str(outcome)
+
+
+def test_a_mapped_output_that_finds_no_room_is_no_crash(cramped, tmp_path):  # noqa: F811
+    body = f"""
+        import resource
+
+        @task
+        def simulate(out: tessel.WriteFile, marks):
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            attempts = len(os.listdir(marks))
+            os.mkdir(os.path.join(marks, str(attempts)))
+            size = 60_000_000 if attempts < {MAX_KILLS} else 1000
+            np.memmap(out, np.uint8, "w+", shape=size)[:] = 1
+
+        simulate("out", tessel.untracked(sys.argv[1]))
+        print(os.path.getsize("out"))
+    """
+    (marks := tmp_path / "marks").mkdir()
+    outcome = run(cramped, tmp_path / "work", body, args=[marks])
+    assert outcome.stdout == "1000\n", str(outcome)
+
+
+def test_a_mapping_past_a_files_end_is_still_the_programs_own_error(cluster, tmp_path):
+    body = """
+        import subprocess
+
+        MODEL = '''if True:
+            import mmap, resource, sys
+            resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+            with open(sys.argv[1], "w+b") as file:
+                file.truncate(10)
+                mapped = mmap.mmap(file.fileno(), 0)
+                file.truncate(0)
+                mapped[0] = 1
+        '''
+
+        @task
+        def simulate(out: tessel.WriteFile):
+            return subprocess.run([sys.executable, "-c", MODEL, out]).returncode
+
+        print(tessel.sync(simulate("out")))
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "-7\n", str(outcome)
