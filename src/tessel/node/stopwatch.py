@@ -1,8 +1,8 @@
 """How long a task has run, for its `timeout`.
 
 Time counts only as the node sees it pass, look by look. So a pause of the node or of its machine
-costs the task one look. Nor is it charged while it or its programs wait for a core, or for a
-reader of its text.
+costs the task one look. Nor is it charged while it or its programs wait for a core, for a
+reader of its text, or for the node's own disk when that has stalled.
 """
 
 import os
@@ -45,7 +45,7 @@ class Sampler:
         # Threads that wait for each other have had all the cores that the task asked for.
         self._held += min(waited, max(now - self._last - ran / self._cores, 0.0))
         self._times, self._ran, self._last = times, self._ran + ran, now
-        state = "T" if is_stopped(pid) else "R" if "R" in states else "S"
+        state = "T" if is_stopped(pid) else next((s for s in "RD" if s in states), "S")
         return Sample(now, state, self._ran, self._held + stalled_seconds)
 
 
@@ -84,10 +84,10 @@ class Stopwatch:
         self.stopped_seconds = 0.0  #: Those in which a signal had stopped the worker.
         self._last: Sample | None = None
 
-    def look(self, new: Sample | None) -> None:
+    def look(self, new: Sample | None, *, is_excused: bool = False) -> None:
         """Take a sample from inside the task's code, or None from outside it."""
         old, self._last = self._last, new
-        if old is None or new is None:
+        if old is None or new is None or is_excused:
             return
         passed = new.now - old.now - (new.held - old.held)
         seconds = self.interval if passed > 2 * self.interval else max(passed, 0.0)

@@ -18,6 +18,7 @@ from typing import BinaryIO
 import msgspec
 
 from tessel.launch import templates
+from tessel.node.disk_probe import DiskProbe
 from tessel.node.folders import make_pool_folder
 from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes, updated_bytes
 from tessel.node.session import Session
@@ -96,6 +97,7 @@ class WorkerPool:
     def __init__(self, session: Session, root: Path) -> None:
         self._session, self._root, self._folder = session, root, root
         self._loop = asyncio.get_running_loop()
+        self._disk = DiskProbe(root)
         self._definitions: list[Define] = []
         self._numbers = itertools.count()
         self._workers: dict[int, _Worker] = {}
@@ -304,7 +306,8 @@ class WorkerPool:
         self, worker: _Worker, timeout: float, watch: Stopwatch, sampler: Sampler
     ) -> None:
         seen = sampler.take(worker.pid, self._loop.time(), self._pipes[-1].stalled_seconds)
-        watch.look(seen if worker.read_gauge().is_in_task else None)
+        is_excused = seen.state == "D" and self._disk.is_stalled(seen.now)
+        watch.look(seen if worker.read_gauge().is_in_task else None, is_excused=is_excused)
         if watch.seconds > timeout:
             self._lose(worker, Cause.CRASHED, f"ran past its timeout of {timeout:g} s")
         elif watch.stopped_seconds > timeout:

@@ -1,0 +1,41 @@
+"""A wait for the node's own disk is not the task's time. A wait for any other is."""
+
+import asyncio
+import os
+import threading
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from tessel.node.stopwatch import Sample, Stopwatch
+from tessel.node.workers import WorkerPool
+
+
+@pytest.mark.parametrize(
+    ("state", "is_stalled", "times_out"),
+    [("D", True, False), ("D", False, True), ("S", True, True)],
+)
+def test_only_a_wait_for_the_nodes_disk_is_free(
+    tmp_path, monkeypatch, state, is_stalled, times_out
+):
+    thaw = threading.Event()
+    monkeypatch.setattr(os, "fsync", lambda _: is_stalled and thaw.wait())
+
+    async def watch_for_ten_timeouts():
+        pool = WorkerPool(Mock(), tmp_path)
+        pool.close()
+        pool._pipes, pool._lose = [SimpleNamespace(stalled_seconds=0.0)], Mock()
+        worker, watch = Mock(timers={}), Stopwatch(20)
+        for second in range(200):
+            sampler = Mock(take=Mock(return_value=Sample(second, state, 1.0, 0.0)))
+            pool._watch_time(worker, 20, watch, sampler)
+            pool._stop_watching(worker)
+            if not is_stalled:
+                pool._disk._thread.join()
+        return pool._lose.called
+
+    try:
+        assert asyncio.run(watch_for_ten_timeouts()) == times_out
+    finally:
+        thaw.set()
