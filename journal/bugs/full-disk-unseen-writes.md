@@ -4,12 +4,15 @@
 - **Showed** when a node's disk was full for a moment. A program that wrote by `dprintf`, `freopen`, `aio_write`, `splice` or a
   mapping, or that called `exec` after a stream had failed, left an empty output, and the task was done.
 - **Cause.** libc or the kernel makes those writes past the hook for `write`, and no hook read their errors.
-- **Fix.** `preload/faults.c` reads the results of `dprintf`, `aio_error` and `aio_return`, and `splice` is hooked as `sendfile` is.
+- **Fix.** `preload/faults.c` reads the results of `vdprintf`, the fortified `dprintf`, `aio_error` and `aio_return`.
   A stream is checked before `freopen` and `exec` forget it. A process that maps a file of the node's disk to write it gets a handler
   for SIGBUS, unless it has one. That notes a full disk, and the process then dies as before.
 - **Test.** `tests/promises/test_unseen_writes.py`.
 - **Cost.** One more system call for most `exec`s, and three for a shared, writable mapping.
 - **Rejected.** Reserving a mapping's blocks, since databases map huge sparse files. Locking streams at `exec`, which may be
   called in a signal handler or after `vfork`.
-- **Still unseen,** unless the task fails while the disk is full: `io_uring` and `libaio`; a stream that failed before `_exit`, or
+- **Tried and failed.** Hooks for `dprintf` and `splice`: a model-run review showed that they replace a library's own functions of those
+  names, which put debugging text into an output, or crashed. Taking any old failure of a stream at `exec` or `freopen` for the disk's:
+  a shell's failed write to a closed descriptor then voided its task for ever. The disk must now be full too.
+- **Still unseen,** unless the task fails while the disk is full: `dprintf` in an unfortified program, `splice`, `io_uring` and `libaio`; a stream that failed before `_exit`, or
   before `exec` in a forked child or a program with threads; SIGBUS that a program handles itself, or that a quota causes.

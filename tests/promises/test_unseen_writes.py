@@ -22,7 +22,7 @@ MODEL = """
 #define BY(way) if (!strcmp(words[1], way))
 static char text[10001];
 int main(int count, char **words) {
-    int file = open(words[2], O_RDWR | O_CREAT, 0644), ends[2];
+    int file = open(words[2], O_RDWR | O_CREAT, 0644);
     memset(text, 'x', 10000);
     BY("dprintf") dprintf(file, "%s", text);
     BY("freopen") if (freopen(words[2], "w", stdout)) {
@@ -39,14 +39,12 @@ int main(int count, char **words) {
         struct aiocb request = {.aio_fildes = file, .aio_buf = text, .aio_nbytes = 10000};
         for (aio_write(&request); aio_error(&request) == EINPROGRESS;) usleep(1000);
     }
-    BY("splice") if (!pipe(ends) && write(ends[1], text, 10000) > 0)
-        splice(ends[0], NULL, file, NULL, 10000, 0);
     BY("mmap") if (!ftruncate(file, 10000))
         memcpy(mmap(0, 10000, PROT_WRITE, MAP_SHARED, file, 0), text, 10000);
     return 0;
 }
 """
-WAYS = "dprintf", "freopen", "exec", "aio", "splice", "mmap"
+WAYS = "freopen", "exec", "aio", "mmap"
 # The ballast is written by a process with no view, as a stranger's would be.
 FILLED = """
     import subprocess
@@ -76,7 +74,10 @@ FILLED = """
 @pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
 @pytest.mark.parametrize(
     ("flags", "ways"),
-    [(["-O0"], WAYS), (["-O2", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"], WAYS[:4])],
+    [
+        (["-O0"], WAYS),
+        (["-O2", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"], ("dprintf", *WAYS[:3])),
+    ],
     ids=["plain", "fortified"],
 )
 def test_a_program_that_met_a_full_disk_runs_again(cramped, tmp_path, flags, ways):  # noqa: F811
@@ -128,3 +129,18 @@ def test_a_mapping_past_a_files_end_is_still_the_programs_own_error(cluster, tmp
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "-7\n", str(outcome)
+
+
+def test_a_streams_failure_on_another_file_is_no_full_disk(cluster, tmp_path):
+    body = """
+        import subprocess
+
+        @task
+        def simulate(out: tessel.WriteFile):
+            subprocess.run(["bash", "-c", f"cd nosuch 2>&-; exec echo done > {out} 2>&1"])
+
+        simulate("out")
+        print(open("out").read(), end="")
+    """
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "done\n", str(outcome)

@@ -93,7 +93,7 @@ FILE *fopen(const char *path, const char *mode) {
 
 FILE *freopen(const char *path, const char *mode, FILE *stream) {
     Place place;
-    finish_stream(stream); /* libc would ignore a failure. */
+    finish_stream_before_reopening(stream); /* libc would ignore a failure. */
     mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
     return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(freopen)(place.path, mode, stream), &place);
 }

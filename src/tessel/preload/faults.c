@@ -81,22 +81,30 @@ static void check_stream(FILE *stream) {
         check_refusal(stream->_fileno);
 }
 
+/* For a stream that may have failed long ago on another file, as a shell's does before it redirects. */
+static void check_old_stream(FILE *stream) {
+    if (ferror_unlocked(stream) && is_disk_full())
+        check_stream(stream);
+}
+
 /* A stream that another thread has locked is left to it. */
-void finish_stream(FILE *stream) {
+static void finish_stream(FILE *stream, void check(FILE *)) {
     if (ftrylockfile(stream))
         return;
-    if (__fpending(stream) && is_nodes_file(stream->_fileno))
-        NEXT(fflush_unlocked)(stream);
-    check_stream(stream);
+    if (__fpending(stream) && is_nodes_file(stream->_fileno) && NEXT(fflush_unlocked)(stream))
+        check_file(stream->_fileno);
+    check(stream);
     funlockfile(stream);
 }
+
+void finish_stream_before_reopening(FILE *stream) { finish_stream(stream, check_old_stream); }
 
 __attribute__((destructor)) void flush_streams(void) {
     if (!is_viewing())
         return;
     _IO_list_lock();
     for (FILE *stream = _IO_list_all; stream; stream = stream->_chain)
-        finish_stream(stream);
+        finish_stream(stream, check_stream);
     _IO_list_unlock();
 }
 
@@ -111,7 +119,7 @@ void check_streams_before_exec(void) {
     if (KERNEL(getpid) == first_process && status_of("/proc/self/task", &threads) &&
         threads.st_nlink == 3)
         for (FILE *stream = _IO_list_all; stream; stream = stream->_chain)
-            check_stream(stream);
+            check_old_stream(stream);
 }
 
 #define FLUSHING(name)                                                                             \
@@ -152,7 +160,8 @@ int fclose(FILE *stream) {
     return result;
 }
 
-/* These write through a stream that is gone when they return. */
+/* These write through a stream that is gone when they return. `dprintf` itself has no hook, nor has
+ * `splice`: libraries have functions of their own by those names, with other arguments. */
 
 static int checked_print(int file, int result) {
     if (result < 0)
@@ -166,14 +175,6 @@ int vdprintf(int file, const char *format, va_list rest) {
 
 int __vdprintf_chk(int file, int level, const char *format, va_list rest) {
     return checked_print(file, NEXT(__vdprintf_chk)(file, level, format, rest));
-}
-
-int dprintf(int file, const char *format, ...) {
-    va_list rest;
-    va_start(rest, format);
-    int result = vdprintf(file, format, rest);
-    va_end(rest);
-    return result;
 }
 
 int __dprintf_chk(int file, int level, const char *format, ...) {

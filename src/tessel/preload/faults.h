@@ -7,7 +7,7 @@ void check_file(int descriptor); /* These follow a call that has failed, and kee
 void check_path(const char *path);
 void check_system_call(long number, const long with[6]);
 void check_count(int descriptor, ssize_t written, size_t size);
-void finish_stream(FILE *stream);
+void finish_stream_before_reopening(FILE *stream);
 void flush_streams(void);
 void check_streams_before_exec(void);
 void watch_mapping(int descriptor, int protection, int flags);
