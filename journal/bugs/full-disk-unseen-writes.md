@@ -13,6 +13,7 @@
   called in a signal handler or after `vfork`.
 - **Tried and failed.** Hooks for `dprintf` and `splice`: a model-run review showed that they replace a library's own functions of those
   names, which put debugging text into an output, or crashed. Taking any old failure of a stream at `exec` or `freopen` for the disk's:
-  a shell's failed write to a closed descriptor then voided its task for ever. The disk must now be full too.
+  a shell's failed write to a closed descriptor then voided its task for ever. The disk must now be full too. The same goes for standard
+  error at any time, which had that fault before.
 - **Still unseen,** unless the task fails while the disk is full: `dprintf` in an unfortified program, `splice`, `io_uring` and `libaio`; a stream that failed before `_exit`, or
   before `exec` in a forked child or a program with threads; SIGBUS that a program handles itself, or that a quota causes.

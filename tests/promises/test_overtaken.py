@@ -185,3 +185,37 @@ def test_an_overtaken_script_leaves_its_successors_scratch_files(end, cluster, t
             (tmp_path / "new goes on").touch()
             outcome = new.finish()
     assert (outcome.status, outcome.stdout) == (0, "kept\n"), str(outcome)
+
+
+BUFFERED = """
+    import os, sys, time
+    from pathlib import Path
+    import tessel
+
+    @tessel.task
+    def measure(number):
+        return number
+
+    is_old = bool(sys.stdin.read())
+    with open("rows.txt", "a") as rows, open(tessel.untracked("../log"), "a") as log:
+        print("began", file=log)
+        for number in range(2):
+            rows.write(f"{tessel.sync(measure(number))}\\n")
+            if is_old:
+                Path("../paused").touch()
+                while not os.access("../wake", os.F_OK):
+                    time.sleep(0.02)
+"""
+
+
+def test_a_woken_script_adds_no_buffered_row(cluster, tmp_path):
+    work = tmp_path / "work"
+    write_files(work, {"script.py": BUFFERED, "rows.txt": "title\n"})
+    with cluster.runner.start(work, stdin="pause") as old:
+        old.wait_for((tmp_path / "paused").exists, "the pause")
+        new = cluster.runner.run(work)
+        (tmp_path / "wake").touch()
+        woken = old.finish()
+    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert (work / "rows.txt").read_text() == "title\n0\n1\n"
+    assert (tmp_path / "log").read_text() == "began\n" * 2

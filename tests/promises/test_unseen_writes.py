@@ -131,16 +131,24 @@ def test_a_mapping_past_a_files_end_is_still_the_programs_own_error(cluster, tmp
     assert outcome.stdout == "-7\n", str(outcome)
 
 
-def test_a_streams_failure_on_another_file_is_no_full_disk(cluster, tmp_path):
+@pytest.mark.parametrize(
+    "command",
+    [
+        'cd nosuch 2>&-; exec echo done > "$0" 2>&1',
+        'exec > "$0" 2>&1; cd nosuch 2>&-; /bin/echo done; exit 0',
+    ],
+    ids=["exec", "exit"],
+)
+def test_a_streams_failure_on_another_file_is_no_full_disk(command, cluster, tmp_path):
     body = """
         import subprocess
 
         @task
         def simulate(out: tessel.WriteFile):
-            subprocess.run(["bash", "-c", f"cd nosuch 2>&-; exec echo done > {out} 2>&1"])
+            subprocess.run(["bash", "-c", sys.argv[1], out])
 
         simulate("out")
         print(open("out").read(), end="")
     """
-    outcome = run(cluster.runner, tmp_path, body)
+    outcome = run(cluster.runner, tmp_path, body, args=[command])
     assert outcome.stdout == "done\n", str(outcome)

@@ -75,9 +75,11 @@ void check_count(int descriptor, ssize_t written, size_t size) {
         check_refusal(descriptor);
 }
 
-/* The reason for an earlier failure may be gone. EBADF is of reading what is only written. */
+/* The reason for an earlier failure may be gone. EBADF is of reading what is only written. A shell's
+ * standard error may have failed while it was closed for one command. */
 static void check_stream(FILE *stream) {
-    if (stream && ferror_unlocked(stream) && __fwriting(stream) && errno != EBADF)
+    if (stream && ferror_unlocked(stream) && __fwriting(stream) && errno != EBADF &&
+        (stream != stderr || is_disk_error(errno) || is_disk_full()))
         check_refusal(stream->_fileno);
 }
 

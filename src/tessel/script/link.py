@@ -57,6 +57,10 @@ Value = bytes | memoryview | Report
 class JobStopped(BaseException):
     """The job cannot go on. A script's `except Exception` must not take this for a task's error."""
 
+    @property
+    def is_replaced(self) -> bool:
+        return "a later run" in str(self)  # A master gives its reason as text.
+
 
 def _print_notice(text: str) -> None:
     """A stream that is closed, or that nothing reads, is no reason to stop the job."""
@@ -115,6 +119,8 @@ class Link(Batch):
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
+        #: Called on a thread that is about to hear that a later run has the job.
+        self.on_replaced: Callable[[], None] = lambda: None
         #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
         self.drops = Drops(lambda: self.next_ticket)
@@ -172,7 +178,7 @@ class Link(Batch):
         last = max(filter(end.__gt__, versions), default=0)
         self.wait_until(lambda: self.settled > last or bool(is_over()))
         if self._stopped:
-            raise JobStopped(self._stopped)
+            raise self._stop_error()
 
     def submit(
         self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int, /
@@ -359,7 +365,12 @@ class Link(Batch):
                 f" ({Path(spool).parent}): {error.strerror}. Make room there, or point TMPDIR at a"
                 " larger disk, and run the same command."
             )
-            raise JobStopped(self._stopped) from None
+            raise self._stop_error() from None
+
+    def _stop_error(self) -> JobStopped:
+        if (error := JobStopped(self._stopped)).is_replaced:
+            self.on_replaced()
+        return error
 
     def _make_room(self) -> None:
         self.flush()
@@ -389,7 +400,7 @@ class Link(Batch):
         finally:
             self.on_resume()
         if not condition():
-            raise JobStopped(self._stopped)
+            raise self._stop_error()
 
     def _send(self, message: Message | None, *, after_batch: bool = False) -> int:
         """Return how many messages of this type went before, which is how both ends number them."""

@@ -58,7 +58,7 @@ class Leases:
             try:
                 self.ask()
             except JobStopped as stop:
-                if "a later run" in str(stop):  # A master gives its reason as text.
+                if stop.is_replaced:
                     raise
 
     def _add(self, stash: str) -> None:

@@ -8,9 +8,11 @@ from stat import S_ISDIR
 
 from tessel.script.files import uses
 from tessel.script.files.appends import Appends
+from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import (
     is_folder,
     open_paths,
+    stop_appending,
 )
 from tessel.script.files.names import parents
 from tessel.script.files.originals import Originals
@@ -19,6 +21,7 @@ from tessel.script.files.stashes import (
 )
 from tessel.script.files.uses import Use
 from tessel.values import clocks, tree
+from tessel.values.untracked import is_untracked
 
 _FILE_NAME = re.compile(r"\.[a-zA-Z]\w*$")
 
@@ -30,6 +33,7 @@ class Usage:
         self._originals, self._uses, self.firsts = originals, originals.uses, originals.firsts
         self._started_ns = time.time_ns()
         self._opened = set(map(hash, open_paths()))  # Files that the script may be writing to.
+        self._appended: set[int] = set()  # Those that it has opened to add to.
         #: Those that it may be reading, and the folders above them.
         self._followed = {hash(each) for path in open_paths() for each in (path, *parents(path))}
         self._updates: set[Use] = set()
@@ -46,6 +50,11 @@ class Usage:
 
     def is_open_to_write(self, path: str) -> bool:
         return hash(path) in self._opened and path in open_paths(to_write=True)
+
+    def give_up_open_files(self) -> None:
+        """They are a later run's now. This one would add its buffered rows as it unwinds."""
+        with unwatched:
+            stop_appending(lambda path: hash(path) in self._appended and not is_untracked(path))
 
     def saw_use(self, kind: str, path: str, task: str = "") -> Use:
         """The script, or one of its tasks, is about to use what is on disk at `path`."""
@@ -74,6 +83,7 @@ class Usage:
     def saw_append(self, path: str) -> None:
         """The script opens a file to add to it. That is reported as a read and a write too."""
         originals = self._originals
+        self._appended.add(hash(path))
         self.firsts.note_pending(path)
         # A file whose original is kept goes back with that.
         if path in originals.journal.ends or not originals.is_kept(path):

@@ -1,0 +1,12 @@
+# A script that a later run had replaced still added its buffered rows
+
+- **Found by** the promise check of 500 faults, in two jobs.
+- **Showed** as a row twice in a file that the script appends to. A further resume happened to mend both jobs' files.
+- **Cause.** The old script waited for a task inside `with open(path, "a")`. The error that stopped it closed the file, which
+  wrote the buffer after the new run's rows.
+- **Fix.** Before that error is raised, the descriptors through which the script appends are pointed at `/dev/null`. Untracked
+  files, standard output and standard error are left alone.
+- **Test.** `test_a_woken_script_adds_no_buffered_row` in `tests/promises/test_overtaken.py`.
+- **Cost.** A hash for each file that the script appends to.
+- **Rejected.** The same for every file that is open for writing: a database could then roll back into nothing, and delete its journal.
+- **Still open.** A script that wakes and writes to an open file before it next waits for Tessel has not yet heard of the later run.
