@@ -106,6 +106,9 @@ class Failures:
                 self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
 
+    def is_from_task(self, error: BaseException) -> bool:
+        return isinstance(error, _Unseen) or any(error is one for one in [*self._errors.values()])
+
     def unwinding(self) -> int:
         """In a handler or clean-up, return the ticket of a failure that may end the run. Else 0."""
         return self.last_raised.ticket if self.last_raised and sys.exception() is not None else 0

@@ -24,6 +24,7 @@ class Draft(io.RawIOBase):
         self._lifter, self._appends = lifter, 0
         self._position = None if "a" in mode else 0
         self._file: io.FileIO | None = None
+        self._interrupted = b""
 
     def wrapped(self, mode: str, **options: Any) -> Any:
         """Return what `open` would."""
@@ -44,14 +45,26 @@ class Draft(io.RawIOBase):
 
     def write(self, data: Any, /) -> int:
         content = bytes(data)
+        appended, self._interrupted = self._interrupted, b""
+        if appended and content.startswith(appended):
+            return self._advance(len(appended))
         self._appends += 1
         # It stays relative, so that a job's folder can move.
         path = self.real if os.path.isabs(self.name) else os.path.relpath(self.real)
-        if self._file or self._appends > _MAX_APPENDS or not self._lifter.append(path, content):
+        is_on_disk = self._file or self._appends > _MAX_APPENDS
+        if is_on_disk or not self._lifter.append(self, path, content):
             return self.on_disk().write(content)
+        return self._advance(len(content))
+
+    def note_interrupted(self, content: bytes) -> None:
+        """`write` raises, though this will be appended. So the buffer will offer it again."""
+        if len(content) <= _BUFFER_BYTES:  # Anything larger has bypassed the buffer.
+            self._interrupted = content
+
+    def _advance(self, size: int) -> int:
         if self._position is not None:
-            self._position += len(content)
-        return len(content)
+            self._position += size
+        return size
 
     def tell(self) -> int:
         """Opening asks, and must not wait to learn the size of a file that is appended to."""

@@ -70,12 +70,21 @@ class PathLifter:
         row = ROWS.get(id(function))
         return WAIT if row is None else self._lift(row, args, kwargs, frame)
 
-    def append(self, path: str, content: bytes) -> bool:
+    def append(self, draft: Draft, path: str, content: bytes) -> bool:
         place = self._planner.find(path) if self._files.active else None
         if place is None or not place.is_covered:
             return False
         plan = Plan([Use(place, UPDATE, place.known & FILE)])
-        return self._run(plan, _PUT, (path, "ab", content), {}, users_frame()) is not WAIT
+        done = self._submit(plan, _PUT, (path, "ab", content), {}, users_frame())
+        if done is WAIT:
+            return False
+        try:
+            value_of(done)
+        except BaseException as error:
+            if not self._failures.is_from_task(error):  # As with Ctrl-C, the append goes on.
+                draft.note_interrupted(content)
+            raise
+        return True
 
     def remove_temporary(self, path: str, options: dict[str, Any]) -> Any:
         place = self._planner.find(path) if self._files.active else None
@@ -140,6 +149,14 @@ class PathLifter:
                 draft.on_disk()
 
     def _run(self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None) -> Any:
+        if (done := self._submit(plan, name, args, kwargs, frame)) is WAIT:
+            return WAIT
+        result = value_of(done)  # Line by line, nothing after an operation that fails is done.
+        return result if plan.result is FROM_TASK else plan.result
+
+    def _submit(
+        self, plan: Plan, name: str, args: Any, kwargs: Any, frame: FrameType | None
+    ) -> Any:
         written = [use for use in plan.uses if use.mode & WRITE]
         opened = [draft.real for draft in self.drafts] if name != _PUT else ()
         if any(is_within(path, use.place.real) for path in opened for use in written):
@@ -165,8 +182,7 @@ class PathLifter:
         with self._whereabouts.lock, hooks.unwatched:
             for use in written:
                 self._whereabouts.saw_change(use.place, use.leaves, use.goal)
-        result = value_of(done)  # Line by line, nothing after an operation that fails is done.
-        return result if plan.result is FROM_TASK else plan.result
+        return done
 
     def _may_lift(self, frame: FrameType) -> bool:
         is_ordinary = not (engine.is_plain() or self._link.began_by_position)

@@ -1,0 +1,64 @@
+"""A signal that ends the script's wait for its write to a pending path does not double it."""
+
+import pytest
+
+from tests.support.scripts import SCRIPT, write_files
+
+SOURCE = """
+import sys
+from pathlib import Path
+from tessel import WriteFile, sync, task
+
+@task
+def begin(path: WriteFile):
+    Path(path).write_text("first ")
+
+@task
+def fail():
+    raise ValueError
+
+def interrupt(frame, event, _):
+    '''Raise as a signal's handler would, once the bytes are on their way.'''
+    if event == "call" and frame.f_code.co_name == "value_of":
+        while frame := frame.f_back:
+            if frame.f_code.co_qualname == "Draft.write":
+                raise KeyboardInterrupt
+
+def log():
+    with open("log.txt", {mode!r}) as file:
+        file.write("second ")
+        sys.setprofile(interrupt)
+        {rest}
+
+try:
+    sync(fail())
+except ValueError:
+    pass
+begin("log.txt")
+try:
+    log()
+except KeyboardInterrupt:
+    print("interrupted")
+print(Path("log.txt").read_text())
+"""
+GO_ON = """try:
+            file.flush()
+        except KeyboardInterrupt:
+            file.write("third ")
+            raise"""
+
+
+@pytest.mark.parametrize(
+    ("mode", "rest", "text"),
+    [
+        ("a", "pass", "first second "),
+        ("w", "file.flush()", "second "),
+        ("a", GO_ON, "first second third "),
+    ],
+    ids=["close", "flush", "write on"],
+)
+def test_an_interrupted_write_is_made_once(cluster, tmp_path, mode, rest, text):
+    write_files(tmp_path, {SCRIPT: SOURCE.format(mode=mode, rest=rest)})
+    outcome = cluster.runner.run(tmp_path)
+    assert (outcome.status, outcome.stdout) == (0, f"interrupted\n{text}\n"), str(outcome)
+    assert (tmp_path / "log.txt").read_text() == text
