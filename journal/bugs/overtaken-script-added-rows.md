@@ -6,7 +6,9 @@
   wrote the buffer after the new run's rows.
 - **Fix.** Before that error is raised, the descriptors through which the script appends are pointed at `/dev/null`. Untracked
   files, standard output and standard error are left alone.
-- **Test.** `test_a_woken_script_adds_no_buffered_row` in `tests/promises/test_overtaken.py`.
+- **Test.** The last two in `tests/promises/test_overtaken.py`.
 - **Cost.** A hash for each file that the script appends to.
+- **Tried and failed.** Dropping the rows whatever the later run does. A model-run review showed that one with `--fresh`, or whose
+  done-markers stand, skips the lines that made them. There they are written.
 - **Rejected.** The same for every file that is open for writing: a database could then roll back into nothing, and delete its journal.
 - **Still open.** A script that wakes and writes to an open file before it next waits for Tessel has not yet heard of the later run.

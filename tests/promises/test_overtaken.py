@@ -219,3 +219,41 @@ def test_a_woken_script_adds_no_buffered_row(cluster, tmp_path):
     assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
     assert (work / "rows.txt").read_text() == "title\n0\n1\n"
     assert (tmp_path / "log").read_text() == "began\n" * 2
+
+
+MARKED = """
+    import os, subprocess, sys, time
+    from pathlib import Path
+    import tessel
+
+    @tessel.task
+    def measure(number):
+        return number
+
+    is_old = bool(sys.stdin.read())
+    with open("rows.txt", "a") as rows:
+        for number in range(3):
+            if not os.path.exists(f"done{number}"):
+                if sys.argv[1:]:
+                    subprocess.run(sys.argv[1:])
+                rows.write(f"{tessel.sync(measure(number))}\\n")
+                Path(f"done{number}").touch()
+            if is_old:
+                Path("../paused").touch()
+                while not os.access("../wake", os.F_OK):
+                    time.sleep(0.02)
+                tessel.sync(measure(-1))
+"""
+
+
+@pytest.mark.parametrize(("options", "program"), [([], ["true"]), (["--fresh"], [])])
+def test_but_it_adds_one_that_the_later_run_has_skipped(options, program, cluster, tmp_path):
+    work = tmp_path / "work"
+    write_files(work, {"script.py": MARKED})
+    with cluster.runner.start(work, stdin="pause", args=program) as old:
+        old.wait_for((tmp_path / "paused").exists, "the pause")
+        new = cluster.runner.run(work, args=program, options=options)
+        (tmp_path / "wake").touch()
+        woken = old.finish()
+    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert sorted((work / "rows.txt").read_text().split()) == ["0", "1", "2"]

@@ -61,6 +61,11 @@ class JobStopped(BaseException):
     def is_replaced(self) -> bool:
         return "a later run" in str(self)  # A master gives its reason as text.
 
+    @property
+    def is_taken_over(self) -> bool:
+        """The later run has resumed the job, and not discarded it."""
+        return "a later run took the job over" in str(self)
+
 
 def _print_notice(text: str) -> None:
     """A stream that is closed, or that nothing reads, is no reason to stop the job."""
@@ -120,7 +125,7 @@ class Link(Batch):
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
         #: Called on a thread that is about to hear that a later run has the job.
-        self.on_replaced: Callable[[], None] = lambda: None
+        self.on_taken_over: Callable[[], None] = lambda: None
         #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
         self.drops = Drops(lambda: self.next_ticket)
@@ -368,8 +373,8 @@ class Link(Batch):
             raise self._stop_error() from None
 
     def _stop_error(self) -> JobStopped:
-        if (error := JobStopped(self._stopped)).is_replaced:
-            self.on_replaced()
+        if (error := JobStopped(self._stopped)).is_taken_over:
+            self.on_taken_over()
         return error
 
     def _make_room(self) -> None:

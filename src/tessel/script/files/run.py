@@ -27,7 +27,7 @@ class Run:
         self._link = link
         self._originals = originals = Originals(link, name, cluster, is_fresh=is_fresh)
         self.disk = Disk(originals)
-        link.on_replaced = self.disk.usage.give_up_open_files
+        link.on_taken_over = self.disk.usage.give_up_open_files
         self._end = EndMark(originals.home)
         try:
             self._refuse_finished(is_fresh)

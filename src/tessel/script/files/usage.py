@@ -53,6 +53,8 @@ class Usage:
 
     def give_up_open_files(self) -> None:
         """They are a later run's now. This one would add its buffered rows as it unwinds."""
+        if not self._originals.has_journal or self._originals.journal.has_own_progress:
+            return  # There are none, or that run skips the lines that made them.
         with unwatched:
             stop_appending(lambda path: hash(path) in self._appended and not is_untracked(path))
 
