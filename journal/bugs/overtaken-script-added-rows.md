@@ -9,6 +9,7 @@
 - **Test.** The last two in `tests/promises/test_overtaken.py`.
 - **Cost.** A hash for each file that the script appends to.
 - **Tried and failed.** Dropping the rows whatever the later run does. A model-run review showed that one with `--fresh`, or whose
-  done-markers stand, skips the lines that made them. There they are written.
+  done-markers stand, skips the lines that made them. There they are written. Knowing a takeover by the heads' words alone:
+  a node often tells of it first.
 - **Rejected.** The same for every file that is open for writing: a database could then roll back into nothing, and delete its journal.
 - **Still open.** A script that wakes and writes to an open file before it next waits for Tessel has not yet heard of the later run.

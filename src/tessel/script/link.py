@@ -64,7 +64,7 @@ class JobStopped(BaseException):
     @property
     def is_taken_over(self) -> bool:
         """The later run has resumed the job, and not discarded it."""
-        return "a later run took the job over" in str(self)
+        return self.is_replaced and "a later run with --fresh" not in str(self)
 
 
 def _print_notice(text: str) -> None:
