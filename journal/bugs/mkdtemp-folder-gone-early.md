@@ -19,4 +19,4 @@ So does one that opens a log in such a folder between calls.
 **Tried and undone.** Having views follow those paths. Tasks then had private copies, which broke scripts that work:
 lock files excluded nobody, a request never reached the script's server, and sockets failed in such a TMPDIR.
 
-**Left.** Tasks' uses of them are not ordered among themselves, nor against the script's looks and new files.
+**Since.** Their other uses are ordered too: see `tasks-race-in-mkdtemp-folder.md`.

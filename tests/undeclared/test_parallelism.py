@@ -97,6 +97,29 @@ SCRIPTS = {
             Path(folder, "namelist").write_text(Path("template/namelist").read_text() * member)
             run(member, folder)
     """,
+    "chains-in-parts-of-a-mkdtemp-folder-with-one-input": """
+        def load(path):
+            with open(path) as file:
+                return file.read()
+        @task
+        def check(path, member):
+            start(member)
+            return load(path)
+        @task
+        def step(folder, member, text):
+            Path(folder, "out").write_text(text := text + str(member))
+            if len(text) == 3:
+                end(member)
+            return text
+        Path(work := tempfile.mkdtemp(), "input").write_text("x")
+        found = []
+        for member in range(4):
+            os.mkdir(folder := f"{work}/{member}")
+            first = step(folder, member, check(f"{work}/input", member))
+            found.append(step(folder, member, first))
+        print(found)
+        shutil.rmtree(work)
+    """,
     "one-program-and-one-archive": """
         @task
         def run(member):

@@ -128,6 +128,13 @@ class Submitter:
 
     def way(self, form: Form, site: Site) -> Submit:
         """Return the function that submits a site's calls of this form."""
+        submit, function = self._building_way(form, site), site.function
+        if function is None or site.is_lifted:
+            return submit
+        return self._files.turns.taken_by(submit, function, form.shape)
+
+    def _building_way(self, form: Form, site: Site) -> Submit:
+        """Put on disk those of the script's changes that a task may build on undeclared."""
         submit, function, files = self._linking_way(form, site), site.function, self._files
         if function is None or not hints.seems_to_write(function):
             return submit

@@ -32,6 +32,7 @@ from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.looks import Looks
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.retirer import Retirer
+from tessel.script.files.undeclared.turns import Turns
 from tessel.script.files.undeclared.writes import Writes
 from tessel.script.files.updates import OWN_NAMES
 from tessel.script.files.watcher import Watcher
@@ -109,7 +110,8 @@ class Files:
             link, table, disk, staging, publisher, lambda: cleared() * (not self._fault)
         )
         self.temporaries = Temporaries(link, disk)
-        looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries)
+        self.turns = Turns(link, table, self.temporaries, self.sync_many)
+        looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries, self.turns)
         self.open_files = looks.open_files
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites)
         gifts = Gifts(link, past, sites)
@@ -124,6 +126,8 @@ class Files:
         self._watcher = Watcher(
             self._lock, table, names, snapshots, scratch, disk, publisher, describer, looks, guards
         )
+        self._closing = looks.handlers()
+        hooks.listen(self._closing)
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
         hooks.has_stashes_in_sight = disk.has_stashes_in_sight
@@ -362,6 +366,7 @@ class Files:
 
     def close(self, finished: bool) -> None:
         """Stop watching, and put back the old content of paths that were never published."""
+        hooks.stop_listening(self._closing)
         hooks.stop_listening(self._handlers)
         hooks.stop_listening(self._doubting)
         self.active = False

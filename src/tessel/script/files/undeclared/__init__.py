@@ -11,5 +11,7 @@ writes      from retired tasks to the disk
 looks       the script's own uses of files, which may have come too early
 open_files  those that the script holds open
 live_databases  SQLite databases among those
-hints       which of those are worth waiting for
+turns       waiting for tasks where nothing can be checked or taken back
+reach       what a call may name, and whether it may change files
+hints       which of the script's uses are worth waiting for
 """

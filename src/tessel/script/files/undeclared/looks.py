@@ -12,12 +12,15 @@ import time
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import partial
-from stat import S_ISDIR, S_ISREG
+from pathlib import PosixPath
+from stat import S_ISDIR, S_ISREG, S_IWUSR
 from traceback import walk_stack
 from types import CodeType, FrameType
+from typing import Any
 
 from tessel.ambient import variables
 from tessel.script.files.disk import Disk
+from tessel.script.files.hooks import Handler
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.snapshots import Snapshots
@@ -26,6 +29,7 @@ from tessel.script.files.undeclared.checks import Written
 from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.open_files import OpenFiles
 from tessel.script.files.undeclared.past import Past
+from tessel.script.files.undeclared.turns import Turns
 from tessel.script.gating import sources
 from tessel.script.link import Link
 from tessel.values import origin, sights, tree
@@ -34,6 +38,8 @@ from tessel.values.untracked import is_untracked
 from tessel.values.wildcards import matching, pattern_at
 
 _FIRST_SWEEP, _MAX_LOOKS = 4096, 400_000
+_TICK_NS = 10**7  # By which the times of files can lag.
+_SPELLINGS = str, bytes, PosixPath
 #: Functions of the standard library that look at a path, and go the same way whatever they find.
 _INDIFFERENT = {"realpath", "resolve", "makedirs", "mkdir", "islink", "is_symlink", "getcwd"}
 _TESTING = {"exists", "lexists", "isfile", "isdir", "is_file", "is_dir", "access"}
@@ -62,6 +68,7 @@ class How(Enum):
 
 
 _CHANGING = How.WRITE, How.REMOVE, How.PASS
+_SHALLOW = How.TEST, How.ASK, How.READ, How.AWAIT  # They do not see what is in a folder.
 
 
 class _Line(Enum):
@@ -93,9 +100,11 @@ class Looks:
         written: Written,
         hints: Hints,
         temporaries: Temporaries,
+        turns: Turns,
     ) -> None:
         self._link, self._disk, self._snapshots, self._past = link, disk, snapshots, past
         self._written, self._hints, self._temporaries = written, hints, temporaries
+        self._turns = turns
         self.open_files = OpenFiles(link, disk, past, partial(self._is_unwatched_input, How.WRITE))
         self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
         self._lines: dict[tuple[object, ...], _Line] = {}
@@ -113,6 +122,10 @@ class Looks:
         if how is How.WRITE:
             self.open_files.saw_open(path, look.line)
         link, line = self._link, (how, look.code, look.number)
+        if self._temporaries.folders and link.settled < link.next_ticket and _is_main():
+            changes, is_deep = how in (How.WRITE, How.REMOVE), how not in _SHALLOW
+            if (last := self._turns.before_use(path, changes, is_deep)) and _may_wait():
+                link.wait(last)
         is_repeated, self._last[line] = self._last.get(line) == path, path
         if link.settled >= link.next_ticket:
             if line not in self._lines:
@@ -149,6 +162,30 @@ class Looks:
             for name, _ in tree.walk(source)[1:]:
                 self.before(How.REMOVE, source + name, may_wait=False)
                 self.before(How.WRITE, target + name, may_wait=False)
+
+    def handlers(self) -> dict[str, Handler]:
+        """Return those for removing a folder with all in it, and for write-protecting one."""
+        return {
+            "shutil.rmtree": lambda event: self._before_closing(event[0]),
+            "os.chmod": self._before_chmod,
+        }
+
+    def _before_chmod(self, event: tuple[Any, ...]) -> None:
+        if not event[1] & S_IWUSR:
+            self._before_closing(event[0])
+
+    def _before_closing(self, path: Any) -> None:
+        if self._link.settled >= self._link.next_ticket or type(path) not in _SPELLINGS:
+            return
+        if "\0" in (text := os.fsdecode(path)):
+            return
+        if (folder := os.path.realpath(text)) in self._snapshots.known:
+            return
+        if is_folder(folder) and not is_untracked(folder) and _find_caller(How.REMOVE):
+            status = sights.status_of(folder)
+            is_own = status is not None and status.st_mtime_ns >= self._started_ns - _TICK_NS
+            if (last := self._turns.last_to_fill(folder, is_own=is_own)) and _may_wait():
+                self._link.wait(last)
 
     def before_program(self) -> None:
         """Another program may use any file."""

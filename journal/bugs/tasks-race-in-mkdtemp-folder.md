@@ -1,0 +1,22 @@
+# Uses of the script's `mkdtemp` folder were not in order
+
+**Found by** a model-run test of undeclared files.
+
+**How it showed.** One task wrote in such a folder and the next found it empty. A task saw files that the script added
+after the call. The script looked for a task's file before it was there.
+
+**Cause.** Tasks use TMPDIR in place and unwatched, so nothing can be checked or taken back. Following those paths was tried, and
+broke locks and sockets: see `mkdtemp-folder-gone-early.md`.
+
+**Fix.** Waiting, in `undeclared/turns.py`. Once the script has such a path, each call is searched for texts that name it: in its
+arguments, the user's objects, the globals of its code, and the working directory. A later call, or a use by the script's main thread,
+waits for the calls that name an overlapping path, unless both only read. A declared output there is put on disk first. There is no wait for
+a call whose result is an argument, nor between calls that each declare a path in the folder, whose views follow it.
+
+**Test.** `tests/conformance/cases/temporaries.txt`, and `tests/undeclared/test_parallelism.py` for what must stay parallel.
+
+**Cost.** Tasks that write, and are all given one such folder, run one at a time. In a script that has such a path, each call
+pays for the search, which stops at 1,024 objects.
+
+**Left.** A path that is only in a library's object, the environment or an unsynced result is missed. So is a write by a task whose
+own code has no word for writing, and a task's use of a folder above the path that it was given.
