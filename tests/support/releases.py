@@ -12,9 +12,9 @@ import pytest
 import tessel
 from tests.support.scripts import Runner
 
-COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e"}
+COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e", "0.3.0": "36cc141"}
 CURRENT = Path(tessel.__file__).parents[1]
-#: In the earlier releases a call waits if the collector happens to start while it is encoded. The
+#: Before 0.3.0 a call waits if the collector happens to start while it is encoded. The
 #: next call then has other arguments, which no later run can match, not even one of that release.
 _COLLECT_ONLY_WHEN_ASKED = "import gc; gc.set_threshold(0)\n"
 
@@ -27,11 +27,19 @@ def build_release(release, folder):
     archive = subprocess.check_output([*git, "archive", commit, "src"])
     subprocess.run(["tar", "-x", "-C", folder], input=archive, check=True)
     source = Path(folder, "src")
-    for file in source.rglob("*.c"):
-        module = file.with_suffix(sysconfig.get_config_var("EXT_SUFFIX"))
-        headers = sysconfig.get_path("include")
-        subprocess.check_call(["cc", "-shared", "-fPIC", "-w", "-I", headers, file, "-o", module])
+    preloaded = sorted(source.glob("tessel/preload/*.c"))
+    for file in set(source.rglob("*.c")).difference(preloaded):
+        _compile(file, file)
+    if preloaded:
+        options = "-fno-delete-null-pointer-checks", "-Wl,-Bsymbolic", "-Wl,-z,now"
+        _compile(source / "tessel/_view", "-O2", *options, *preloaded, "-ldl", "-lpthread")
     return source
+
+
+def _compile(name, *arguments):
+    module = name.with_suffix(sysconfig.get_config_var("EXT_SUFFIX"))
+    headers = sysconfig.get_path("include")
+    subprocess.check_call(["cc", "-shared", "-fPIC", "-w", "-I", headers, *arguments, "-o", module])
 
 
 class Installation:
