@@ -14,7 +14,7 @@ from typing import Any
 import numpy as np
 from numpy._core.printoptions import format_options
 
-from tessel.ambient import limits, patches
+from tessel.ambient import limits, patches, signals
 from tessel.ambient.tables import Table, Tables, announce
 from tessel.values._guard import Guard
 from tessel.values.modules import is_user_class
@@ -146,6 +146,8 @@ TABLES = Tables(
             ),
         ),
         "limits": limits.TABLE,
+        "signals": signals.HANDLERS,
+        "priority": signals.PRIORITY,
     }
 )
 

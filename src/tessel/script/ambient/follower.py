@@ -5,6 +5,7 @@ import functools
 import traceback
 from typing import Any
 
+from tessel.ambient import signals
 from tessel.ambient.generators import GENERATORS, untouched
 from tessel.script.ambient.figures import Figures
 from tessel.script.ambient.fills import Fills
@@ -40,6 +41,8 @@ class Follower:
             site.may_wait = True
         if sight.seeds:
             self._output.watch_prints()
+        if sight.times:
+            signals.expect_timers()
         if sight.exits:  # Ahead of the handlers that the script has registered so far.
             atexit.register(self._exit_in_turn)
         paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))

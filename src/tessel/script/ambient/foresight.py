@@ -54,6 +54,7 @@ class Sight(NamedTuple):
     only_sets_up: bool  #: Whether it also calls little but setters.
     exits: bool  #: Whether it may register an exit handler.
     seeds: bool  #: Whether it may seed a global generator.
+    times: bool  #: Whether it may set a timer, and leaves its signal to the script's handler.
 
 
 def foresee(function: Any, file: str, line: int) -> Sight:
@@ -111,6 +112,7 @@ def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object)
         sets and all(map(_LIGHT.fullmatch, others)),
         "atexit.register" in names,
         any(name.endswith("random.seed") for name in names),
+        "signal.signal" not in names and not names.isdisjoint(("signal.alarm", "signal.setitimer")),
     )
 
 

@@ -1,6 +1,6 @@
 """What must be watched from the script's first line. It leaves NumPy for the script to import."""
 
-from tessel.ambient import compiled, generators, limits, media, variables  # noqa: F401  (They watch.)
+from tessel.ambient import compiled, generators, limits, media, signals, variables  # noqa: F401  (They watch.)
 from tessel.script.ambient import recordings
 from tessel.script.printing.output import Output
 
