@@ -126,6 +126,7 @@ def _excerpt(
     indexes: dict[int, int] = {}
     piece.refusing, piece.untracked = body.refusing, body.untracked
     piece.fleeting, piece.expected = body.fleeting, body.expected
+    piece.retired, piece.remade = body.retired, body.remade
     piece.given = {t: body.given[t] for call in calls if (t := call.ticket) in body.given}
     read = {version for call in calls for version in call.inputs}
     for version in read.union(*piece.given.values()):

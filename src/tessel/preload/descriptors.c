@@ -8,7 +8,6 @@
 
 #include "faults.h"
 
-#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/time.h>
@@ -19,7 +18,7 @@ enum { LENT_MARK = 61 };
 
 void lend(int descriptor) { KERNEL(fcntl, descriptor, F_SETSIG, LENT_MARK); }
 
-static bool is_lent(int descriptor) { return KERNEL(fcntl, descriptor, F_GETSIG) == LENT_MARK; }
+bool is_lent(int descriptor) { return KERNEL(fcntl, descriptor, F_GETSIG) == LENT_MARK; }
 
 static int open_flags(int descriptor) {
     int flags = KERNEL(fcntl, descriptor, F_GETFL);
@@ -142,6 +141,8 @@ int fcntl(int file, int command, ...) {
     va_end(rest);
     if (command == F_GETFL)
         return open_flags(file);
+    if ((command == F_SETLKW || command == F_OFD_SETLKW) && check_lock(file) < 0)
+        return -1;
     int result = KERNEL(fcntl, file, command, argument); /* A lock for writing may be refused. */
     return result < 0 && errno == EBADF && reclaim(file) ? KERNEL(fcntl, file, command, argument)
                                                          : result;
@@ -170,13 +171,6 @@ int posix_fallocate(int file, off_t at, off_t size) {
     return error;
 }
 ALIAS(posix_fallocate64, posix_fallocate);
-
-/* Other tasks may have the same file open. */
-int flock(int file, int operation) {
-    if (operation & LOCK_EX && is_lent(file))
-        prepare_descriptor(file);
-    return KERNEL(flock, file, operation);
-}
 
 FILE *fdopen(int file, const char *mode) {
     if (strpbrk(mode, "wa+") && is_lent(file))

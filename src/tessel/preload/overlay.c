@@ -119,6 +119,9 @@ int prepare_change(Place *place, int at, const char *path, int following) {
 static int claim(Place *place, unsigned flags) {
     if (place->side == OUTSIDE)
         return 0;
+    if (check_lock_file(place) < 0)
+        return -1;
+    show_stand_in(place);
     note(place, CLAIMED);
     if (place->status.st_mode)
         return fail(EEXIST);
@@ -160,9 +163,13 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
         return prepare_new(place, at, path);
     if (resolve(place, at, path, flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW) < 0)
         return -1;
-    mode_t mode = place->status.st_mode;
+    note_untracked_open(place, flags);
     if (place->side == OUTSIDE)
         return 0;
+    if (flags & (O_ACCMODE | O_CREAT) && check_lock_file(place) < 0)
+        return -1;
+    open_old_file(place, flags);
+    mode_t mode = place->status.st_mode;
     count_open();
     if (!mode && flags & O_CREAT)
         return prepare_creation(place, flags);
@@ -199,7 +206,10 @@ static int check_empty(const Place *folder) {
 }
 
 /* Hides the disk at a place, whatever the private tree may hold there later. */
-static int hide(Place *place) { return take_over(place, REMOVED); }
+static int hide(Place *place) {
+    clear_old_file(place);
+    return take_over(place, REMOVED);
+}
 
 int unlinkat(int at, const char *path, int flags) {
     Place place;
@@ -309,10 +319,14 @@ int renameat2(int from_at, const char *from_path, int to_at, const char *to_path
     if (!status_of(from.path, &from.status))
         return -1;
     status_of(to.path, &to.status);
+    if (flags & RENAME_NOREPLACE)
+        show_stand_in(&to);
     if (check_rename(&from, &to, flags) < 0)
         return -1;
     if (!strcmp(from.name, to.name))
         return 0;
+    want_old_file(&from);
+    clear_old_file(&to);
     unsigned hiding = !is_folder(&from) ? 0 : to.status.st_mode ? REMOVED : ABSENT;
     if (take_over(&to, hiding) < 0 || carry(from.name, to.path) < 0)
         return -1;
@@ -326,6 +340,7 @@ int linkat(int from_at, const char *from_path, int to_at, const char *to_path, i
     if (prepare_change(&from, from_at, from_path, following) < 0 ||
         prepare_new(&to, to_at, to_path) < 0)
         return -1;
+    want_old_file(&from);
     if (from.flags & DECLARED) /* It may now change with no sign in its folder. */
         add_flags(from.name, COPIED, NULL);
     int result = KERNEL(linkat, from_at, from.path, to_at, to.path, flags);

@@ -1,7 +1,7 @@
 /* Resolving a path as the kernel would, if the view were a file system. */
 #include "view.h"
 
-enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED };
+enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED | UNTRACKED };
 typedef enum { DONE, FAILED, AGAIN } Outcome;
 
 pid_t subject;
@@ -127,7 +127,7 @@ static Outcome walk(Place *place, char *text, int following) {
         end = mempcpy(end, part, length);
         *end = 0;
         unsigned own = flags_of(name), above = place->flags & INHERITED;
-        place->flags = own & TRACKED ? (own | above) & ~(EXEMPT | DIRECT) : own | above;
+        place->flags = own & TRACKED ? (own | above) & ~(EXEMPT | DIRECT | UNTRACKED) : own | above;
         if (!strcmp(end - length, "__pycache__"))
             place->flags |= EXEMPT;
         if ((place->flags & (DIRECT | HIDING | ABOVE_MARK)) == DIRECT && !strstr(rest, "/..")) {
@@ -218,6 +218,8 @@ int resolve(Place *place, int at, const char *path, int following) {
     place->flags = place->status.st_mode = place->wants_folder = 0;
     if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
         return -1;
+    if (check_untracked(place) < 0)
+        return -1;
     if (place->flags & SHARED && minds_links() && copy_up(place, 0) == 0)
         status_of(place->private, &place->status);
     errno = error;
@@ -228,6 +230,7 @@ int resolve(Place *place, int at, const char *path, int following) {
 int look(Place *place, int at, const char *path, int following, unsigned use) {
     if (resolve(place, at, path, following) < 0)
         return -1;
+    show_stand_in(place);
     note(place, place->status.st_mode ? use : LOOKED);
     return 0;
 }

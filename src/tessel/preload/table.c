@@ -11,7 +11,6 @@
 #include <sys/mman.h>
 
 enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27 };
-enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 
 typedef struct {
     uint32_t next, bytes, flags, mode;
@@ -27,6 +26,8 @@ typedef struct {
     int32_t retaining;   /* How many of the worker's caches are being filled. */
     int32_t fault;       /* See `note_fault`. */
     uint32_t is_busy;    /* The worker has a unit, or died with one. */
+    uint32_t is_in_turn; /* See `locks.c`. */
+    uint32_t usual;      /* The permissions of a new file, by the script's umask. */
     uint32_t home;       /* The worker's; see `home`. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
@@ -105,7 +106,7 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
         entry->ctime_ns = nanoseconds(found->st_ctim);
         entry->inode = found->st_ino;
     }
-    bool is_news = flags & APPENDED || (flags & USES && !(before & DECLARED));
+    bool is_news = flags & (APPENDED | STOOD_IN) || (flags & USES && !(before & DECLARED));
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
 }
 
@@ -118,6 +119,17 @@ void note_fault(int error) {
 }
 
 void count_open(void) { table->opens++; }
+
+unsigned add_state(unsigned state) { return SET(table->state, state | (state ? TOUCHED : 0)); }
+
+int need_turn(void) {
+    if (table->is_in_turn)
+        return 0;
+    add_state(OUT_OF_TURN | NOTED);
+    return fail(ENOLCK);
+}
+
+mode_t usual_permissions(void) { return table->usual; }
 
 bool is_viewing(void) {
     start();

@@ -59,7 +59,19 @@ enum {
     NOTHING = 1 << 20,
     NO_FOLDER = 1 << 21,
     RETAINED = 1 << 22, /* It was used to fill a cache, which later calls will find. */
+    /* Of a file that the task only writes; see `stand_ins.c`. */
+    OCCUPIED = 1 << 23, /* Line by line, an older file is there. */
+    CLEARED = 1 << 24,  /* The task has emptied, removed or replaced that, */
+    REOPENED = 1 << 26, /* or has opened it to write, and was content to create it. */
+    STOOD_IN = 1 << 27,
+    WANTED = 1 << 28,
+    /* See `locks.c`. */
+    LOCKED = 1 << 29,
+    UNTRACKED = 1 << 30, /* Here and below, by the user's choice. */
 };
+
+/* The table's state. `table.py` has the same numbers. */
+enum { TOUCHED = 1, NOTED = 2, FULL = 4, OUT_OF_TURN = 8, HAS_LOCK = 16, HAS_UNTRACKED_OPEN = 32 };
 
 enum { ROOT_MAX = 1024, FOLLOW = 0, NO_FOLLOW = 1 };
 
@@ -143,6 +155,9 @@ void attach(const char *address);
 unsigned busy_home(void);
 void end_if_abandoned(const char *address, unsigned its_home);
 void count_open(void);
+unsigned add_state(unsigned state); /* Returns what it was. */
+int need_turn(void);
+mode_t usual_permissions(void);
 bool is_viewing(void);
 const char *view_root(void);
 char *without_root(char *path);
@@ -164,8 +179,21 @@ int prepare_change(Place *place, int at, const char *path, int following);
 int prepare_new(Place *place, int at, const char *path);
 int prepare_open(Place *place, int at, const char *path, int flags, bool *is_lent);
 
+/* stand_ins.c */
+void show_stand_in(Place *place);
+void want_old_file(const Place *place);
+void clear_old_file(const Place *place);
+void open_old_file(Place *place, int flags);
+
+/* locks.c. These fail if the task is out of turn. */
+int check_lock_file(const Place *place);
+int check_lock(int descriptor);
+int check_untracked(const Place *place);
+void note_untracked_open(const Place *place, int flags);
+
 /* descriptors.c */
 void lend(int descriptor);
+bool is_lent(int descriptor);
 void move_descriptors(const struct stat *old, const char *copy);
 void prepare_descriptor(int descriptor);
 

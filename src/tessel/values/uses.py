@@ -24,6 +24,14 @@ _FOOTER = struct.Struct(f"<QQ{len(_MAGIC)}s")  # Lengths of the report and of th
 _TAIL_BYTES = 64  # The footer and any padding.
 
 
+class Old(IntEnum):
+    """What a task made of the older file at a path that it has declared, and only writes."""
+
+    NONE = 0
+    NEEDED = 1  #: It left that in place.
+    REPLACED = 2  #: It used that, and then replaced it.
+
+
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     name: bytes
     sight: Sight  #: With a digest, if it is a folder that the task listed.
@@ -37,6 +45,9 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     declared_names: list[str] = []  #: and those that its digest leaves out.
     changed_ns: int = 0  #: Of a large file: the time of its status, which no copy keeps.
     mode: int = 0  #: Of a file on disk that the task asked about, or tried to run.
+    old: Old = Old.NONE
+    content: bytes = b""  #: Of an old file that the task was given, packed, unless it is large.
+    is_lock: bool = False  #: It took this, and then wanted an untracked path before its turn.
 
     @property
     def is_listing(self) -> bool:

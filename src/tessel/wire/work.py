@@ -23,8 +23,8 @@ LARGE_BYTES = 2**20
 SCRATCH_MARK, FIRST_SCRATCH_NUMBER = b"/tessel-scratch-", 10**9
 SCRATCH_FOLDER = re.compile(rb"(%s\w+/\d{10})" % SCRATCH_MARK)
 #: This follows a call's description of its files, with a digit for each path that it writes: 1 if
-#: an earlier task has written there.
-REPLACING, REPLACING_DIGITS = b"\0<replacing %s>", re.compile(rb"\0<replacing ([01]+)>")
+#: an earlier task has written there, plus 2 if an older file is there, which it is not given.
+REPLACING, REPLACING_DIGITS = b"\0<replacing %s>", re.compile(rb"\0<replacing ([0-3]+)>")
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
 
@@ -97,6 +97,8 @@ class Body(Record):
     fleeting: list[int] = msgspec.field(default_factory=list)  #: Versions that can be no base.
     #: The checksums of outputs that are being made again.
     expected: dict[int, int] = msgspec.field(default_factory=dict)
+    retired: int = 0  #: All tasks before this ticket have been.
+    remade: list[int] = msgspec.field(default_factory=list)  #: Tickets of tasks that are done.
 
     def reports(self, stored: list["Stored"]) -> list[int]:
         tickets = {call.ticket for call in self.calls}

@@ -100,7 +100,9 @@ class Forwarding:
     def prepare(self, plan: Plan, revived: Container[int]) -> None:
         """Say in a unit what its tasks are given."""
         graph, body, retired = self._graph, plan.body, self._order.retired
-        body.untracked = self.untracked
+        body.untracked, body.retired = self.untracked, retired
+        if revived:
+            body.remade = [graph.tasks.ticket[task] for task in plan.tasks if task in revived]
         self.reserve.prepare(plan)
         if not self._order.last_user:
             return

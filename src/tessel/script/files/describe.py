@@ -9,6 +9,7 @@ on what an earlier run of the job left on disk, or a resumed call would look new
 
 import os
 import sys
+import time
 from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
 from functools import cached_property
@@ -34,6 +35,7 @@ from tessel.script.files.operands import (
     LINK,
     MAY_REMOVE,
     NEW,
+    OCCUPIED,
     SETS_PERMISSIONS,
     Operand,
 )
@@ -80,6 +82,7 @@ _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 _MAX_LINKED_BYTES = 256 * 2**20
 _MAX_PLACED = 500_000
 _UPDATE = READ | WRITE
+_BEGAN_NOTE = "began.%d"
 
 
 class UnusualPaths(BaseException):
@@ -114,6 +117,12 @@ def _after(entry: Entry, mode: int) -> int:
     mode |= REPLACES | entry.mode & (PROTECTED | SETS_PERMISSIONS)
     is_unsure = entry.mode & SETS_PERMISSIONS or (mode & DIRECTORY and entry.mode & MAY_REMOVE)
     return mode | READ if is_unsure else mode
+
+
+def _digit(mode: int) -> bytes:
+    """Say what is at a written path, for the part of a description that no fingerprint includes."""
+    is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
+    return b"%d" % (bool(mode & REPLACES) + 2 * is_occupied)
 
 
 def _side(spelling: str, name: Name, side: str, mode: int) -> object:
@@ -153,7 +162,7 @@ class Describer:
         self._looks, self._resolve, self._discard = looks, resolve, snapshots.discard
         self._entries, self._below, self._cache = table.entries, table.below, names.cache
         self._link, self._grounds = link, Grounds(link, snapshots)
-        self._hidden = Hidden(table, disk)
+        self._hidden, self._started_ns = Hidden(table, disk), time.time_ns()
         self.vigils = Vigils(table, snapshots)
         self._inputs: list[int] = []
         self._directory = ""
@@ -196,7 +205,7 @@ class Describer:
             self.writes.sort(key=lambda write: len(write[1].real))
         description = dumps((self._disk.umask, self._directory, arguments))
         if count and self._spares_replaces:
-            digits = [b"1" if mode & REPLACES else b"0" for _, mode in self._writes]
+            digits = [_digit(mode) for _, mode in self._writes]
             description += (replacing := REPLACING % b"".join(digits))
             if (grounds := self._grounds).bare and not grounds.is_plain:
                 bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
@@ -341,7 +350,7 @@ class Describer:
             if entry.links and mode & READ:
                 self._linked += entry.links
             if mode & WRITE:
-                mode = _after(entry, _noting_removal(mode)) | entry.mode & _PERMISSIONS
+                mode = _after(entry, _noting_removal(mode)) | entry.mode & _PERMISSIONS | OCCUPIED
                 mode |= entry.mode & _MERGING and _MERGING | READ
                 mode = self._note_write(name, mode)
                 if not mode & READ:
@@ -352,7 +361,7 @@ class Describer:
     def _note_write(self, name: Name, mode: int) -> int:
         """Return the mode to describe. A task that writes all of a file can't tell REPLACES."""
         self._writes.append((name, mode))
-        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE)
+        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED)
         is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
         return mode & ~REPLACES if is_plain and self._spares_replaces else mode
 
@@ -427,7 +436,7 @@ class Describer:
                 mode |= READ | (_MERGING if is_placed and not mode & DIRECTORY else 0)
             mode |= READ if top == path and mode & _MERGING else 0
             mode |= self._old_permissions(path, table.above(path)[-1]) << PERMISSIONS_SHIFT
-            mode |= entries[top].mode & _PERMISSIONS if top == path else 0
+            mode |= entries[top].mode & _PERMISSIONS | OCCUPIED if top == path else 0
         # Line by line, the task would find other tasks' files in its folder, and might leave them.
         is_inside = top not in (None, path) and not nearest & GONE
         if path in self._below or (mode & DIRECTORY and is_inside):
@@ -501,6 +510,8 @@ class Describer:
         if mode & WRITE:
             if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
                 mode |= REPLACES
+            if S_ISREG(kind) and not mode & READ and (mode & REPLACES or self._is_not_left(path)):
+                mode |= OCCUPIED
             if path not in made_earlier:
                 mode |= self._disk.unusual_permissions(path) << PERMISSIONS_SHIFT
             if S_ISDIR(kind) and not mode & READ and path not in made_earlier:
@@ -519,6 +530,19 @@ class Describer:
                 if S_ISREG(kind) and databases.is_live(path):
                     mode |= READ
         return mode
+
+    def _is_not_left(self, path: str) -> bool:
+        """Whether a file is sure not to come from an earlier run of this job."""
+        return not self._began_ns <= lstat(path).st_mtime_ns < self._started_ns
+
+    @cached_property
+    def _began_ns(self) -> int:
+        """When the job's first run started, or 0 if that did not say."""
+        ready = self._link.ready()
+        if ready.epoch > ready.since:
+            return int(ready.notes.get(_BEGAN_NOTE % ready.since, 0))
+        self._link.note(_BEGAN_NOTE % ready.since, b"%d" % self._started_ns)
+        return self._started_ns
 
     def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:
         sources, entries = [], self._entries

@@ -17,6 +17,8 @@ KNOWN = GONE | FILE | LINK | FOLDER | NEW | LEAVES_FOLDER
 #: What a task's version may differ in from what a task that only writes the path would assume. Such
 #: a task is then given it. No worker sees these either.
 SETS_PERMISSIONS, MAY_REMOVE = LEAVES_FOLDER << 1, LEAVES_FOLDER << 2
+#: Line by line, a file would be at the path. A worker is told apart from the mode.
+OCCUPIED = 1 << 30
 
 
 @dataclass(frozen=True, slots=True)

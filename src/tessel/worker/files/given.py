@@ -14,6 +14,7 @@ from tessel.values.uses import Deed, Read, Uses
 from tessel.wire.tags import to_carry
 from tessel.wire.work import Body, Call
 from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.stand_ins import OldFiles
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -33,6 +34,7 @@ class Given:
         self.sights: dict[str, Sight] = {}  #: What the running call was given, by path.
         self._hidden: set[str] = set()  # Where it does not see the disk.
         self._found_before: list[Read] = []  # By the running call, if it is done and runs again.
+        self.old_files: OldFiles = {}  #: What it was given at its declared paths.
 
     @property
     def has_any(self) -> bool:
@@ -51,6 +53,8 @@ class Given:
             for read in reads:
                 if read.sight == MISSING and not read.or_folder:
                     undo.add(read.path, Deed.REMOVE, MISSING, Packed(""))
+                elif read.content:
+                    undo.add(read.path, Deed.PUT, read.sight, read.content)
             named = [-_UNDO]
         self._tickets = sorted(tickets)
         return [*(version for version in named if version < 0), *self._tickets]
@@ -58,6 +62,10 @@ class Given:
     def lay(self, layers: list[int], declared: set[str]) -> None:
         above = frozenset().union(*map(with_parents, declared))
         contents = self._merge([self._load(version) for version in layers])
+        given = (w.path for each in layers if each < 0 for w in self._load(each).writes)
+        self.old_files = {
+            path: contents.get(path, (None, None)) for path in declared.intersection(given)
+        }
         for path in sorted(self._hidden - above):
             if declared.isdisjoint(with_parents(path)):
                 self._view.lay(path, None)
@@ -81,9 +89,16 @@ class Given:
         if carried:
             self._carried.update(dict.fromkeys(call.outputs, carried))
         self._tickets, self.sights, self._hidden, self._found_before = [], {}, set(), []
+        self.old_files = {}
+
+    def is_remade(self, call: Call) -> bool:
+        return call.ticket in self._body.remade
 
     def changed_input(self, uses: Uses, outputs: range) -> str:
         """Return a file that a done call now finds otherwise, if no checksum would show that."""
+        for read in self._found_before:
+            if read.old and read.sight != MISSING and not read.content:
+                return read.path
         if not self._found_before or not any(map(self._is_used_unchecked, outputs)):
             return ""
         now = {read.name: read.sight for read in uses.reads}

@@ -147,10 +147,13 @@ class Layout:
         versions = iter(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
+        self.occupied: set[str] = set()  #: Files that it only writes, and that have older ones.
         if replacing := REPLACING_DIGITS.search(description):
             written = (use for use in self.uses if use.mode & WRITE)
             for use, digit in zip(written, replacing[1].decode(), strict=True):
-                use.mode |= REPLACES * int(digit)
+                use.mode |= REPLACES * (int(digit) & 1)
+                if int(digit) & 2 and not is_protected(use.mode):
+                    self.occupied.add(use.real)
         #: Whether files' times tell the task which of its inputs was made first.
         self.shows_order = len(call.inputs) > 1 and any(use.mode & DATED for use in self.uses)
         self.values = [_value(argument) for argument in arguments]  #: Of the path parameters.
@@ -158,6 +161,8 @@ class Layout:
         self.is_nested = len(self.uses) > 1 and (
             len(declared) < len(self.uses) or any(is_inside(path, declared) for path in declared)
         )
+        if self.is_nested:
+            self.occupied.clear()
         self.has_scratch = any(SCRATCH in path for path in declared)
         #: The private paths of the outputs.
         self.written = {view.root + use.real for use in self.uses if use.mode & WRITE}

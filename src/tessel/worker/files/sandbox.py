@@ -8,15 +8,17 @@ from pathlib import Path
 
 from tessel.values import tree
 from tessel.values.codec import Encoding
+from tessel.values.sights import UNSTEADY
+from tessel.values.uses import Read, name_of
 from tessel.wire.work import Call
-from tessel.worker.files import footprint, mentions
+from tessel.worker.files import footprint, mentions, stand_ins
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.open_files import OpenFiles
 from tessel.worker.files.shelf import Shelf
-from tessel.worker.files.table import COPIED, FULL, NOTED, WRITTEN, Entry
+from tessel.worker.files.table import COPIED, FULL, LOCKED, NOTED, OUT_OF_TURN, WRITTEN, Entry
 from tessel.worker.files.undeclared import Undeclared
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs, Outputs
@@ -33,13 +35,14 @@ class Sandbox:
         self._table = self.view.table
         tree.worker_folder = scratch = f"{real}/scratch"
         os.makedirs(scratch, exist_ok=True)
-        self.view.untrack(scratch)
+        self.view.untrack(scratch, is_shared=False)
         self.view.pass_over(str(folder.parent))
         self._open_files = OpenFiles(self._table, self._shelf.places)
         self._disk = DiskFaults(self.view.root)
         self.undeclared = Undeclared(self.view, self._shelf.places)
         self._notes: Notes = []
         self._layout: Layout | None = None
+        self._old_reads: list[Read] = []
         self._is_tidy = True
         #: Whether the last call with files may depend on which tasks wrote before which.
         self.saw_order = False
@@ -90,19 +93,22 @@ class Sandbox:
                 raise self._blame(error) from None
         self._layout, self.has_scratch = layout, layout.has_scratch
         self.saw_order = layout.shows_order
+        if layout.occupied and not self.undeclared.is_busy:
+            self._lay_old_files(call)
         return layout.values
 
     def give(self, call: Call) -> bool:
         """After `enter`, lay out the undeclared files that a call is given. Return whether any."""
-        if not (layers := self.undeclared.given.choose(call)):
-            return False
-        self._is_tidy = False
+        layout, layers = self._layout, self.undeclared.given.choose(call)
         with self._table:
             try:
-                self.undeclared.given.lay(layers, self._layout.declared if self._layout else set())
+                if layers:
+                    self._is_tidy = False
+                    self.undeclared.given.lay(layers, layout.declared if layout else set())
+                self._lay_old_files(call)
             except OSError as error:
                 raise self._blame(error) from None
-        return True
+        return bool(layers)
 
     def leave(self, call: Call, failed: bool) -> None:
         """Store the call's files. Unless it `failed`, raise FileFault if it misused one.
@@ -131,7 +137,7 @@ class Sandbox:
         """Drop whatever has been done to the view since the last call left."""
         if not self._is_tidy or self._table.state[0] & NOTED:
             self._sweep()
-        self._layout, self._is_tidy = None, True
+        self._layout, self._is_tidy, self._old_reads = None, True, []
         self.view.clear()
         if self._open_files.logs:
             self._open_files.forget_closed()
@@ -154,6 +160,14 @@ class Sandbox:
         self.saw_order |= any(kind == "incomplete" for kind, _ in notes)
         self._notes.clear()
         return marshal.dumps(notes, 2)
+
+    def _lay_old_files(self, call: Call) -> None:
+        if (layout := self._layout) and layout.occupied:
+            given = self.undeclared.given
+            self._table.set_usual(layout.usual_mode & 0o777)
+            self._old_reads = stand_ins.lay(
+                self.view, layout.occupied, given.old_files, is_remade=given.is_remade(call)
+            )
 
     def _name(self, numbers: Iterable[int]) -> None:
         self._notes += [("named", number) for number in numbers]
@@ -191,6 +205,12 @@ class Sandbox:
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
+        if entries or self._old_reads:
+            locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
+            reads = [*self._old_reads, *stand_ins.misled(entries, failed=failed)]
+            if state & OUT_OF_TURN:
+                reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
+            self.undeclared.add_reads(reads)
         return faults
 
     def _finish_writing(self) -> None:

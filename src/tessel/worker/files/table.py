@@ -17,11 +17,13 @@ from tessel.launch.preload import LIBRARY
 WRITTEN, COPIED, DECLARED, REMOVED, ABSENT = (1 << bit for bit in range(7, 12))
 EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in range(12, 19))
 SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
-GUARDED = 1 << 25
+OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in range(23, 29))
+LOCKED, UNTRACKED = 1 << 29, 1 << 30
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
+OUT_OF_TURN = 8  #: See `locks.c`.
 
-_STATE, _FIRST, _END, _IS_BUSY = 0, 1, 2, 6
+_STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL = 0, 1, 2, 6, 7, 8
 _ENTRY = struct.Struct("4xIIIqqqQ")
 
 
@@ -65,6 +67,13 @@ class Table:
     def set_busy(self, *, is_busy: bool) -> None:
         """If the worker dies while it is busy, its programs can start no others."""
         self.state[_IS_BUSY] = is_busy
+
+    def set_turn(self, *, is_in_turn: bool) -> None:
+        """Say whether all tasks before the next call have retired."""
+        self.state[_IS_IN_TURN] = is_in_turn
+
+    def set_usual(self, permissions: int) -> None:
+        self.state[_USUAL] = permissions
 
     def mark(self, path: str, flags: int) -> None:
         """Give a path these flags until the next `clear`."""

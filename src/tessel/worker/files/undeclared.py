@@ -78,6 +78,9 @@ class Undeclared:
     def begin(self, body: work.Body, inputs: Inputs) -> None:
         self.given, self.is_busy = Given(self._view, body, inputs), bool(body.given)
         self._taken, self._began_ns = None, time.time_ns()
+        self._view.table.set_turn(is_in_turn=(is_in_turn := body.calls[0].ticket <= body.retired))
+        self._keeps_turn = body.calls[-1].ticket <= body.retired
+        self.is_busy |= is_in_turn and not self._keeps_turn
         for path in body.untracked[self._untracked :]:
             if path.startswith(work.WATCHED):
                 self._view.track(os.fsdecode(path.removeprefix(work.WATCHED)))
@@ -94,11 +97,12 @@ class Undeclared:
 
     def refuse_changed_input(self, outputs: range) -> None:
         """The master then stops the job, and a resume does the call anew in its place."""
-        if self._taken and (path := self.given.changed_input(self._taken, outputs)):
+        if self.is_busy and (path := self.given.changed_input(self._taken or Uses(), outputs)):
             raise RuntimeError(f"{path} has changed since this task first ran")
 
     def finish(self, call: work.Call) -> Uses | None:
         uses, self._taken = self._taken, None
+        self._view.table.set_turn(is_in_turn=self._keeps_turn)
         self.given.hand_on(call, uses)
         self.is_busy = self.given.has_any
         return uses
@@ -158,6 +162,11 @@ class Undeclared:
         uses.reads = list(seen.values())
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True
+
+    def add_reads(self, reads: list[Read]) -> None:
+        if reads:
+            self._taken, self.is_busy = self._taken or Uses(), True
+            self._taken.reads += reads
 
     def _filling(self, cache: Any, change: int) -> None:
         self.retained.filled.add(cache)

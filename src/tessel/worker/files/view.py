@@ -21,6 +21,7 @@ from tessel.worker.files.table import (
     EXEMPT,
     GIVEN,
     TRACKED,
+    UNTRACKED,
     Table,
 )
 
@@ -107,9 +108,9 @@ class View:
         self.table.mark(path, ABOVE_MARK)
         self.has_folders = True
 
-    def untrack(self, path: str) -> None:
+    def untrack(self, path: str, *, is_shared: bool = True) -> None:
         """From now on, let tasks use a path and all below it in place, and note nothing there."""
-        self._choose(path, EXEMPT)
+        self._choose(path, EXEMPT | UNTRACKED * is_shared)
 
     def track(self, path: str) -> None:
         """The opposite, for a temporary folder."""

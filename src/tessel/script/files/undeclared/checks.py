@@ -20,7 +20,7 @@ from tessel.script.files.undeclared.past import Held, Past
 from tessel.values import sights
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.values.tree import Tree
-from tessel.values.uses import Deed, Read, Uses, Write
+from tessel.values.uses import Deed, Old, Read, Uses, Write
 from tessel.values.wildcards import matching
 from tessel.wire.script import Report
 
@@ -40,6 +40,8 @@ class Cause(Enum):
     SCRIPT = auto()  #: The script has changed the path since the call.
     RESUME = auto()  #: The path has changed since an earlier run.
     NODE = auto()  #: None of those, so the node may not have the script's files.
+    OLD = auto()  #: It only writes the path, and a stand-in for the older file would not do.
+    LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 
 class Stale(NamedTuple):
@@ -48,6 +50,7 @@ class Stale(NamedTuple):
     cause: Cause
     writers: list[int]  #: The tickets of unretired tasks whose writes it needs.
     patterns: Sequence[str] = ()
+    old: Old = Old.NONE
 
 
 def restamps(write: Write, content: Tree, status: stat_result | None) -> bool:
@@ -163,6 +166,9 @@ class Checker:
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
+        if read.old or read.is_lock:
+            cause = Cause.OLD if read.old else Cause.LOCK
+            return None if read.was_given else Stale(path, False, cause, [], old=read.old)
         writer, held = self._at(path, ticket)
         if read.sight.size > SMALL_FILE_BYTES and len(self._written.large_reads) < _MAX_REMEMBERED:
             self._written.large_reads[path] = ticket

@@ -17,7 +17,7 @@ from tessel.script.sites import Sites
 from tessel.values import sights
 from tessel.values.sights import FOLDER, MISSING, Shape, Sight
 from tessel.values.tree import Buffer, Packed
-from tessel.values.uses import Deed, Uses, packed_folder
+from tessel.values.uses import Deed, Old, Uses, packed_folder
 from tessel.values.wildcards import matching
 from tessel.wire.script import Redo, Report
 
@@ -25,12 +25,15 @@ _MAX_GIVEN_BYTES = 2**30  # To one task.
 _MAX_LACKING, _MAX_STANDING, _MAX_STANDING_BYTES = 4096, 64, 256 * 2**20  # For one function.
 # With one path stale, once a task is the oldest: with no other news, and while it gets further.
 _MAX_TRIES, _MAX_FURTHER_TRIES = 4, 64
+_PLAIN = Shape.FILE, Shape.LINK
 _FIX = "Give the task a ReadFile or ReadDir parameter for it"
 _REASONS = {
     Cause.TASK: "which an earlier task writes. To avoid that, declare it in both tasks",
     Cause.SCRIPT: "which the script changed after the call. To avoid that, make it a ReadFile",
     Cause.RESUME: "which has changed since",
     Cause.NODE: "which was not the same on its node. To avoid that, make it a ReadFile",
+    Cause.OLD: "where there is an older file. To avoid that, make it a ReadWriteFile",
+    Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
 }
 
 
@@ -114,6 +117,14 @@ class Gifts:
         needs = self._needs.setdefault(report.ticket, _Needs())
         lacking = self._lacking[report.kind]
         for each in stale:
+            if each.cause is Cause.LOCK:
+                self._redo.ordered_sites.append(report.site)
+                continue
+            if each.old:
+                if not (is_oldest or self._past.is_first_write(each.path, report.ticket)):
+                    raise _CannotGive(each.path, "an earlier task may yet change it")
+                needs.stale[each.path, False] = each
+                continue
             earlier = needs.stale.get(key := (each.path, each.is_listed))
             if each.cause is Cause.NODE and len(lacking) < _MAX_LACKING:
                 lacking.setdefault(each.path, report.ticket)
@@ -159,6 +170,12 @@ class Gifts:
         """Yield what the task would not find on its node's disk."""
         folder, is_elsewhere = stale.path, stale.cause is Cause.NODE
         held, paths = self._past.at(folder, ticket), {folder}
+        if stale.old:
+            is_at_hand = held.sight.size <= _MAX_GIVEN_BYTES and held.sight.shape in _PLAIN
+            is_at_hand &= held.content is not None or held.place is not None
+            may_lack = stale.old is Old.REPLACED or held.sight == FOLDER
+            yield folder, Held(MISSING) if may_lack and not is_at_hand else held
+            return
         if stale.is_listed:
             paths |= self._past.unsettled(folder)
             if is_elsewhere or held.place != folder:
@@ -186,7 +203,7 @@ class Gifts:
     def _content(self, path: str, held: Held) -> tuple[Sight, Buffer | Packed]:
         if held.content is not None:
             return held.sight, held.content.alone(held.part)
-        if held.place is None or held.sight.shape not in (Shape.FILE, Shape.LINK):
+        if held.place is None or held.sight.shape not in _PLAIN:
             changes = self._past.later(path, self._link.settled)
             line = next((f" at {change.line}" for change in changes if change.line), "")
             raise _CannotGive(path, f"it was changed{line} before the task had run")
@@ -201,6 +218,12 @@ class Gifts:
 
     def _refusal(self, report: Report, path: str, why: str) -> JobStopped:
         site = self._sites.by_number[report.site]
+        stale = self._needs[report.ticket].stale.get((path, False))
+        if stale and stale.old:
+            return JobStopped(
+                f"the task {site.name}, called at {site.file}:{site.line}, needs the older file at"
+                f" {shown(path)}, which cannot be sent. Declare the parameter as ReadWriteFile"
+            )
         return JobStopped(
             f"the task {site.name}, called at {site.file}:{site.line}, reads {shown(path)} without"
             f" declaring it, and {why}. {_FIX}, or pass it through tessel.untracked if any content"

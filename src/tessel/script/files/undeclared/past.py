@@ -149,6 +149,10 @@ class Past:
                 return Held(FOLDER, is_declared=True)
         return held
 
+    def is_first_write(self, path: str, ticket: int) -> bool:
+        """Whether a task's declared write replaces what is on disk, and not another task's."""
+        return self._table.above(path) == [path] and self._table.entries[path].first == ticket
+
     def is_settled(self, path: str) -> bool:
         """Whether `at` gives the same for every task."""
         steps = path, *parents(path)

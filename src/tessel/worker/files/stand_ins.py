@@ -1,0 +1,43 @@
+"""Older files at the paths that a call only writes. See `preload/stand_ins.c`."""
+
+from collections.abc import Iterator
+from stat import S_IFREG
+
+from tessel.values.sights import MISSING, UNSTEADY, in_tree
+from tessel.values.tree import Tree
+from tessel.values.uses import Old, Read, name_of
+from tessel.worker.files.table import CLEARED, OCCUPIED, REOPENED, STOOD_IN, WANTED, Entry
+from tessel.worker.files.view import View
+
+_MAX_KEPT_BYTES = 64 * 2**20  # Of an old file, in the ticket of a task that may be made again.
+
+OldFiles = dict[str, tuple[Tree | None, int | None]]  #: Any content, and any time, by path.
+
+
+def lay(view: View, occupied: set[str], given: OldFiles, *, is_remade: bool) -> list[Read]:
+    """Return what the call's uses are to say of the old files that it is given.
+
+    A call that is made again had a real file if it needed one, so it can do without stand-ins.
+    """
+    reads = []
+    for path in occupied:
+        if path in given:
+            content, time_ns = given[path]
+            reads.append(read := Read(name_of(path), MISSING, was_given=True, old=Old.NEEDED))
+            if content and content.items:
+                content.extract(view.root + path, time_ns=time_ns)
+                read.sight = in_tree(content)
+                if content.items[0][1] & S_IFREG and read.sight.size <= _MAX_KEPT_BYTES:
+                    read.content = content.alone("")
+        elif not is_remade:
+            view.table.mark(path, OCCUPIED)
+    return reads
+
+
+def misled(entries: dict[str, Entry], *, failed: bool) -> Iterator[Read]:
+    """Yield a read that is sure to be stale for each stand-in that would not do."""
+    for path, (flags, _) in entries.items():
+        if flags & STOOD_IN and not flags & CLEARED:
+            yield Read(name_of(path), UNSTEADY, old=Old.NEEDED)
+        elif flags & WANTED or (failed and flags & REOPENED):
+            yield Read(name_of(path), UNSTEADY, old=Old.REPLACED)
