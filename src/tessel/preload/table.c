@@ -123,10 +123,8 @@ void count_open(void) { table->opens++; }
 unsigned add_state(unsigned state) { return SET(table->state, state | (state ? TOUCHED : 0)); }
 
 int need_turn(void) {
-    if (table->is_in_turn)
-        return 0;
-    add_state(OUT_OF_TURN | NOTED);
-    return fail(ENOLCK);
+    add_state(table->is_in_turn ? TOOK_TURN : OUT_OF_TURN | NOTED);
+    return table->is_in_turn ? 0 : fail(ENOLCK);
 }
 
 mode_t usual_permissions(void) { return table->usual; }

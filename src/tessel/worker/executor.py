@@ -107,7 +107,7 @@ class Executor:
         failed, passable, carried = False, None, self._guest.carried
         try:
             for index, call in enumerate(calls):
-                if failed or carried.is_spent or not may_start(index):
+                if failed or carried.is_spent or self._sandbox.must_stop or not may_start(index):
                     break
                 failed = self._run_call(call)
                 if failed and not (self._kinds[call.kind].retries or outputs.is_doubtful):

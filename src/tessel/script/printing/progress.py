@@ -119,7 +119,7 @@ class Progress:
 
     def _tell(self, failed: Failed) -> None:
         with contextlib.suppress(JobStopped, RuntimeError):  # The run has ended meanwhile.
-            (report,) = self._link.fetch([failed.ticket])
+            (report,) = self._link.fetch([failed.ticket], passing=True)  # It may be gone.
             if not isinstance(report, Report) or report.ticket != failed.ticket:
                 return  # It had read an undeclared file too early, and has run again.
             failure = read_report(report.data).failure

@@ -18,7 +18,16 @@ from tessel.worker.files.footprint import How, Kind
 from tessel.worker.files.layout import FileFault, Layout
 from tessel.worker.files.open_files import OpenFiles
 from tessel.worker.files.shelf import Shelf
-from tessel.worker.files.table import COPIED, FULL, LOCKED, NOTED, OUT_OF_TURN, WRITTEN, Entry
+from tessel.worker.files.table import (
+    COPIED,
+    FULL,
+    LOCKED,
+    NOTED,
+    OUT_OF_TURN,
+    TOOK_TURN,
+    WRITTEN,
+    Entry,
+)
 from tessel.worker.files.undeclared import Undeclared
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs, Outputs
@@ -46,6 +55,8 @@ class Sandbox:
         self._is_tidy = True
         #: Whether the last call with files may depend on which tasks wrote before which.
         self.saw_order = False
+        #: Whether the unit is to end here. A later call's failure could have it all run again.
+        self.must_stop = False
         self.has_scratch = False  #: Whether the last call to `enter` had a scratch path.
 
     def begin(
@@ -53,6 +64,7 @@ class Sandbox:
     ) -> None:
         """Start a unit."""
         self._table.set_busy(is_busy=True)
+        self.must_stop = False
         self._outputs = outputs
         self._calls, self._inputs, self._counted = calls, inputs, False
         root, notes = self.view.root, self._notes
@@ -189,6 +201,7 @@ class Sandbox:
     def _finish(self, call: Call, failed: bool) -> list[str]:
         layout, state, faults = self._layout, self._table.state[0], []
         entries = dict(self._table.entries()) if state & NOTED else {}
+        self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN))
         if state & FULL:
             faults.append(
                 "the task used too many undeclared paths to follow; pass their folder through "

@@ -21,7 +21,7 @@ OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in ra
 LOCKED, UNTRACKED = 1 << 29, 1 << 30
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
-OUT_OF_TURN = 8  #: See `locks.c`.
+OUT_OF_TURN, TOOK_TURN = 8, 16  #: See `locks.c`.
 
 _STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL = 0, 1, 2, 6, 7, 8
 _ENTRY = struct.Struct("4xIIIqqqQ")
