@@ -1,0 +1,15 @@
+# A program did not see the older file at a WriteFile
+
+- **Found by** a model-run test of the script's files.
+- **Showed** as a model that refuses to overwrite its output, and overwrote last month's.
+- **Cause.** A task finds nothing at a `WriteFile`. Only Python code and shell scripts were searched for signs that it wants to.
+- **Fix.** The call says where a file would be, apart from its fingerprint. A task that looks there finds a stand-in of one byte
+  (`preload/stand_ins.c`). If it empties, removes or replaces that, nothing more happens. If it leaves it, reads it or moves it, its uses
+  get a read that is always stale, and it runs again with the real file. Its ticket keeps up to 64 MiB of that, in case it is made again.
+- **Test.** `tests/files/cases/older-files.txt`.
+- **Cost.** Such a task runs twice. If the old file is an earlier task's, that one may run again too, and the job stops, resumably, if it is
+  not repeatable. A job that meets an old file records one note, with its time of starting: a resume takes a later file for its own.
+- **Rejected.** `ReadWriteFile` for every task that starts a program: that changes fingerprints, and orders every loop that reuses a name.
+  Running again after any look: `cp`, HDF5 and Fortran look first. An empty stand-in: `test -s` would overwrite.
+- **Still missed.** A program that opens the file to write, would create it, and keeps what is in it, as SQLite does. Files inside a pending
+  folder. An old file over 1 GiB that the task leaves in place is a refusal.
