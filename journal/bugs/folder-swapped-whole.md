@@ -18,7 +18,7 @@ that a process holds open for writing is overwritten in place.
 **Cost.** A folder's original is now a copy, not a rename. Its files are read once more at the call, and compared when
 it is published. Other programs see the old content while the write is pending, and not a dangling link.
 
-**Left.** A daemon that the script starts, and that leaves its process group, reads the old content.
+**Since.** Daemons count too: see `daemon-read-old-folder.md`.
 
 **Rejected.** Leaving it at that: a pool that the script had started then read the old content silently. So such a call
 waits while a program of the script's runs. Trusting stamps to say which files are unchanged: a copy that keeps times

@@ -6,11 +6,17 @@
 
 **Cause.** A rename reaches the disk as a new file and a removal, and the script still holds the removed file.
 
-**Fix.** Only in part: the call is refused, and nothing is changed, if the log is removed, replaced or cut short and its
-name turns up elsewhere, or another file starts with its content. A task that both rewrites the log and gives it another
-name is not recognised. An empty log is known by its name, or its stem as a word, in another: any use of its stem refused a task that removed
-`run.log` and wrote `run1.txt`.
+**Fix.** A call on a path in which the script has a file open for writing says so, outside its fingerprint. The worker holds an `O_PATH`
+descriptor on each file there, and its note says where each went. Once the outputs are on disk, the script points its own descriptors at the
+new paths. A file that was removed or replaced is no longer written in place.
 
 **Test.** `tests/files/test_folders_in_use.py`.
 
-**Cost.** A correct script is refused, as is a task that copies the open log and then empties it.
+**Cost.** Up to 256 descriptors during such a call, which waits anyway.
+
+**Tried first.** Guessing the rename from names and content, and refusing the call. That missed a log that was rewritten and renamed, and refused
+a copy followed by a truncation, and the removal of an empty `run.log` beside a new `run.csv`. Comparing inode numbers fails since a new file
+reuses a removed one's, and a second link would make `gzip` refuse the file.
+
+**Left.** The guess remains where a descriptor cannot follow: the file is mapped, locked or a database, a program of the script's is running,
+it is not among those 256, or an older release ran the task.

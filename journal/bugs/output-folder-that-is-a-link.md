@@ -8,3 +8,6 @@
   serial.
 - **Test:** `linked_outputs/*` in `tests/conformance/cases`
 - **Cost:** Those calls wait.
+- **Later:** Links inside an output folder are known by name, if the task's code ends the link's path
+  in a text, as `run / "previous"` does. Only a call whose path leads through that name in a pending
+  folder waits. A link that a program or another function makes is still refused.

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.files.test_sharing_folders import PRELUDE, contents, while_pending
-from tests.support.scripts import SCRIPT, write_files
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 MORE = """
 import multiprocessing
@@ -83,20 +83,87 @@ def test_a_failure_keeps_others_files_in_a_folder_that_a_later_call_took_in(clus
     assert contents(member) == {"input": b"in", "1": b"task", "notes": b"mine"}
 
 
-@pytest.mark.parametrize(
-    "deed",
-    [
-        "os.rename('run/now', 'run/1990')",
-        "print('end', file=open('run/now/log', 'a')), os.rename('run/now/log', 'run/1990')",
-        "os.rename('run/now/log', 'run/now/log.1'), Path('run/now/log').touch()",
-    ],
-)
-def test_a_task_may_not_move_a_log_from_under_the_script(cluster, work, deed):
-    lines = f"@task\ndef move(run: ReadWriteDir):\n    {deed}\n"
-    lines += "log = open('run/now/log', 'a')\nmove('run')\nlog.write('later')\n"
+MOVES = [
+    "os.rename('run/now', 'run/1990')",
+    "print('end', file=open('run/now/log', 'a')), os.rename('run/now/log', 'run/1990')",
+    "os.rename('run/now/log', 'run/now/log.1'), Path('run/now/log').touch()",
+]
+OTHER_DEEDS = [
+    "Path('run/now/log').write_text('anew'), os.rename('run/now/log', 'run/1990')",
+    "os.system('mv run/now/log archive')",
+    "os.remove('run/now/log'), Path('run/now/log.csv').write_text('first')",
+    "shutil.copy('run/now/log', 'run/1990'), os.truncate('run/now/log', 0)",
+]
+
+
+def moving(deed):
+    return f"@task\ndef move(run: ReadWriteDir):\n    {deed}\n"
+
+
+@pytest.mark.parametrize("deed", MOVES + OTHER_DEEDS)
+def test_an_open_log_follows_a_task_that_moves_it(cluster, tmp_path, deed):
+    lines = "log = open('run/now/log', 'a')\nlog.write('buffered')\nmove('run')\n"
+    lines += "print('later', file=log, flush=True)\nstep('run')\nlog.write('last')\nlog.close()\n"
+    files = {SCRIPT: PRELUDE + moving(deed) + lines, "run/now/log": "first"}
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+
+
+def test_an_open_log_follows_a_task_to_another_output(cluster, tmp_path):
+    lines = """
+@task
+def archive(log: ReadWriteFile, out: WriteFile):
+    os.rename(log, out)
+with open("log", "w") as log:
+    for year in range(3):
+        print(year, file=log, flush=True)
+        archive(f"log{year - 1}" if year else "log", f"log{year}")
+    print("end", file=log)
+"""
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, {SCRIPT: PRELUDE + lines}))
+
+
+def test_a_task_removes_an_empty_open_log_and_writes_a_file_of_its_stem(cluster, tmp_path):
+    lines = moving("os.remove('run/run.log'), Path('run/run.csv').write_text('rows')")
+    lines += "with open('run/run.log', 'a') as log:\n    move('run')\n    log.write('later')\n"
+    files = {SCRIPT: PRELUDE + lines, "run/run.log": ""}
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+
+
+def test_a_resumed_run_moves_its_log_again(cluster, work):
+    lines = moving(MOVES[1]) + "log = open('run/now/log', 'a')\nmove('run')\n"
+    lines += "print('later', file=log, flush=True)\nassert os.path.exists('../go')\n"
+    assert "AssertionError" in run(cluster, work, lines, {"run/now/log": "first"}).stderr
+    (work.parent / "go").touch()
+    outcome = cluster.runner.run(work)
+    assert (outcome.status, outcome.report["executed"]) == (0, 0), str(outcome)
+    assert contents(work / "run") == {"1990": b"firstend\nlater\n"}
+
+
+@pytest.mark.parametrize("deed", MOVES)
+def test_a_task_may_not_move_a_log_that_a_pool_shares(cluster, work, deed):
+    lines = moving(deed) + "log = open('run/now/log', 'a')\n"
+    lines += "pool = multiprocessing.get_context('fork').Pool(1)\nmove('run')\nlog.write('later')\n"
     outcome = run(cluster, work, lines, {"run/now/log": "first"})
     assert "close the file before the call" in outcome.stderr
     assert contents(work / "run") == {"now/log": b"first"}
+
+
+def test_a_daemon_finds_what_a_task_has_written(cluster, work):
+    lines = """
+reader = "until [ -e go ]; do sleep 0.02; done; cp run/log draft; mv draft seen"
+os.system(f"setsid -f timeout 60 sh -c '{reader}' > /dev/null 2>&1")
+@task
+def slow(run: ReadWriteDir):
+    time.sleep(0.5)
+    Path(run, "log").write_text("new")
+slow("run")
+Path("go").touch()
+while not os.path.exists("seen"):
+    time.sleep(0.02)
+print(Path("seen").read_text())
+"""
+    outcome = run(cluster, work, lines, {"run/log": "old"})
+    assert outcome.stdout == "new\n", str(outcome)
 
 
 def test_a_task_may_remove_or_add_to_a_log_that_is_open(cluster, work):

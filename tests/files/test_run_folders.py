@@ -1,5 +1,6 @@
 """A run folder is resumed whatever the script has made in it, and whatever is protected."""
 
+import os
 from dataclasses import replace
 
 import pytest
@@ -59,3 +60,14 @@ def test_a_folder_that_the_resumed_script_takes_away_stays_away(how, cluster, tm
     study.run(lines + how)
     assert not (study.work / "new").exists()
     assert study.files() == BEFORE | ({"m/new/a": "a"} if "rename" in how else {})
+
+
+def test_a_folder_with_a_pipe_is_renamed_and_resumed(cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    (run := study.work / "run").mkdir()
+    (run / "input").write_text("first")
+    os.mkfifo(run / "pipe")
+    study.fail(lines := 'fill("new", "a"); os.rename("run", "old")\n')
+    study.run(lines)
+    assert (study.work / "old/pipe").is_fifo() and not run.exists()
+    assert (study.work / "old/input").read_text() == "first"

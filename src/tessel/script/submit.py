@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from tessel.ambient import state
 from tessel.script._calling import address
-from tessel.script.declared.links import linked_parameters
+from tessel.script.declared.links import link_names, linked_parameters
 from tessel.script.declared.updates import UNKNOWN, Reach, reach_of
 from tessel.script.files import Files
 from tessel.script.files.describe import UnusualPaths
@@ -153,6 +153,8 @@ class Submitter:
     def _linking_way(self, form: Form, site: Site) -> Submit:
         """Wait for an output folder that may be a link: only the disk resolves paths through it."""
         submit = self._plain_way(form, site)
+        if any(use.mode in (Mode.WRITE_DIR, Mode.READ_WRITE_DIR) for use in form.shape.paths):
+            self._files.link_names.update(link_names(form.shape.function))
         folders = [use for use in form.shape.paths if use.mode is Mode.WRITE_DIR and not use.depth]
         names = linked_parameters(form.shape.function) if folders else ()
         if not (keys := [use.key for use in folders if use.name in names]):

@@ -26,6 +26,7 @@ placing    a version's files, built and made durable
 updates    the same, file by file, for a path that stays in its place
 merge      single files, and who else uses them
 programs   those of the script's that are still running
+followers  the script's open files, when a task renames them
 rights     owners, groups and access lists
 journal    what was moved or overwritten, so that it can be put back
 log        the journal's file, and its tables

@@ -119,10 +119,10 @@ def _after(entry: Entry, mode: int) -> int:
     return mode | READ if is_unsure else mode
 
 
-def _digit(mode: int) -> bytes:
+def _digit(mode: int, is_open: bool) -> bytes:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
-    return b"%d" % (bool(mode & REPLACES) + 2 * is_occupied)
+    return b"%d" % (bool(mode & REPLACES) + 2 * is_occupied + 4 * is_open)
 
 
 def _side(spelling: str, name: Name, side: str, mode: int) -> object:
@@ -167,6 +167,7 @@ class Describer:
         self._inputs: list[int] = []
         self._directory = ""
         self.task = ""  #: The name of the one whose call is being described.
+        self.link_names: set[str] = set()  #: Of those that tasks' code makes in output folders.
         self._linked: list[str] = []
         self._sides: list[object] = []
         self._placed: set[str] = set()  # Where the script's operations may have set permissions.
@@ -205,12 +206,18 @@ class Describer:
             self.writes.sort(key=lambda write: len(write[1].real))
         description = dumps((self._disk.umask, self._directory, arguments))
         if count and self._spares_replaces:
-            digits = [_digit(mode) for _, mode in self._writes]
+            digits = [_digit(mode, self._is_open(name, mode)) for name, mode in self._writes]
             description += (replacing := REPLACING % b"".join(digits))
             if (grounds := self._grounds).bare and not grounds.is_plain:
                 bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
                 description = grounds.attach(description, bare + replacing, self._inputs)
         return description, self._inputs, count
+
+    def _is_open(self, name: Name, mode: int) -> bool:
+        if not mode & READ or name.real in self._entries:
+            return False
+        with unwatched:
+            return self._disk.has_open_file(name.real)
 
     def enter(self, name: Name, version: int, ticket: int, mode: int) -> None:
         """Enter a write of a path that is not pending."""
@@ -394,7 +401,7 @@ class Describer:
             with unwatched:  # No version has the empty folders.
                 self._publisher.publish(bare)
         is_scripts, above = mode & BY_SCRIPT, table.above(path)
-        if not is_scripts and any(entries[each].mode & LINK for each in above):
+        if not is_scripts and above and self._may_pass_link(path, above):
             with unwatched:  # Only the disk can resolve a spelling.
                 self._publisher.publish(above)
             return self._path(mode, form, spelling, None)
@@ -469,6 +476,12 @@ class Describer:
             if top is None and path not in self._below and not path.startswith(self._scratch.root):
                 self._grounds.add(declared & ~SETS_PERMISSIONS, path, described, len(self._inputs))
         return described
+
+    def _may_pass_link(self, path: str, above: list[str]) -> bool:
+        """Whether a path may lead through a link that is pending."""
+        folders = path[len(above[0]) :].split("/")[:-1]
+        is_named = not self.link_names.isdisjoint(folders)
+        return is_named or any(self._entries[each].mode & LINK for each in above)
 
     def _await_folder(self, folder: str) -> None:
         if folder not in self._below and not folder.startswith(self._scratch.root):

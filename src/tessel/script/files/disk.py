@@ -15,6 +15,7 @@ from os import access, lstat, readlink  # By name, because the ones in `os` get 
 from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISREG
 
 from tessel.script.files import rights
+from tessel.script.files.followers import Followers
 from tessel.script.files.homes import locked
 from tessel.script.files.journal import Journal
 from tessel.script.files.merge import (
@@ -67,6 +68,7 @@ class Disk:
         #: Folders made for outputs by a run that died unseen. The user may have added to them.
         self.parents_made_earlier: set[str] = set()
         self.programs = Programs()
+        self.followers = Followers(self.programs)
         #: Told of a task's write to what the script holds open, or its programs may read.
         self.on_open_file: Callable[[str], None] = lambda path: None
         self._bases: dict[str, Base] = {}  # Of pending paths that have or had something on disk.
@@ -141,11 +143,10 @@ class Disk:
         """
         status = lstat(path)
         base = base or self._bases.get(path)
+        is_open = self.has_open_file(path)
         if S_ISDIR(status.st_mode):
-            is_open = any(is_within(each, path) for each in open_paths(to_write=True))
             is_movable = False
         else:
-            is_open = self.usage.is_open_to_write(path)
             is_movable = status.st_nlink == 1 and not is_linked and rights.can_pass_for(status)
             is_movable = is_movable and (not base or base.is_still("", path, status))
         if is_movable and not is_open and not is_held(path):
@@ -160,6 +161,12 @@ class Disk:
         if is_open or self.programs.are_running():
             self.on_open_file(path)
         return False
+
+    def has_open_file(self, path: str) -> bool:
+        """Whether the script has a file at or under a path open for writing."""
+        if path in self.followers.reached or is_folder(path):
+            return any(is_within(each, path) for each in open_paths(to_write=True))
+        return self.usage.is_open_to_write(path)
 
     def may_show_in_place(self, path: str) -> bool:
         """Whether it is a pending folder that can be updated while the script does other things."""
@@ -442,7 +449,7 @@ class Disk:
     ) -> None:
         journal = self.journal
         base = self._bases.get(path) or Base.now(path, is_linked=True)
-        update = prepare_update(path, staged, layers, base, self.umask)
+        update = prepare_update(path, staged, layers, base, self.umask, self.followers.places)
         if is_recognised:
             sync_tree(staged)
         if is_told and (is_folder(path) or is_folder(staged)):

@@ -120,6 +120,7 @@ class Files:
         self._describer = describer = Describer(
             link, table, names, snapshots, scratch, disk, publisher, history, looks, resolve
         )
+        self.link_names = describer.link_names
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
@@ -252,8 +253,7 @@ class Files:
                 ]
                 is_still = all(tree.signature(path, OWN_NAMES) == held[path] for path in paths)
                 if is_still and self._history.safe_until() > ticket:
-                    self._publisher.publish(paths)
-                    databases.regain_locks()
+                    self._publish_in_use(paths, ticket)
 
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
@@ -262,6 +262,9 @@ class Files:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
                     self._scratch.name(subject)
+                    continue
+                if kind == "moves":
+                    self._disk.followers.note(ticket, subject)
                     continue
                 if kind == "folder":
                     self._disk.set_folder_mode(*subject)
@@ -405,14 +408,20 @@ class Files:
         self._linked.clear()
         self._link.wait(ticket)
         if self._history.safe_until() > ticket:
-            with unwatched:
-                self._publisher.publish([path for path in paths if path in self._table.entries])
-                databases.regain_locks()
+            self._publish_in_use(paths, ticket)
         else:
             with unwatched:
                 self._held_back = {
                     ticket: {path: tree.signature(path, OWN_NAMES) for path in paths}
                 }
+
+    def _publish_in_use(self, paths: list[str], ticket: int) -> None:
+        table = self._table
+        with unwatched:
+            with self._disk.followers.following(ticket) as places:
+                paths = [path for path in paths if path in table.entries]
+                self._publisher.publish([*paths, *(p for new in places for p in table.above(new))])
+            databases.regain_locks()
 
     def _publish_oldest(self) -> None:
         """Make room in the table. It goes by counts, not timing, so a resumed run does the same."""

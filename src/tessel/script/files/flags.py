@@ -20,7 +20,7 @@ from tessel.script.files import uses
 from tessel.script.files.homes import at_last
 from tessel.script.files.log import Log
 from tessel.script.files.names import parents
-from tessel.script.files.stashes import folders_above, state_of
+from tessel.script.files.stashes import folders_above, packed, state_of
 from tessel.script.files.uses import Use
 from tessel.script.link import JobStopped, Link
 from tessel.store.parts import checksum_all
@@ -129,7 +129,7 @@ class Flag:
             return
         for path in new:
             name = os.fsencode(path.removeprefix(self.directory))
-            own.witnesses.append((name, checksum_all(tree.Packed(originals[path]))))
+            own.witnesses.append((name, checksum_all(packed(originals[path]))))
         self._own = own
         self._label.write(own)
 
@@ -160,7 +160,7 @@ class LostJob:
         if notice.job == link.ready().job_id or journals - {*Superseded(flag.directory).names()}:
             return None
         paths = {os.path.join(notice.directory, name): was for name, was in notice.witnesses}
-        if all(checksum_all(tree.Packed(os.fsdecode(path))) == paths[path] for path in paths):
+        if all(checksum_all(packed(os.fsdecode(path))) == paths[path] for path in paths):
             flag.lower()  # The user has put the originals back.
             return None
         return cls(notice.home)

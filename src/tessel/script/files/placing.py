@@ -47,14 +47,16 @@ class Unsynced:
                 sync_path(path)
 
 
-def prepare_update(path: str, staged: str, layers: list[Layer], base: Base, umask: int) -> Update:
+def prepare_update(
+    path: str, staged: str, layers: list[Layer], base: Base, umask: int, places: dict[str, str]
+) -> Update:
     replaced = {
         layer.place + name
         for layer in layers
         for name, stamp in layer.content.stamps.items()
         if stamp.is_replaced
     }
-    return Update(path, staged, base, replaced, umask)
+    return Update(path, staged, base, replaced, umask, places)
 
 
 def build(path: str, layers: list[Layer], old: str) -> None:

@@ -5,7 +5,7 @@ Taking it out of the table is done only where the script asks, so it is the same
 """
 
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from contextlib import nullcontext
+from contextlib import ExitStack, nullcontext
 from functools import partial
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISDIR
@@ -335,7 +335,11 @@ class Publisher:
             layers = {group[0].path: self._layers(group, contents) for group, contents in placed}
             for one in {top.rpartition("/")[0]: top for top in layers}.values() if is_ahead else ():
                 disk.expect_ahead(one)
-            with disk.preparing({top: layers[top] for top in layers if entries[top].guarded}):
+            with ExitStack() as stack:
+                # A try that fails has used up what was staged too.
+                stack.callback(self.staging.drop, [e.version for group, _ in placed for e in group])
+                guarded = {top: layers[top] for top in layers if entries[top].guarded}
+                stack.enter_context(disk.preparing(guarded))
                 for group, contents in placed:
                     for each in group:
                         self._past.before_publishing(each.path, entries[each.path])
@@ -345,7 +349,6 @@ class Publisher:
                     is_first = entries[top.path].first == top.ticket and not top.mode & REPLACES
                     if is_first and len(group) == 1 and _stands_for_itself(contents[0]):
                         lendable.append(top)
-            self.staging.drop(each.version for group, _ in placed for each in group)
             for folder in {each.path.rpartition("/")[0] for each in lendable}:
                 sync_path(folder or "/")
             for each in lendable:

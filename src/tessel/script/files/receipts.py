@@ -14,7 +14,7 @@ from typing import Any
 
 import xxhash
 
-from tessel.script.files.stashes import exists, is_placeholder
+from tessel.script.files.stashes import exists, is_placeholder, packed
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
@@ -39,13 +39,11 @@ class Receipts:
         """Record paths' originals, given where each is stashed: "" if there was nothing."""
         receipts, room = [], _MAX_NOTE_BYTES
         for path, item in originals.items():
-            packed = tree.Packed(item)
-            small = sum(map(len, packed)) <= min(room, self._room)
-            content = b"".join(packed) if small else b""
+            whole = packed(item)
+            small = sum(map(len, whole)) <= min(room, self._room)
+            content = b"".join(whole) if small else b""
             room, self._room = room - len(content), self._room - len(content)
-            receipts.append(
-                (path.removeprefix(self.directory), checksum_all(packed), item, content)
-            )
+            receipts.append((path.removeprefix(self.directory), checksum_all(whole), item, content))
         self._note(_ORIGINAL, receipts)
         self._added |= {receipt[0]: receipts for receipt in receipts}
 
@@ -57,7 +55,7 @@ class Receipts:
 
     def update(self, paths: list[str]) -> None:
         """The job has put something new at these paths."""
-        states = [(p.removeprefix(self.directory), checksum_all(tree.Packed(p))) for p in paths]
+        states = [(p.removeprefix(self.directory), checksum_all(packed(p))) for p in paths]
         for path, (_, checksum) in zip(paths, states, strict=True):
             self._on_update(path, checksum)
         self._note(_CURRENT, states)
@@ -68,7 +66,7 @@ class Receipts:
     def is_published(self, path: str) -> bool:
         """Whether a path holds, whatever its times, what an earlier run put there."""
         checksums = self._published.get(path.removeprefix(self.directory), ())
-        return bool(checksums) and checksum_all(tree.Packed(path)) in checksums
+        return bool(checksums) and checksum_all(packed(path)) in checksums
 
     @cached_property
     def _published(self) -> dict[str, set[int]]:
@@ -85,17 +83,17 @@ class Receipts:
         originals = {}
         for name, checksum, item, content in self._read(_ORIGINAL):
             path = os.path.join(self.directory, name)
-            if path in skip or checksum in (None, now := checksum_all(tree.Packed(path))):
+            if path in skip or checksum in (None, now := checksum_all(packed(path))):
                 continue
             ours = path in known or now in self._published.get(name, ())
             ours = ours or not exists(path) or is_placeholder(path)
-            if item and not (ours and (content or checksum_all(tree.Packed(item)) == checksum)):
+            if item and not (ours and (content or checksum_all(packed(item)) == checksum)):
                 raise RuntimeError(
                     f"an earlier run of this job changed its input {path}, and this run cannot "
                     f"undo that. To resume, put the original there (it was kept as {item});"
                     " or start again with --fresh"
                 )
-            originals[path] = tree.Tree(content or tree.Packed(item)), ours
+            originals[path] = tree.Tree(content or packed(item)), ours
         return originals
 
     def clear(self) -> None:

@@ -40,6 +40,7 @@ from tessel.script.files.stashes import (
     is_placeholder,
     move_out,
     opened,
+    packed,
     state_of,
     sync_tree,
 )
@@ -367,7 +368,7 @@ def _holds_earlier_version(earlier: Journal, path: str) -> bool:
     item, held = earlier.originals[path], earlier.held.get(path)
     if not (held and exists(item) and exists(path)):
         return False
-    return checksum_all(tree.Packed(path)) in held and differs(item, path)
+    return checksum_all(packed(path)) in held and differs(item, path)
 
 
 def _refuse_uneven(earlier: Journal) -> None:

@@ -17,7 +17,7 @@ from tessel.script.files import databases, uses
 from tessel.script.files.merge import open_paths
 from tessel.script.files.originals import Originals
 from tessel.script.files.replay import twice
-from tessel.script.files.stashes import exists, state_of
+from tessel.script.files.stashes import exists, packed, state_of
 from tessel.script.files.tails import ABSENT, Appenders, size_of
 from tessel.script.link import JobStopped
 from tessel.store.parts import checksum_all
@@ -109,7 +109,7 @@ class Rewrites:
         applied = self._applied.get(path, set())
         if here in applied:
             if self._can_keep(path):
-                self._repeated[path] = checksum_all(tree.Packed(path)), self._uses.place()
+                self._repeated[path] = checksum_all(packed(path)), self._uses.place()
             elif state_of(path) not in applied:
                 raise twice(self._uses.place(), path, "")
         if path in self.kept:
@@ -176,7 +176,7 @@ class Rewrites:
         """A line may run again if that leaves its file the same, as setting a key does."""
         while self._repeated:
             path, (before, place) = self._repeated.popitem()
-            if checksum_all(tree.Packed(path)) != before:
+            if checksum_all(packed(path)) != before:
                 if item := self._originals.journal.originals.get(path):
                     shutil.copy2(item, path)
                     self.let_stand(path)
@@ -189,7 +189,7 @@ class Rewrites:
     def _note_version(self, path: str) -> None:
         """If this content comes back from a backup, a resumed run must not take it for an edit."""
         if path not in self.databases and 0 < (size_of(path) or 0) <= _MOST_NOTED_BYTES:
-            checksum = checksum_all(tree.Packed(path))
+            checksum = checksum_all(packed(path))
             with self._originals.lock:
                 if checksum not in (journal := self._originals.journal).held.get(path, ()):
                     journal.record("held", path, [checksum])

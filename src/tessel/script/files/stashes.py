@@ -136,11 +136,32 @@ def remove_from_stash(item: str) -> None:
 
 
 def copy_tree(source: str, target: str, copy: Any = shutil.copy2) -> None:
+    def copy_item(old: str, new: str) -> None:
+        if _is_special((status := lstat(old)).st_mode):
+            os.mknod(new, status.st_mode, status.st_rdev)
+            shutil.copystat(old, new)
+        else:
+            copy(old, new, follow_symlinks=False)
+
     tree.remove(target)
     if S_ISDIR(lstat(source).st_mode):
-        shutil.copytree(source, target, symlinks=True, copy_function=copy)
+        shutil.copytree(source, target, symlinks=True, copy_function=copy_item)
     else:
-        copy(source, target, follow_symlinks=False)
+        copy_item(source, target)
+
+
+def _is_special(mode: int) -> bool:
+    """Whether it is a pipe, socket or device, which has no content."""
+    return not (S_ISREG(mode) or S_ISDIR(mode) or S_ISLNK(mode))
+
+
+def packed(path: str) -> tree.Packed:
+    """Return what is at a path, less any pipe, socket or device in it."""
+    try:
+        return tree.Packed(path)
+    except ValueError:
+        special = {path + name for name, status in tree.walk(path) if _is_special(status.st_mode)}
+        return tree.Packed("" if path in special else path, special)
 
 
 def save(item: str, path: str, folder: str) -> str:
@@ -188,7 +209,8 @@ def sync_tree(path: str) -> None:
         sync_file_system(path)
         return
     modes = {path + name: status.st_mode for name, status in items}
-    paths = [each for each, mode in modes.items() if not S_ISLNK(mode) and access(each, os.R_OK)]
+    paths = [each for each, mode in modes.items() if S_ISREG(mode) or S_ISDIR(mode)]
+    paths = [each for each in paths if access(each, os.R_OK)]
     # This starts all the writes, so one commit of the file system's journal serves every sync.
     for file in [each for each in paths if S_ISREG(modes[each])] if len(paths) > 1 else ():
         with open(file, "rb", buffering=0) as opened:

@@ -9,6 +9,7 @@ import errno
 import os
 import shutil
 from collections import Counter
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import chain
@@ -107,11 +108,23 @@ def _denied(path: str) -> PermissionError:
 class Update:
     """Making one checks everything, and changes nothing."""
 
-    def __init__(self, path: str, staged: str, base: Base, replaced: set[str], umask: int) -> None:
-        """The tasks have put other files in the places of those that `replaced` names."""
+    def __init__(
+        self,
+        path: str,
+        staged: str,
+        base: Base,
+        replaced: set[str],
+        umask: int,
+        places: Mapping[str, str],
+    ) -> None:
+        """The tasks have put other files in the places of those that `replaced` names.
+
+        For `places`, see `Followers`.
+        """
         self._path, self._staged, self._base, self._umask = path, staged, base, umask
         self._replaced, self._open = set(replaced), open_paths()
         self._ours, self._disk = dict(tree.walk(staged)), dict(tree.walk(path, OWN_NAMES))
+        self._replaced.update(n for n in self._disk if places.get(path + n, path + n) != path + n)
         self._left: set[str] = set()  # Others have changed them, and the tasks have not.
         self._same: set[str] = set()  # At most their modes and times change.
         self._changed: list[str] = []  # Parents come first.
@@ -128,7 +141,8 @@ class Update:
         for name in self._changed:
             self._check(name, changed)
         for name in changed.intersection(self._held_by_script()):
-            self._check_not_renamed(name)
+            if path + name not in places:
+                self._check_not_renamed(name)
         for name in self._left & self._disk.keys():
             if name and (folder := name.rpartition("/")[0]) in changed:
                 raise changed_meanwhile(path + name, f"a task removed {path}{folder}")

@@ -36,6 +36,17 @@ def _make_packable(path: str) -> None:
             os.unlink(path)
 
 
+def _sides_of_queries(path: str, changes: Changes, items: dict[str, tree.Item]) -> list[str]:
+    """Return the new files, with no data, that SQLite leaves beside a database that it has read."""
+    sides = []
+    for name in (name for name, old in changes.items() if not old and name in items):
+        is_side = name.endswith("-shm") or (name.endswith("-wal") and not items[name][2])
+        if is_side and (main := items.get(name[:-4])) and S_ISREG(main[1]):
+            with open(path + name[:-4], "rb") as database:
+                sides += [name] if database.read(6) == b"SQLite" else []
+    return sides
+
+
 class Collector:
     """Collects the files of one unit's calls."""
 
@@ -57,6 +68,7 @@ class Collector:
         """Return what the task did wrong. `is_open` says that an output may yet change."""
         self._layout, self._appended, self._is_open = layout, appended, is_open
         written = [use for use in layout.uses if use.mode & WRITE]
+        self._notes += [("moves", moves.end()) for moves in layout.moves]
         faults = [self._check(use) for use in layout.uses if use.is_checked]
         faults += map(self._remove_link, layout.links)
         self._ticket, first = call.ticket, call.outputs.stop - len(written)
@@ -118,6 +130,10 @@ class Collector:
         path, catalog, items = root + use.real, use.catalog, {}
         with suppress(ValueError, PermissionError):
             changes, items = catalog.census.update(path), catalog.census.items
+            if changes and (sides := _sides_of_queries(path, changes, items)):
+                for name in sides:
+                    tree.remove(path + name)
+                changes = catalog.census.update(path) | changes
             if not (changes := {n: old for n, old in changes.items() if old != items.get(n)}):
                 return None
             if use.is_linked and (old := changes.get("")):

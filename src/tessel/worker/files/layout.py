@@ -37,6 +37,7 @@ from tessel.worker.files import linking
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.footprint import is_inside
 from tessel.worker.files.mentions import SCRATCH
+from tessel.worker.files.moves import Moves
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.stamps import Pins, Stamper
 from tessel.worker.files.table import GUARDED, SHARED
@@ -148,12 +149,15 @@ class Layout:
         for argument in arguments:
             self._read(argument, versions)
         self.occupied: set[str] = set()  #: Files that it only writes, and that have older ones.
+        self._open: set[str] = set()  # Outputs in which the script has a file open.
         if replacing := REPLACING_DIGITS.search(description):
             written = (use for use in self.uses if use.mode & WRITE)
             for use, digit in zip(written, replacing[1].decode(), strict=True):
                 use.mode |= REPLACES * (int(digit) & 1)
                 if int(digit) & 2 and not is_protected(use.mode):
                     self.occupied.add(use.real)
+                if int(digit) & 4:
+                    self._open.add(use.real)
         #: Whether files' times tell the task which of its inputs was made first.
         self.shows_order = len(call.inputs) > 1 and any(use.mode & DATED for use in self.uses)
         self.values = [_value(argument) for argument in arguments]  #: Of the path parameters.
@@ -188,6 +192,7 @@ class Layout:
         self._view.return_to_directory()
         for use in uses:
             self._take_census(use, root + use.real)
+        self.moves = [Moves(root, path) for path in sorted(self._open)]
 
     def _take_census(self, use: Use, path: str) -> None:
         catalog, census = use.catalog, use.catalog.census

@@ -64,6 +64,8 @@ class OpenFiles:
         with self._table:
             for descriptor in os.listdir("/proc/self/fd"):
                 with suppress(OSError):
+                    if fcntl.fcntl(int(descriptor), fcntl.F_GETFL) & os.O_PATH:
+                        continue
                     if is_output(path := os.readlink(f"/proc/self/fd/{descriptor}")):
                         found[path] = int(descriptor)
         return found
