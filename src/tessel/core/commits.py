@@ -118,6 +118,10 @@ class Commits:
         if self._lineage.revived:
             self._check_revived(unit)
         self._place(unit)
+        if self._lineage.revived and (again := self._lineage.to_repeat(unit.tasks)):
+            for other in self.undone():
+                if other.stage is not Stage.RECORDING and not again.isdisjoint(other.tasks):
+                    self.squash(other)
         for waiting in list(self._unproven):
             self._record_if_able(waiting)
 
@@ -262,12 +266,14 @@ class Commits:
         for task in unit.failures:
             if task in lineage.revived:
                 lineage.give_up(task, "failed")
-        for version, _, _, _, checksum in unit.stored:
+        checksums = {version: checksum for version, *_, checksum in unit.stored}
+        for version, checksum in checksums.items():
             lineage.check(version, checksum)
         # A report that was never lost stands.
         unit.stored = [stored for stored in unit.stored if not versions.extent[stored[0]]]
         for task in unit.tasks:
             if task in lineage.revived:
+                lineage.check_report(task, checksums.get(self._graph.tasks.ticket[task], 0))
                 lineage.set_checked(task, True)
 
     def _place(self, unit: Unit) -> None:

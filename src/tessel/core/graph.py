@@ -44,7 +44,8 @@ _UNSETTLED = re.compile(b"[^%c%c]" % (DONE, FAILED))
 
 Submission = tuple[int, int, bytes, list[int], int]
 #: Says which of the next tasks, with their inputs, are done already, or gives one answer for all.
-Skips = Callable[[range, Sequence[list[int]]], list[bool] | bool]
+Skips = Callable[[range, Sequence[list[int]]], list[int] | bool]
+FAILS = 2  #: Its answer for a task that fails as it did in an earlier run.
 
 
 @dataclass
@@ -84,6 +85,7 @@ class Graph:
         #: Versions that lineage made again with no checksum to compare, and in which epoch.
         self.remade: dict[int, int] = {}
         self.has_grounds = False  #: Whether calls may have any; see `tessel.wire.ground`.
+        self.unburdened: set[int] = set()  #: Failed tasks that have let go of their inputs.
         self._settled = 1
         # These two are for the ready queue to take.
         self.readied: list[int] = []  #: Tasks that became ready, other than by being submitted.
@@ -175,10 +177,10 @@ class Graph:
         if done is True:
             self._skip(rows, inputs, needs)
         elif done:
-            end = 0
+            end, ways = 0, {False: self._await_inputs, True: self._skip, FAILS: self._fail_again}
             for is_done, alike in groupby(done):
                 part = slice(end, end := end + len(list(alike)))
-                (self._skip if is_done else self._await_inputs)(rows[part], inputs[part], needs)
+                ways[is_done](rows[part], inputs[part], needs)
         elif read:
             self._await_inputs(rows, inputs, needs)
         else:
@@ -281,6 +283,15 @@ class Graph:
                         failing.append(reader)
         self.leave_window(sorted(failing))
 
+    def shed_inputs(self, causes: set[int]) -> None:
+        """Let go of the inputs of these failed tasks, and of those that they kept from running."""
+        todo = list(causes - self.unburdened)
+        while todo:
+            if self.tasks.state[task := todo.pop()] == FAILED and task not in self.unburdened:
+                self.unburdened.add(task)
+                self.release([version for version in self.inputs(task) if version > 0])
+                todo += chain.from_iterable(map(self.readers, self.outputs(task)))
+
     def reports_failure(self, task: int) -> bool:
         """Whether the script is told: it is not of those that a failure kept from running."""
         return self.tasks.state[task] == FAILED and self.tasks.cause[task] == task
@@ -324,8 +335,8 @@ class Graph:
         write(tasks.edges, first, edges)
         return tickets
 
-    def _skip(self, rows: range, inputs: Sequence[list[int]], needs: Needs) -> None:
-        tasks, edge = self.tasks, self.tasks.edges[rows.start]
+    def _add_readers(self, rows: range, inputs: Sequence[list[int]]) -> None:
+        edge = self.tasks.edges[rows.start]
         readers, previous, last_edge = self.edges.task, self.edges.previous, self.versions.last_edge
         for task, own in zip(rows, inputs, strict=True):
             for version in own:
@@ -333,6 +344,22 @@ class Graph:
                     readers[edge], previous[edge] = task, last_edge[version]
                     last_edge[version] = edge
                 edge += 1
+
+    def _fail_again(self, rows: range, inputs: Sequence[list[int]], _: Needs) -> None:
+        """Leave these tasks as if they had just failed."""
+        self._add_readers(rows, inputs)
+        self.skipped += len(rows)
+        for task, own in zip(rows, inputs, strict=True):
+            for version in *own, *filter(self.versions.extent.__getitem__, self.outputs(task)):
+                if version < 0:
+                    self.blobs.acquire(version)
+                else:
+                    self.versions.references[version] += 1
+            self.fail(task)
+
+    def _skip(self, rows: range, inputs: Sequence[list[int]], needs: Needs) -> None:
+        tasks = self.tasks
+        self._add_readers(rows, inputs)
         self._set_done(rows)
         self.skipped += len(rows)
         self.released += self.cost(rows.start, rows.stop)

@@ -41,6 +41,15 @@ class Done(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     bases: list[tuple[int, list[int]]] = []  #: Its extents that are recipes, each with its bases.
 
 
+class Seen(msgspec.Struct, array_like=True, gc=False):
+    """A failure that has been raised in the script. An earlier batch of its run has the unit."""
+
+    task: int
+    fingerprint: int
+    crash: str
+    limits: list[float]  #: Of its function. With others it may not fail.
+
+
 class Batch(msgspec.Struct, omit_defaults=True):
     epoch: int
     kinds: list[tuple[str, int]] = []  #: Each task function's name, and the digest of its code.
@@ -53,6 +62,7 @@ class Batch(msgspec.Struct, omit_defaults=True):
     revoked: list[int] = []  #: Fingerprints whose records in earlier batches may not be used.
     varying: list[str] = []  #: Task functions that may have failed to give a result a second time.
     timings: dict[str, dict[int, int]] = {}  #: By function; see `core/timings.py`.
+    seen: list[Seen] = []
 
 
 class PositionalBatch(Batch):
@@ -146,6 +156,7 @@ class Ledger:
             revoked=refused.revoked + later.revoked,
             varying=refused.varying + later.varying,
             timings=later.timings | refused.timings,
+            seen=refused.seen + later.seen,
         )
         self._requests, self._sent_requests = self._sent_requests + self._requests, []
         self._entries.clear()

@@ -5,6 +5,10 @@ task is *revived*, with whatever it needs in turn, and each output must come out
 that was recorded. An output that was never stored has none. So the tasks that read it are revived
 too, and none of that group commits until all have run and been checked.
 
+That misses an output that the script now wants, if all that tells of it is what a task printed,
+such as a seed. But tasks print times too. So if a report differs, the group runs once more, and
+such outputs must be the same both times.
+
 If an output comes out differently, the job stops. Where copies were lost, their nodes may return.
 Where none were, the old output is gone for good, so the group's records are revoked first. Later
 runs also do anew any other call of its functions that has an output gone, or each would stop one.
@@ -29,6 +33,7 @@ class _Group:
     members: list[int]
     unchecked: set[int]  # The members that have yet to run.
     vouched: bool = False
+    is_in_doubt: bool = False  # A member's report has come out differently.
 
 
 @dataclass
@@ -47,6 +52,7 @@ class Lineage:
         self._trouble = ""
         self.revived: dict[int, _Group] = {}
         self.expected: dict[int, int] = {}  #: Checksums, by version.
+        self._first_tries: dict[int, int] = {}  # The same, where only this run has one.
         self.absences: dict[int, _Absence] = {}  # By extent.
         self._replaced: dict[int, int] = {}  # Lost extents, kept in case their nodes come back.
         self._announced = False
@@ -82,8 +88,31 @@ class Lineage:
         self.redo(self._graph.versions.producer[version])
 
     def check(self, version: int, checksum: int) -> None:
-        if self.expected.get(version, checksum) != checksum:
+        if self.expected.get(version, self._first_tries.get(version, checksum)) != checksum:
             self.give_up(self._graph.versions.producer[version], "gave a different result")
+
+    def check_report(self, task: int, checksum: int) -> None:
+        versions, ticket = self._graph.versions, self._graph.tasks.ticket[task]
+        if versions.extent[ticket] and versions.checksum[ticket] != checksum:
+            self.revived[task].is_in_doubt = True
+
+    def to_repeat(self, tasks: list[int]) -> set[int]:
+        """These have just run. Return the members of their groups that must do so once more."""
+        graph, versions, again = self._graph, self._graph.versions, set[int]()
+        for group in {self.revived[task] for task in tasks if task in self.revived}:
+            if group.is_in_doubt and not group.unchecked:
+                members = {m for m in group.members if self.revived.get(m) is group}
+                tries = {
+                    version: versions.checksum[version]
+                    for member in members
+                    for version in self.unchecked_outputs(member)
+                    if versions.extent[version] and version not in self._first_tries
+                    if versions.references[version]
+                    > sum(reader in members for reader in graph.readers(version))
+                }
+                self._first_tries |= tries
+                again.update(members if tries else ())
+        return again
 
     def give_up(self, task: int, what: str) -> None:
         """Stop the job: at once, or when the ledger has the revocations."""
@@ -147,6 +176,7 @@ class Lineage:
         del self.revived[task]
         for version in self._graph.tasks.ticket[task], *self._graph.outputs(task):
             self.expected.pop(version, None)
+            self._first_tries.pop(version, None)
             if version in self._replaced:
                 self._graph.extents.release(self._replaced.pop(version))
 
@@ -244,5 +274,6 @@ class Lineage:
         if small is not large:
             large.members += small.members
             large.vouched = False
+            large.is_in_doubt |= small.is_in_doubt
             large.unchecked |= small.unchecked
             self.revived.update({m: large for m in small.members if self.revived.get(m) is small})

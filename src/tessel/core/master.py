@@ -180,6 +180,10 @@ class Master:
             case script.Note(request, key, value):
                 self.ledger.batch.notes[key] = value
                 self.ledger.answer_when_durable(request)
+            case script.Raising(request, tickets):
+                self._answer(request, when_durable=self.resume.note_seen(tickets))
+            case script.Retry(request):
+                self._answer(request, when_durable=self.resume.retry_failures())
 
     def on_attached(self, host: Host, message: nodes.Attached) -> None:
         self.roster.join(host, message, self._history, self.now)
@@ -327,6 +331,12 @@ class Master:
     def window_used(self) -> float:
         """The fraction of the window that is taken."""
         return (self._taken - self._released()) / self._window
+
+    def _answer(self, request: int, *, when_durable: bool) -> None:
+        if when_durable:
+            self.ledger.answer_when_durable(request)
+        else:
+            self.outbox.tell(script.Answer(request))
 
     def _should_append(self, *, urgent: bool) -> bool:
         """All jobs share the heads, so one that has work in hand appends only now and then."""

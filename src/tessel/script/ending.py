@@ -6,7 +6,9 @@ for a job that cannot be resumed, so it is ignored.
 """
 
 import signal
+import sys
 import threading
+import traceback
 from collections.abc import Iterator
 from contextlib import contextmanager
 from types import FrameType
@@ -29,6 +31,16 @@ def is_cut_short(error: BaseException | None) -> bool:
         seen.add(id(error))
         error = error.__context__
     return isinstance(error, KeyboardInterrupt | JobStopped)
+
+
+def is_own_error(error: BaseException | None) -> bool:
+    """Whether the script itself has failed, and was not stopped, as by a signal that it handles."""
+    if error is None or is_success(error) or is_cut_short(error):
+        return False
+    stopping = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
+    handlers = [getattr(signal.getsignal(number), "__code__", None) for number in stopping]
+    frames = [*traceback.walk_tb(error.__traceback__), *traceback.walk_stack(sys._getframe())]
+    return not any(frame.f_code in handlers for frame, _ in frames)
 
 
 @contextmanager

@@ -1,7 +1,8 @@
 """Tasks' exceptions, on their way to the script.
 
 A failure is *seen* once it has been raised in the script. The earliest one that has not comes out
-of the next barrier, or ends the run.
+of the next barrier, or ends the run. One that is seen *stands* if the run is then cut short: the
+resume gets it too, and so takes the same branch.
 """
 
 import sys
@@ -13,7 +14,7 @@ from typing import NoReturn
 from tessel.script import overruns
 from tessel.script.catchers import has_reached_handler
 from tessel.script.gating import loader
-from tessel.script.link import Link
+from tessel.script.link import JobStopped, Link
 from tessel.script.sites import Sites, Split
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -50,6 +51,9 @@ class Failures:
         self._stray: set[int] = set()  # So do these, unless a handler of the user's got them.
         self._timely: dict[int, int] = {}  # Those raised at their calls, with the next ticket then.
         self._deaf: set[int] = set()  # Threads.
+        self.may_stand = True  #: False once the run is ending.
+        self._standing: set[int] = set()
+        self._by_site: dict[int, list[int]] = {}  # Tickets that have yet to stand.
         self._lock = threading.Lock()
 
     def add(self, report: Report) -> bool:
@@ -62,6 +66,7 @@ class Failures:
                     return False
             if report.ticket not in self._errors and report.ticket not in self._dismissed:
                 self._unseen[report.ticket] = report
+                self._by_site.setdefault(report.site, []).append(report.ticket)
         return True
 
     def dismiss(self, tickets: Iterable[int]) -> None:
@@ -90,6 +95,9 @@ class Failures:
         if ticket not in self._errors:
             error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.
             error = overruns.in_place_of(error, self._sites.by_number[report.site])
+            is_fatal = isinstance(error, TaskMisuse | overruns.TooLateToCatch)
+            if not is_fatal:
+                self._let_stand(report)
             with self._lock:
                 self._errors[ticket] = error
                 self._unseen.pop(ticket, None)
@@ -98,13 +106,19 @@ class Failures:
                 self.dismiss(later for later in split.logs if later > ticket)
             # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
             is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
-            if isinstance(error, TaskMisuse | overruns.TooLateToCatch):
+            if is_fatal:
                 self._fatal.add(ticket)
             elif is_stray:
                 self._stray.add(ticket)
             else:
                 self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
+
+    def retry_on_resume(self) -> None:
+        """The run ends with an error, of which any failure that it has caught may be the cause."""
+        if self._reports or self._errors:
+            with suppress(JobStopped):
+                self._link.retry()
 
     def is_from_task(self, error: BaseException) -> bool:
         return isinstance(error, _Unseen) or any(error is one for one in [*self._errors.values()])
@@ -174,6 +188,14 @@ class Failures:
             del self._errors[first[0]]  # It counts as unseen, so nothing after its call is shown.
             self._stray.remove(first[0])
         return first
+
+    def _let_stand(self, report: Report) -> None:
+        """The line's other failures go with it, or a loop would wait for the heads for each."""
+        if self.may_stand and loader.has_script and report.ticket not in self._standing:
+            with self._lock:
+                tickets = [report.ticket, *self._by_site.pop(report.site, ())]
+            self._link.let_stand(tickets)
+            self._standing.update(tickets)
 
     def _rebuild(self, report: Report) -> BaseException:
         if split := self._sites.of_parts.get(report.ticket):

@@ -305,6 +305,15 @@ class Link(Batch):
             self._send(wire.Note(request, key), after_batch=True)
         self._await_answer(request)
 
+    def let_stand(self, tickets: list[int]) -> None:
+        """Have these tasks fail in the same way in the job's later runs, unless `retry` follows."""
+        request = next(self._requests)
+        self._ask(wire.Raising(request, tickets), request)
+
+    def retry(self) -> None:
+        request = next(self._requests)
+        self._ask(wire.Retry(request), request)
+
     @functools.cached_property
     def room(self) -> tuple[int, int]:
         """The bytes that the smallest node, and all, had for the job. Every run gets the same."""

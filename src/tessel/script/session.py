@@ -16,7 +16,7 @@ from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
 from tessel.script import engine, native
 from tessel.script.ambient.start import watch
-from tessel.script.ending import committing, is_cut_short, is_success
+from tessel.script.ending import committing, is_cut_short, is_own_error, is_success
 from tessel.script.failures import Failures
 from tessel.script.files import Files
 from tessel.script.files.homes import home_of
@@ -188,12 +188,18 @@ class Session(engine.Engine):
         if not is_success(error):
             self._link.drops.seal()
 
+    def note_end(self, error: BaseException | None) -> None:
+        if is_own_error(error):
+            self._failures.retry_on_resume()
+
     def finish(self, error: BaseException | None) -> BaseException | None:
         summary = None
         self.unwind(error)
         if is_success(error):
             self._link.drops.end()
+        self._failures.may_stand = False
         try:
+            self.note_end(error)  # Now, since the user may not wait for the run's other tasks.
             if not is_cut_short(error):
                 error = self._settle(error)
         except BaseException as late:  # A signal's handler may even exit, with tasks unfinished.
@@ -208,6 +214,7 @@ class Session(engine.Engine):
         except BaseException as late:
             error = _after(error, late)
         try:
+            self.note_end(error)
             summary = self._end_job(is_success(error) or not self.is_resumable)
         except BaseException as late:
             error = _after(error, late)
@@ -369,6 +376,7 @@ class Session(engine.Engine):
             raise RuntimeError(f"a task's result or write was never synced, and {reason}")
 
         self._link.fetch = refuse  # type: ignore[method-assign]
+        self._failures.may_stand = False
         on_drop(None)
         engine.current = engine.Engine()
 

@@ -103,6 +103,19 @@ def note_pieces(key: str, value: bytes) -> Iterator[NotePiece]:
         yield NotePiece(key, value[start : start + NOTE_PIECE_BYTES])
 
 
+class Raising(Message):
+    """The script is about to see these failures. Later runs then get them without a new try."""
+
+    request: int
+    tickets: list[int]
+
+
+class Retry(Message):
+    """The run ends with an error, so the next is to try every failed task again."""
+
+    request: int
+
+
 class Fence(Message):
     """Asks whether this run still owns the job."""
 
@@ -167,6 +180,8 @@ ToMaster = (
     | Release
     | Note
     | NotePiece
+    | Raising
+    | Retry
     | Fence
     | Stage
     | Lend

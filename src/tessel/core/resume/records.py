@@ -14,7 +14,7 @@ from tessel.core.columns import Column, Table, fill, gather, joined, scatter, wr
 from tessel.core.copies import Copies, Pack
 from tessel.core.extents import FREED, Extents
 from tessel.core.fingerprints import Fingerprints
-from tessel.core.ledger import Batch, Done
+from tessel.core.ledger import Batch, Done, Seen
 from tessel.wire.ground import Ground
 
 #: The `batch` of a record that may not be used, and of record 0, which stands for none.
@@ -84,6 +84,8 @@ class Records(Table):
         self.digests: defaultdict[str, set[int]] = defaultdict(set)  #: Of code, by name.
         self.grounds: dict[int, Ground] = {}  #: Of those that did not run on bare ground.
         self.varying: set[str] = set()  #: Names of functions.
+        self.seen: dict[int, Seen] = {}  #: The failures that calls can find.
+        self._failed: set[int] = set()  # While loading: the others.
         self._fingerprints, self._extents = fingerprints, extents
         self._batches = self._evicted_at = self._varied_at = 0
 
@@ -132,6 +134,11 @@ class Records(Table):
     def load(self, batch: Batch) -> None:
         """Load a batch whose calls are known by content."""
         find = self._fingerprints.records
+        for seen in batch.seen:
+            if (record := self.places.record[seen.task]) in self._failed:
+                self._failed.remove(record)
+                self.seen[record], self.met[record] = seen, 0
+                self.name([record], [seen.fingerprint])
         self.void(list(filter(None, find(batch.revoked))))
         revived = [entry for unit in batch.units for entry in unit.revived]
         records = find([fingerprint for fingerprint, _ in revived])
@@ -144,9 +151,11 @@ class Records(Table):
     def name(self, records: Sequence[int], fingerprints: list[int]) -> None:
         """Let calls find these records, in place of any earlier ones."""
         useless = self._fingerprints.enter(fingerprints, records)
-        if 0 in fingerprints:
-            useless += [r for r, one in zip(records, fingerprints, strict=True) if not one]
         self.void(useless)
+        if 0 in fingerprints:
+            failed = [r for r, one in zip(records, fingerprints, strict=True) if not one]
+            self._failed.update(failed)
+            useless += failed
         scatter(self.met, useless, repeat(1, len(useless)))
 
     def void(self, records: list[int]) -> None:
@@ -157,6 +166,8 @@ class Records(Table):
 
     def count_references(self) -> None:
         """End the loading. What no record holds is freed."""
+        self.void(list(self._failed))
+        self._failed.clear()
         extents, extent = self._extents, self.results.extent
         references = extents.references
         for row in compress(count(), extent[: self.first[self.count]]):
@@ -173,6 +184,11 @@ class Records(Table):
         """Return whether an output is gone, and its function has since been found to vary."""
         is_older = name in self.varying and self.batch[record] <= self._varied_at
         return is_older and not all(gather(self.results.extent, self.versions([record])[1:]))
+
+    def is_whole(self, record: int) -> bool:
+        """Return whether all that it stored is still there."""
+        results = self.results
+        return all(results.extent[row] for row in self.versions([record]) if results.size[row])
 
     def free(self, record: int) -> None:
         """Give up a record's stored results. A call that still takes it finds them freed."""

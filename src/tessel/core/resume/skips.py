@@ -6,6 +6,9 @@ give two results under one fingerprint. But a reader is recorded with or after w
 is enough that every input's producer is skipped too, with a record from no later a batch, or
 else is a constant.
 
+A failure is tried again, unless it has been raised in the script, which may have acted on it. But
+a run that ends with an error of its own revokes those too: they may be why it did.
+
 A record that no call meets is kept, for the edit may be undone, until the nodes need the room.
 """
 
@@ -15,16 +18,18 @@ from itertools import chain, compress, count, repeat
 from operator import le
 
 from tessel.core.columns import copy, gather, joined, scatter
-from tessel.core.graph import Graph
-from tessel.core.ledger import Batch, Ledger, PositionalBatch
+from tessel.core.graph import FAILS, Graph
+from tessel.core.ledger import Batch, Ledger, PositionalBatch, Seen
 from tessel.core.resume.positions import Positions
 from tessel.core.resume.reasons import Reasons
 from tessel.core.resume.records import VOID, Records, Results
 from tessel.core.step import Outbox
+from tessel.core.tables import DONE
 from tessel.wire.ground import Ground
 from tessel.wire.script import BY_POSITION, FILES_NOTE
 
 _LEFT_NOTE = "left.1."
+_FAILS_AGAIN = "is not tried again: the script had seen it fail before it was stopped"
 
 
 class Resume:
@@ -42,6 +47,7 @@ class Resume:
         self._shift = 0  # From the last skipped call's number to its record's place.
         self._first_by_content = 1  # Earlier records are of releases before 0.3.
         self._shed = 1  # Records that had a place before this one, and were not met, are freed.
+        self._standing: set[int] = set()  # Failed tasks that the next run would not try again.
 
     def load(self, batch: Batch) -> None:
         for key, value in batch.notes.items():
@@ -61,10 +67,12 @@ class Resume:
         """The whole ledger has been loaded."""
         if self._since > 1:  # They do not say which undeclared files their tasks read.
             self._records.void(list(range(1, self._first_by_content)))
+        epoch = self._records.epoch
+        self._records.void([one for one in self._records.seen if epoch[one] < self._since])
         self._records.count_references()
         self._graph.blobs.resuming = self._records.count > 1
 
-    def skips(self, rows: range, inputs: Sequence[list[int]]) -> list[bool] | bool:
+    def skips(self, rows: range, inputs: Sequence[list[int]]) -> list[int] | bool:
         """Give the next tasks their records' results. Return which are done, or if all are."""
         graph, records = self._graph, self._records
         if records.count == 1:
@@ -82,6 +90,7 @@ class Resume:
         are_plain = not (records.varying or any(gather(records.context, known)))
         are_plain &= not (graph.has_grounds and any(map(any, map(graph.ground, rows))))
         are_plain &= records.grounds.keys().isdisjoint(known)
+        are_plain &= records.seen.keys().isdisjoint(known)
         are_valid = are_plain and self._read_the_same(known, list(compress(inputs, found)))
         if are_valid and len(known) == len(found):
             self._shift = records.place[found[-1]] - rows[-1]
@@ -93,8 +102,10 @@ class Resume:
         return done
 
     def revoke(self, tasks: list[int]) -> None:
-        """Withdraw the records of done tasks. Neither they nor later readers will be skipped."""
+        """Withdraw the records of settled tasks. Neither they nor later readers will be skipped."""
         graph = self._graph
+        tasks = [one for one in tasks if graph.tasks.state[one] == DONE or one in self._standing]
+        self._standing.difference_update(tasks)
         graph.skipped -= sum(map(bool, gather(graph.tasks.record, tasks)))
         scatter(graph.tasks.record, tasks, repeat(0, len(tasks)))
         for task in tasks if graph.remade else ():
@@ -102,12 +113,33 @@ class Resume:
                 graph.remade.pop(version, None)
         self._ledger.batch.revoked += gather(graph.tasks.fingerprint, tasks)
 
+    def note_seen(self, tickets: list[int]) -> bool:
+        """Let these failures stand in later runs. Return whether the ledger has to say so."""
+        graph = self._graph
+        failed = filter(graph.reports_failure, gather(graph.versions.producer, tickets))
+        new = set(failed) - self._standing
+        self._standing |= new
+        for task in sorted(new):
+            fingerprint, crash = graph.tasks.fingerprint[task], graph.crashes.get(task, "")
+            self._ledger.batch.seen.append(Seen(task, fingerprint, crash, self._limits(task)))
+        return bool(new)
+
+    def retry_failures(self) -> bool:
+        """Have the next run try them all again. Return whether the ledger has to say so."""
+        standing, self._standing = sorted(self._standing), set()
+        self._ledger.batch.revoked += gather(self._graph.tasks.fingerprint, standing)
+        return bool(standing)
+
     @property
     def has_shed(self) -> bool:
         return self._shed > 1
 
     def shed(self) -> None:
-        """Free the results of records that the script has gone past without meeting them."""
+        """Free the results of records that the script has gone past without meeting them.
+
+        The inputs of failures that stand go too. A run that does try them again remakes those.
+        """
+        self._graph.shed_inputs(self._standing)
         records, reached = self._records, self._graph.count
         end = min(reached, reached + self._shift, records.end_place)
         for record in gather(records.places.record, range(self._shed, end)):
@@ -143,20 +175,33 @@ class Resume:
         self._records.evict()
         self._positions.evict()
 
-    def _skips(self, task: int, record: int, inputs: list[int], is_valid: bool) -> bool:
+    def _skips(self, task: int, record: int, inputs: list[int], is_valid: bool) -> int:
         graph, records = self._graph, self._records
         if not record:
             self._reasons.unknown(task, task + self._shift)
             return False
         self._shift = records.place[record] - task
-        if is_valid or not (reason := self._why_not(task, record, inputs)):
+        reason = "" if is_valid else self._why_not(task, record, inputs)
+        if seen := records.seen.get(record):
+            if not reason and seen.limits == self._limits(task) and records.is_whole(record):
+                self._reasons.say(task, _FAILS_AGAIN)
+                self._standing.add(task)
+                if seen.crash:
+                    graph.crashes[task] = seen.crash
+                return FAILS
+        elif not reason:
             return True
-        self._reasons.say(task, f"runs again: {reason}")
+        else:
+            self._reasons.say(task, f"runs again: {reason}")
         graph.tasks.record[task] = 0
         records.free(record)
         if records.batch[record] != VOID:  # Its inputs may come back, but its results are gone.
             self._ledger.batch.revoked.append(graph.tasks.fingerprint[task])
         return False
+
+    def _limits(self, task: int) -> list[float]:
+        kind = self._graph.kinds[self._graph.tasks.kind[task]]
+        return [kind.cores, kind.memory, kind.timeout, kind.retries]
 
     def _why_not(self, task: int, record: int, inputs: list[int]) -> str:
         """Say why a call can't take its record, if it can't."""

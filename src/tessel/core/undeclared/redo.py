@@ -51,7 +51,7 @@ class Redo:
     def take_back(self, doomed: set[int], reported: int) -> None:
         """None may be in a unit. The reports from the first's on, to `reported`, are sent again."""
         graph, tasks, rows = self._graph, self._graph.tasks, sorted(doomed)
-        self._resume.revoke([task for task in rows if tasks.state[task] == DONE])
+        self._resume.revoke(rows)
         for task in rows:
             self._reopen(task)
         gone = [version for task in rows for version in self._count_inputs(task)]
@@ -77,10 +77,12 @@ class Redo:
             graph.released -= graph.cost(task, task + 1)
             graph.failed -= tasks.cause[task] == task
             graph.crashes.pop(task, None)
+            has_inputs = state == FAILED and task not in graph.unburdened
+            graph.unburdened.discard(task)
             for version in graph.inputs(task):
                 if version < 0:
                     self._acquire(task, version)
-                elif state == DONE:  # A task that failed has kept them.
+                elif not has_inputs:
                     versions.references[version] += 1
         for version in range(tasks.ticket[task], tasks.ticket[task + 1]):
             if versions.extent[version]:

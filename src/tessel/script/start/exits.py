@@ -39,6 +39,8 @@ class _Ending:
                     _finish(session, 0)
             elif isinstance(first, int) and not (first % 256 and session.is_resumable):
                 _finish(session, first)
+            elif isinstance(first, int) and not _is_in_mid_step():
+                session.note_end(SystemExit(first))
         if engine.current is not session and os.getpid() == self._process:
             ctypes.CDLL(None).fflush(None)  # See `at_last`, in `script/files/homes.py`.
         return self._function(*args, **kwargs)

@@ -1,0 +1,151 @@
+"""A failure that the script has seen stands on a resume, unless the run ended with an error."""
+
+import pytest
+
+from tests.resume.jobs import Job
+from tests.support.scripts import SCRIPT
+
+PRELUDE = """
+    import os, signal, sys, time
+    import numpy as np
+    from control import FOLDER, pause, ran
+    from tessel import *
+
+    def is_down():
+        return os.path.exists(FOLDER + "/down")
+
+    @task
+    def grid(n):
+        ran("grid")
+        return os.urandom(n)
+
+    @task
+    def download(grid):
+        ran("download")
+        print("asking")
+        if is_down():
+            raise ConnectionError("no answer")
+        return 1.5
+
+    @task
+    def member(forcing):
+        ran("member")
+        return forcing, os.urandom(4).hex()
+"""
+CATCHES = {
+    "at the call": """
+    try:
+        forcing = download(grid(9000))
+    except ConnectionError as error:
+        forcing = str(error)
+    """,
+    "at a sync of a reader": """
+    later = [member(download(grid(9000))) for _ in range(3)]
+    forcing = []
+    for one in later:
+        try:
+            sync(one)
+        except ConnectionError as error:
+            forcing.append(str(error))
+    """,
+    "with what the task left": """
+    @task
+    def fill(state: ReadWrite[np.ndarray], log: WriteFile):
+        ran("fill")
+        state[0] = np.random.default_rng().random()
+        with open(log, "w") as file:
+            file.write(str(state[0]))
+        assert not is_down()
+
+    @task
+    def read(log: ReadFile):
+        ran("read")
+        return open(log).read()
+
+    state = np.zeros(5000)
+    try:
+        fill(state, "fill.log")
+    except AssertionError:
+        forcing = state[0], read("fill.log")
+    """,
+    "a crash": """
+    @task(memory="2GB")
+    def fragile():
+        ran("fragile")
+        if is_down():
+            os.abort()
+        return 1.5
+
+    try:
+        forcing = fragile()
+    except TaskCrashed as error:
+        forcing = str(error)
+    """,
+}
+REST = """
+    result = sync([member(forcing), member(2)])
+    with open(FOLDER + "/seen", "a") as seen:
+        print(result, file=seen)
+    pause()
+"""
+
+
+def job_with(source, cluster, tmp_path):
+    job = Job(tmp_path, cluster.runner, {SCRIPT: PRELUDE + source})
+    (job.control / "down").touch()
+    return job
+
+
+def resume(job):
+    """Return the tasks that ran, once the cause is gone."""
+    (job.control / "down").unlink()
+    outcome, ran = job.run()
+    assert outcome.status == 0, str(outcome)
+    return ran
+
+
+@pytest.mark.parametrize("catch", CATCHES)
+def test_a_caught_failure_stands_after_kills(catch, cluster, tmp_path):
+    job = job_with(CATCHES[catch] + REST, cluster, tmp_path)
+    job.stop_part_way()
+    job.stop_part_way()
+    assert not resume(job)
+    first, *later = (job.control / "seen").read_text().splitlines()
+    assert later == [first, first]
+
+
+def test_it_stands_after_an_exit_from_a_signals_handler(cluster, tmp_path):
+    handler = "\n    signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))"
+    stop = "    if is_down():\n        signal.raise_signal(signal.SIGTERM)"
+    job = job_with(handler + CATCHES["at the call"] + REST + stop, cluster, tmp_path)
+    assert job.run()[0].status == 3
+    assert not resume(job)
+
+
+@pytest.mark.parametrize("end", ["sys.exit(2)", "os._exit(2)", "raise ValueError", "grid('x')"])
+@pytest.mark.parametrize("kills", [0, 1])
+def test_a_run_that_ends_with_an_error_has_it_tried_again(end, kills, cluster, tmp_path):
+    ending = f"    if forcing != 1.5:\n        {end}"
+    job = job_with(CATCHES["at the call"] + REST + ending, cluster, tmp_path)
+    for _ in range(kills):
+        job.stop_part_way()
+    assert job.run()[0].status
+    assert resume(job) == {"download": 1, "member": 1}
+
+
+def test_a_failure_that_the_script_never_saw_is_tried_again(cluster, tmp_path):
+    source = """
+    forcing = download(grid(9000))
+    sync(member(member(2)))
+    pause()
+    """
+    job = job_with(source, cluster, tmp_path)
+    job.stop_part_way()
+    assert resume(job)["download"] == 1
+
+
+def test_a_crash_is_tried_again_with_other_limits(cluster, tmp_path):
+    job = job_with(CATCHES["a crash"] + REST, cluster, tmp_path)
+    job.stop_part_way()
+    job.edit(SCRIPT, "2GB", "3GB")
+    assert resume(job)["fragile"] == 1
