@@ -203,18 +203,20 @@ def test_an_equal_call_that_was_not_done_does_not_take_a_later_ones_result(job_o
         ran("tag")
         return value
 
+    has_failed = False
     first = draw()
     try:
         sync(first)
     except ValueError:
         os.remove(FOLDER + "/fail")
+        has_failed = True
     second = draw()
     print(sync(tag(second)) == sync(second))
-    pause()
+    assert not has_failed
     print(sync(first) == sync(second))
     """)
     (job.control / "fail").touch()
-    job.stop_part_way()
+    assert job.run()[0].status == 1
     job.edit(SCRIPT, "    first =", EXTRA + "    first =")
     assert job.finish()[1] == {"extra": 1, "draw": 1}
 
