@@ -7,9 +7,10 @@ the file that the last run had left, with status 0.
 
 **Cause.** A path with no pending version was taken to have had its turn.
 
-**Fix.** A file that has not changed since the run began is refused. One that this run has written once, and that a later
-task writes again undeclared, still comes as it is on disk.
+**Fix.** A file that has not changed since the run began is refused. So is one that a later task has changed undeclared:
+the master lists the finished tasks whose writes have yet to reach the disk, and `fetch` reads their tickets.
 
 **Test.** `tests/insight/test_fetching_old_files.py`.
 
-**Cost.** An output that an earlier run of the job left in place is refused too, and must be read where it lies.
+**Cost.** An output that an earlier run of the job left in place is refused too, and must be read where it lies. `fetch` first
+copies those tickets, one at a time, with the files in them.

@@ -10,7 +10,8 @@ the resume ran their done tasks again, and a random one could not give what the 
 **Fix.** That is taken out. Synced values stay until the job ends, as in 0.2.0. If they fill the disks, the job stops and names
 their lines, and resumes with the same values once there is room. The simulator's checker no longer excuses their loss.
 
-**Cost.** All that a script syncs must fit on the nodes, twice.
+**Cost.** All that a script syncs must fit on the nodes, twice. No rule avoids that. A resume must give the script every value that
+it has seen, a random one cannot be made again, and nothing tells beforehand which are random or whether a kill will come.
 
 **Test.** `test_synced_values_that_fill_the_disks_stop_the_job_and_are_not_freed`, in `tests/simulator/test_cramped.py`. The
 test in `tests/runtime/test_bounds.py` had required done tasks to run again.

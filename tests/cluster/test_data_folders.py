@@ -22,6 +22,11 @@ def test_a_node_refuses_the_users_work_folder(tmp_path, files):
     assert all((tmp_path / name).exists() for name in files)
 
 
+def test_a_node_refuses_a_folder_whose_path_is_too_long_for_its_workers(tmp_path):
+    with pytest.raises(SystemExit, match="is too long"):
+        DataDirectory(tmp_path.joinpath(*["d" * 249] * 4), 0)
+
+
 def test_a_node_clears_what_any_release_left(tmp_path):
     left = ["packs-1/job/mark", "work/tmp_bcd1234/setup", f"work/{'0a' * 16}-x_cd1234/0/files/a"]
     write_files(tmp_path, dict.fromkeys(left, ""))

@@ -23,11 +23,12 @@ from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
 from tessel.values import tree
+from tessel.values.uses import Deed, Uses
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.framing import Address
 from tessel.wire.head_client import HeadClient
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Found, Request
+from tessel.wire.nodes import Found, Located, Request
 from tessel.wire.peeks import Find, Tail, Written
 from tessel.wire.wording import harmless
 
@@ -101,17 +102,25 @@ class _Peek:
         if found and found.problem:
             advice = "; `tessel follow` shows it as it is written" * found.is_pending
             raise ClusterError(f"{path} cannot be had: {found.problem}{advice}")
+        is_on_disk = found and not found.layers and os.path.isfile(path)
+        if is_on_disk and os.lstat(path).st_ctime < self._job.opened:
+            raise ClusterError(
+                f"{path} is from before this run. If a task writes it, declare it with"
+                " WriteFile, to have it ahead of its turn"
+            )
         near = None if target == "-" else os.path.dirname(target) or "."
         with tempfile.TemporaryDirectory(prefix=".tessel-", dir=near) as folder:
             copy = f"{folder}/copy"
-            if found and found.layers:
-                await self._build(found, Shelf(Disk(Path(folder, "packs"))), copy)
-            elif os.path.isfile(path):  # It has had its turn, if any task writes it.
-                if found and os.lstat(path).st_ctime < self._job.opened:
+            transfers = Transfers(self._job.id, Shelf(Disk(Path(folder, "packs"))), self._peers)
+            for task, ticket in found.writers if found else ():
+                if await self._writes(ticket, path, transfers):
                     raise ClusterError(
-                        f"{path} is from before this run. If a task writes it, declare it with"
-                        " WriteFile, to have it ahead of its turn"
+                        f"{path} cannot be had: {task} has changed it undeclared, so it comes in"
+                        " its turn. Declare it with WriteFile, to have it sooner"
                     )
+            if found and found.layers:
+                await _build(found, transfers, copy)
+            elif os.path.isfile(path):  # It has had its turn, if any task writes it.
                 shutil.copy2(path, copy)
             elif os.path.isdir(path):
                 raise ClusterError(f"no one task is writing the folder {path}; name a file in it")
@@ -126,29 +135,51 @@ class _Peek:
                 with open(copy, "rb") as file:
                     shutil.copyfileobj(file, sys.stdout.buffer)
 
-    async def _build(self, found: Found, shelf: Shelf, copy: str) -> None:
-        transfers, missing = Transfers(self._job.id, shelf, self._peers), asyncio.Future[object]()
-        transfers.tick(time.monotonic())
-        transfers.gather([want for one in found.layers for want in one.wants], missing.set_result)
-        while not (await asyncio.wait([missing], timeout=_POLL_SECONDS))[0]:
-            transfers.tick(time.monotonic())
-        if missing.result():
-            raise transfers.write_error or ClusterError("no node in reach has it now; try again")
-        for one in found.layers:
-            tree.remove(place := copy + os.fsdecode(one.layer.place))
-            if one.wants:
-                own, *bases = (want.extent for want in one.wants)
-                file, start = transfers.locate(own)
-                os.makedirs(os.path.dirname(place), exist_ok=True)
-                extents = [read_private(*transfers.locate(base), base.size) for base in bases]
-                data = read_private(file, start + one.start, one.size)
-                content = tree.Tree(recipes.assemble([data, *extents]))
-                content.extract(place, os.fsdecode(one.layer.part))
+    async def _writes(self, ticket: Located, path: str, transfers: Transfers) -> bool:
+        """Return whether a task's undeclared writes change a path."""
+        await _gather([ticket], transfers)
+        writes = Uses.load(_content(ticket, transfers)[0])[0].writes
+        transfers.free([want.extent for want in ticket.wants], [])
+        folder = os.path.realpath(self._job.folder)
+        return any(
+            place.is_relative_to(path)
+            or (write.deed is not Deed.MAKE_FOLDER and Path(path).is_relative_to(place))
+            for write in writes
+            for place in [Path(folder, os.fsdecode(write.name))]
+        )
 
     async def _ask(self, address: Address, request: Request) -> bytes | None:
         answer = asyncio.Future[bytes | None]()
         self._peers.ask(address, request, answer.set_result)
         return await answer
+
+
+async def _gather(layers: list[Located], transfers: Transfers) -> None:
+    missing = asyncio.Future[object]()
+    transfers.tick(time.monotonic())
+    transfers.gather([want for one in layers for want in one.wants], missing.set_result)
+    while not (await asyncio.wait([missing], timeout=_POLL_SECONDS))[0]:
+        transfers.tick(time.monotonic())
+    if missing.result():
+        raise transfers.write_error or ClusterError("no node in reach has it now; try again")
+
+
+def _content(layer: Located, transfers: Transfers) -> list[bytes | memoryview]:
+    """Return a gathered version, and then any bases."""
+    own, *bases = (want.extent for want in layer.wants)
+    file, start = transfers.locate(own)
+    extents = [read_private(*transfers.locate(base), base.size) for base in bases]
+    return [read_private(file, start + layer.start, layer.size), *extents]
+
+
+async def _build(found: Found, transfers: Transfers, copy: str) -> None:
+    await _gather(found.layers, transfers)
+    for one in found.layers:
+        tree.remove(place := copy + os.fsdecode(one.layer.place))
+        if one.wants:
+            os.makedirs(os.path.dirname(place), exist_ok=True)
+            content = tree.Tree(recipes.assemble(_content(one, transfers)))
+            content.extract(place, os.fsdecode(one.layer.part))
 
 
 async def _follow(job: JobState, path: str) -> None:

@@ -139,7 +139,8 @@ class MasterProcess:
             message.kind.environment = self._environment
             self._event(Master.on_script, message)
         elif isinstance(message, Layers):
-            found = locate(message.layers, self._master.graph, self._master.copies)
+            master = self._master
+            found = locate(message.layers, master.graph, master.copies, master.order)
             self._finders.popleft()(msgspec.msgpack.encode(found))
         elif isinstance(message, script.NotePiece):
             self._note_pieces.setdefault(message.key, []).append(message.data)

@@ -12,6 +12,16 @@ from pathlib import Path
 # From linux/fs.h.
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
 _POOL_FOLDER = re.compile(r"(tmp|[0-9a-f]{8,}-)[a-z0-9_]{8}")  # "tmp" before 0.3.0.
+#: `ROOT_MAX` in `preload/view.h`, less what a pool's and a worker's folders add.
+_LONGEST_WORK_BYTES = 1023 - len(f"/{'0' * 32}-12345678/999/files")
+
+
+def check_length(work: Path) -> None:
+    if (excess := len(os.fsencode(work)) - _LONGEST_WORK_BYTES) > 0:
+        raise SystemExit(
+            f"tessel: the path of {work.parent} is too long for a node's folder. Give the node one"
+            f" whose path is shorter by {excess} bytes or more"
+        )
 
 
 def clear_work(work: Path, *, was_a_nodes: bool) -> None:

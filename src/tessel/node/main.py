@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from tessel.node.ballast import Ballast
-from tessel.node.folders import clear_work
+from tessel.node.folders import check_length, clear_work
 from tessel.node.node import Node
 from tessel.node.room import Room, measure_room
 from tessel.node.session import Session
@@ -49,6 +49,7 @@ class DataDirectory:
     def __init__(self, path: Path, store_limit: int, local: Path | None = None) -> None:
         self.path, self._limit, self._local = path, store_limit, local
         self._packs, self.work = path / f"packs-{STORE_FORMAT}", (local or path) / "work"
+        check_length(self.work)
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         for other in set(path.glob("packs-*")) - {self._packs}:
             raise SystemExit(f"tessel: {other} is in a format that this release cannot read")

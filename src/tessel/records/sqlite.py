@@ -6,6 +6,7 @@ waiting into one transaction, and answers none of them, reads included, until th
 
 import asyncio
 import contextlib
+import os
 import queue
 import sqlite3
 import threading
@@ -28,6 +29,7 @@ _SETUP = """
 # A commit syncs sooner if it doesn't make the log longer. This is more than the cache holds, so it
 # spills into the log, and leaves that as long as it ever gets.
 _GROW_LOG = "BEGIN; INSERT INTO records VALUES ('', zeroblob(6500000)); ROLLBACK"
+_ROOM_BYTES = 2**20
 
 
 def _make_private(path: Path) -> None:
@@ -42,7 +44,11 @@ def _make_private(path: Path) -> None:
 
 class SqliteStore:
     def __init__(self, path: Path) -> None:
+        # The log goes when the database is closed. This file keeps room for the next one, without
+        # which no job could be discarded from a disk that has filled meanwhile.
+        self._room = path.with_name(f"{path.name}-room")
         try:
+            self._room.unlink(missing_ok=True)
             _make_private(path)
             self._database = sqlite3.connect(
                 path, timeout=0, isolation_level=None, check_same_thread=False
@@ -85,6 +91,9 @@ class SqliteStore:
         self._requests.put(None)
         self._thread.join()
         self._database.close()
+        with contextlib.suppress(OSError):
+            self._room.touch(mode=0o600)
+            self._room.write_bytes(os.urandom(_ROOM_BYTES))  # Zeros may be stored as a hole.
 
     def _value(self, key: str) -> bytes | None:
         row = self._database.execute("SELECT value FROM records WHERE key = ?", (key,)).fetchone()

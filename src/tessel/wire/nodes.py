@@ -264,6 +264,8 @@ class Found(Record):
     layers: list[Located]
     problem: str = ""
     is_pending: bool = False  #: It may be had later.
+    #: Later tasks whose undeclared writes have yet to reach the disk, each with its ticket.
+    writers: list[tuple[str, Located]] = msgspec.field(default_factory=list)
 
 
 Request = Read | Keep | Echo | Place | Tail | Find
