@@ -3,7 +3,7 @@
 import pytest
 
 from tests.resume.jobs import Job
-from tests.support.scripts import SCRIPT
+from tests.support.scripts import SCRIPT, Runner
 
 PRELUDE = """
     import os, signal, sys, time
@@ -149,3 +149,10 @@ def test_a_crash_is_tried_again_with_other_limits(cluster, tmp_path):
     job.stop_part_way()
     job.edit(SCRIPT, "2GB", "3GB")
     assert resume(job)["fragile"] == 1
+
+
+def test_a_finished_jobs_failure_is_tried_again_under_reuse(cluster, tmp_path):
+    job = job_with(CATCHES["at the call"] + REST, cluster, tmp_path)
+    job.runner = Runner((*cluster.runner.command, "--reuse"))
+    assert job.run()[0].status == 0
+    assert resume(job) == {"download": 1, "member": 1}
