@@ -153,6 +153,6 @@ def test_a_crash_is_tried_again_with_other_limits(cluster, tmp_path):
 
 def test_a_finished_jobs_failure_is_tried_again_under_reuse(cluster, tmp_path):
     job = job_with(CATCHES["at the call"] + REST, cluster, tmp_path)
-    job.runner = Runner((*cluster.runner.command, "--reuse"))
+    job.runner = Runner((*cluster.runner.words, "--reuse"))
     assert job.run()[0].status == 0
     assert resume(job) == {"download": 1, "member": 1}
