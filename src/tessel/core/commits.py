@@ -172,6 +172,11 @@ class Commits:
             for unit in list(self._open[pack.number].mirroring):
                 self.squash(unit)
 
+    def awaits_repair(self, pack: int) -> bool:
+        """Whether a unit that has run cannot be done until this pack has another copy."""
+        packs = self._graph.extents.pack
+        return any(packs[base] == pack for unit in self._unbased for base in self._weak_bases(unit))
+
     def undone(self) -> list[Unit]:
         """Return the units that have run, and are not done yet."""
         return list({unit: None for opened in self._open.values() for unit in opened.units})

@@ -239,6 +239,9 @@ class Master:
                 self.dispatcher.backlog.on_sealed(host, pack)
                 self.writers.on_sealed(pack)
             case nodes.Held():
+                if message.no_room and self.commits.awaits_repair(message.pack):
+                    asked_at = self.copies.packs[message.pack].retry_at or self.now
+                    self._on_full_disk(f"{host.member.name}: {message.no_room}", asked_at)
                 self.copies.on_held(host, message, self.now)
             case nodes.Damaged(extents):
                 for extent in self.copies.numbers_of(extents):
@@ -253,6 +256,11 @@ class Master:
             case nodes.Unfit(reason):
                 self.roster.on_unfit(host, reason, self.now)
         self.commits.review_packs()
+
+    def on_no_room(self, detail: str) -> None:
+        """A node has turned the job away. That matters only if it cannot do without the node."""
+        if len(self.copies.hosts) < 2 and any(self.graph.unfinished):
+            self._on_full_disk(detail, self.now)
 
     def on_appended(self) -> None:
         self._history.add(self.ledger.appending)

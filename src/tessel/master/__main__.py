@@ -213,7 +213,8 @@ class MasterProcess:
             next_pack, place = master.writers.next_pack, (socket.gethostname(), str(self._folder))
             return nodes.Attach(job.id, user, job.epoch, start.setup, node, next_pack, place)
 
-        self._dialer = Dialer(credentials, attach, self, self._notify, self._stop)
+        on_no_room = partial(self._event, Master.on_no_room)
+        self._dialer = Dialer(credentials, attach, self, self._notify, self._stop, on_no_room)
         self._master, self._observer = master, Observer(master, self.to_script)
         self._heads.seek_grants(user, lambda: master.roster.demand(master.now), self._on_grant)
         self._heads.watch_members(self._on_members)

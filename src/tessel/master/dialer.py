@@ -10,7 +10,7 @@ from tessel.wire.connection import Connection, Credentials
 from tessel.wire.dials import Dials
 from tessel.wire.framing import Address, Message, ProtocolError
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Attached, Discard, FromNode, Stop
+from tessel.wire.nodes import Attach, Attached, Discard, FromNode, NoRoom, Stop
 
 _REDIAL_SECONDS = 0.5
 _LEAVE_SECONDS = 0.2  # The job has finished, and a script that is killed now cannot say so.
@@ -34,9 +34,11 @@ class Dialer:
         listener: Listener,
         notify: Callable[[str], None],
         halt: Callable[[Halt], None] = lambda reason: None,
+        on_no_room: Callable[[str], None] = lambda detail: None,
     ) -> None:
         self._dials, self._attach = Dials(credentials, 2 * _DIALS_AT_ONCE), attach
         self._listener, self._notify, self._halt = listener, notify, halt
+        self._on_no_room = on_no_room
         self._members: dict[str, Member] = {}
         self._tasks: dict[str, asyncio.Task[None]] = {}
         self._connections: dict[str, tuple[Address, Connection]] = {}
@@ -123,6 +125,8 @@ class Dialer:
                     host = Host(self._members.get(member.name, member))
                     self._lines[host] = connection
                     self._listener.on_attached(host, message)
+                elif isinstance(message, NoRoom):
+                    self._on_no_room(f"{member.name}: {message.reason}")
 
             def lost() -> None:
                 del self._connections[member.name]

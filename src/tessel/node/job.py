@@ -100,7 +100,9 @@ class JobData:
     def hold(self, order: Hold, answer: Callable[[Held], None], *, trim: bool) -> None:
         def finish(missing: list[Extent]) -> None:
             may_return = not self.shelf.disk.unreadable.isdisjoint(missing)
-            answer(Held(order.pack, [extent.offset for extent in missing], may_return))
+            error = self.transfers.write_error if missing and order.sources else None
+            offsets = [extent.offset for extent in missing]
+            answer(Held(order.pack, offsets, may_return, str(error or "")))
 
         self.shelf.disk.keep(order.pack)
         for extent in order.doubted:

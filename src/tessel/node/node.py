@@ -55,6 +55,7 @@ class Node:
         self._sent_bytes = 0  # By jobs that have finished.
         self._room = Room()
         self._ran_out = False  # Of room, since the last tick.
+        self._folder_error = ""  # Why a job's folder could last not be made.
         self._now = 0.0
         self._scrubber = Scrubber(self._jobs, self._on_damage)
         for job in machine.stored_jobs():
@@ -144,6 +145,7 @@ class Node:
                 self._jobs[job] = JobData(job, self._machine.open_disk(job), self._network)
             except OSError as error:
                 log.warning("cannot take job %s: %s", job, error)
+                self._folder_error = error.strerror or str(error)
                 return None
             data = self._jobs[job]
             machine = self._machine
@@ -178,6 +180,8 @@ class Node:
         if attach.setup is not None:
             self._reopen(attach.job)
         data = self._data(attach.job)
+        if data is None and attach.job not in self._finished:
+            line.send(wire.NoRoom(self._folder_error))
         if data is None or attach.node != self._name:
             line.close()
             return

@@ -281,6 +281,12 @@ class Attached(Message):
     offers: list[Offer] = msgspec.field(default_factory=list)
 
 
+class NoRoom(Message):
+    """In place of `Attached`: the node cannot even make the job's folder."""
+
+    reason: str
+
+
 class Unfit(Message):
     """The node cannot run this job's tasks. It can still hold its data."""
 
@@ -345,6 +351,7 @@ class Held(Message):
     pack: int
     missing: list[int]  #: Offsets.
     may_return: bool = False  #: The disk has some of those, but gives errors.
+    no_room: str = ""  #: The error, if some are missing and a write has failed.
 
 
 class Damaged(Message):
@@ -378,6 +385,7 @@ class Stderr(Message):
 FromNode = (
     Attached
     | Unfit
+    | NoRoom
     | Lapsed
     | Split
     | Ran
