@@ -67,11 +67,13 @@ def test_a_node_has_no_room_for_the_jobs_folder(tmp_path):
 
 def test_no_node_has_room_to_repair_what_an_update_builds_on(tmp_path):
     write_files(work := tmp_path / "work", {SCRIPT: LEGS})
-    with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
-        with cluster.runner.start(work) as script:
-            script.wait_for((tmp_path / "begun").exists, "the first legs")
-            Cluster(cluster.folder, 3, 1, ("--store-size", "20MB")).up()
-            os.kill(node_of(cluster, "node1")["pid"], signal.SIGKILL)
-            wait_until(lambda: not node_of(cluster, "node1")["alive"], "the node to be missed")
-            (tmp_path / "go").touch()
-            assert script.wait() == 1 and "disks are full (node2" in str(script), str(script)
+    with (
+        running_cluster(tmp_path / "cluster", 2, 1) as cluster,
+        cluster.runner.start(work) as script,
+    ):
+        script.wait_for((tmp_path / "begun").exists, "the first legs")
+        Cluster(cluster.folder, 3, 1, ("--store-size", "20MB")).up()
+        os.kill(node_of(cluster, "node1")["pid"], signal.SIGKILL)
+        wait_until(lambda: not node_of(cluster, "node1")["alive"], "the node to be missed")
+        (tmp_path / "go").touch()
+        assert script.wait() == 1 and "disks are full (node2" in str(script), str(script)
