@@ -139,6 +139,20 @@ def test_a_smaller_allocation_carries_on_from_a_larger(slurm, tmp_path):
         assert not any(map(is_alive, processes))
 
 
+def test_the_warning_signal_spares_the_members_and_tasks_get_the_jobs_name(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    named = "print(tessel.task(lambda: os.popen('sh name.sh').read())(), end='')"
+    (tmp_path / "study.py").write_text(STUDY + named)
+    (tmp_path / "name.sh").write_text("echo $SLURM_JOB_NAME")
+    study = f"{TESSEL} run --cluster {folder} study.py > printed && touch finished"
+    with allocation(folder, machines=2, then=study):
+        wait_until((tmp_path / "halfway").exists, "half of the tasks to be done")
+        subprocess.check_call(["scancel", "--signal=USR1", "1"])
+        (tmp_path / "go").touch()
+        wait_until((tmp_path / "finished").exists, "the script to finish")
+    assert (tmp_path / "printed").read_text() == f"{[[m, *range(10)] for m in range(3)]}\nwrap\n"
+
+
 def test_a_job_outlives_a_machine_and_is_requeued_onto_others(slurm, tmp_path):
     folder = tmp_path / "cluster"
     (tmp_path / "study.py").write_text(STUDY)

@@ -63,6 +63,8 @@ def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], ow
 
 def run_step(cluster: Cluster, names: list[str], run: Callable[[str], None]) -> None:
     """Run those that are not running, as children that Slurm can see, until they end or SIGTERM."""
+    for warning in signal.SIGUSR1, signal.SIGUSR2:  # `sbatch --signal` sends one to every step.
+        signal.signal(warning, lambda *_: None)  # Tasks' programs would inherit SIG_IGN.
     signal.pthread_sigmask(signal.SIG_BLOCK, _WATCHED)
     children = {_fork_member(run, name): name for name in names if not is_running(cluster, name)}
     while not all(is_running(cluster, name) for name in children.values()):

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 
 #: Variables that describe a machine or an allocation, and so stay as the node has them.
 NODES_OWN = re.compile(
-    r"(?!.*(_ARRAY|_JOBINDEX|_SUBMIT_DIR|_O_WORKDIR))"  # These say what the script is to work on.
+    # These say what the script is to work on.
+    r"(?!.*(_ARRAY|_JOBINDEX|_SUBMIT_DIR|_O_WORKDIR)|SLURM_JOB_NAME|(PBS|LSB)_JOBNAME)"
     r"((SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
     r"|PYTHONHOME)"
 )
