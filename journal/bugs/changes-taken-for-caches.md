@@ -21,3 +21,14 @@ still not checked.
 **Rejected.** Computing the property again to compare: that repeats its side effects. Refusing a `defaultdict`'s new
 keys, or a memo's: a model-run review showed that this stops ordinary, correct scripts. It also found that a Python call
 for each row made look-ups in a cached table 20 to 100 times slower, so rows go straight to the compiled digest.
+
+## Since 0.3.0
+
+An argument acts as `ReadWrite` if the task's code, or a method or helper that it calls, changes the value of one of
+its cached properties or draws from it. Such calls run in order. A change that the text does not show is still lost:
+refusing all would stop scripts whose cached work array does no harm.
+
+A private dict is no memo if its class stores `len` of it, or adds to entries that it reads. A change to it is then
+refused. No right answer is in reach, since the object lives in a worker's cache, which no call names.
+
+**Tests.** The cases `cached-property-*` and `cached-object-*` in `tests/script/cases/written.txt`.

@@ -11,3 +11,16 @@
 **Tried.** Refusing all new keys stopped correct scripts. Then workers reported the keys, and a line that listed the table
 waited and made the same look-ups. A model-run review showed new wrong answers: objects came back as copies, pruned keys
 returned, a table grew under a loop over it, and the factory ran twice. That was worse, and is undone.
+
+## Since 0.3.0
+
+The table is now written like any other, so no key is made twice or out of turn: a call acts as `ReadWrite` if its
+code indexes a `defaultdict` argument with a key that is missing or that the text does not show, and later lines may
+list the table.
+
+**Tests.** The cases `defaultdict-*` in `tests/script/cases/written.txt`, and
+`look-ups-that-add-no-key-or-none-that-is-seen`.
+
+**Cost.** Those calls run in order, with a notice.
+
+**Left.** A table that is a global, an unsynced result or inside an argument, and the inner tables of a nested one.

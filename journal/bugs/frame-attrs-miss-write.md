@@ -11,3 +11,10 @@
 **Test.** `frame-attrs-have-another-name` in `tests/script/cases/side_effects.txt`.
 
 **Cost.** None measured.
+
+## Since 0.3.0
+
+What lies inside `attrs`, in pandas or xarray, is a member too if anything else holds it. The tests are
+`frame-attrs-item-misses-write` and `attrs-hold-things-with-other-names` in `tests/script/cases/written.txt`.
+
+**Cost.** Writes to two frames whose `attrs` share a list wait for each other.

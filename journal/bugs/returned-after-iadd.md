@@ -19,3 +19,13 @@ refused columns and accumulators: `column-takes-over-the-operator`, `accumulator
 made in the task from other things, or is a pending result.
 
 **Rejected.** Waiting whenever in doubt would make most ensembles of such steps serial.
+
+## Since 0.3.0
+
+If an operand comes from SciPy's sparse matrices, pandas, xarray, pint or Astropy, by the task's text or by that of
+the task which makes it, the line's calls wait until one has given the array back. That costs one wait for such a
+line. The tests are `unseen-operand-takes-over-the-operator`, and `operand-is-a-pending-frames-column` in
+`tests/script/cases/written.txt`. An operand that a helper makes is still refused.
+
+Two names for an unsynced result that is stepped twice are still refused. Only its value says whether `+=` keeps it,
+and waiting for that would hold up every `final = run(spin_up())`.

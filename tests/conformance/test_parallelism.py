@@ -56,6 +56,41 @@ SCRIPTS = {
         for n in 0, 1:
             read(values, __file__, n)
     """,
+    "look-ups-that-add-no-key-or-none-that-is-seen": """
+        @task
+        def mean(groups, rates, n):
+            meet(n)
+            return np.mean(groups[n]) * rates[n]
+        groups = collections.defaultdict(list, {0: [1], 1: [2]})
+        rates = collections.defaultdict(float)
+        means = [mean(groups, rates, n) for n in groups]
+        print(dict(zip(groups, means)))
+    """,
+    "readers-of-a-cached-property": """
+        class Grid:
+            @functools.cached_property
+            def weights(self):
+                return np.ones(3)
+        @task
+        def weigh(grid, n):
+            meet(n)
+            weights = grid.weights / 3
+            weights[0] = n
+        grid = Grid()
+        for n in 0, 1:
+            weigh(grid, n)
+    """,
+    "compiled-code-after-a-whole-write": """
+        import ctypes
+        @task
+        def clear(values: Write[np.ndarray], n):
+            meet(n)
+            values[:] = n
+            ctypes.memset(values.ctypes.data, 0, 8)
+        values = np.zeros(3)
+        for n in 0, 1:
+            clear(values, n)
+    """,
     "write-after-write": """
         @task
         def write(values: Write[np.ndarray], path: WriteFile, folder: WriteDir, n):

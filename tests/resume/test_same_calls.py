@@ -41,6 +41,21 @@ def test_an_argument_has_no_random_bytes(kind, run):
     assert [run(lines), run(lines)] == [("", 1), ("", 0)]
 
 
+def test_what_an_empty_array_happens_to_hold_is_no_part_of_a_call(run):
+    lines = """
+@task
+def fill(out: Write[np.ndarray], n):
+    note()
+    out[:] = n
+for n, make in enumerate([lambda: np.empty(20), lambda: np.empty_like([1.0] * 20)]):
+    np.frombuffer(os.urandom(160)).copy()
+    try:
+        fill(make(), n)
+    except ValueError:
+        pass"""
+    assert [run(lines), run(lines)] == [("", 2), ("", 0)]
+
+
 def test_scratch_files_may_be_in_another_tmpdir(run, tmp_path):
     lines = """
 @task

@@ -20,6 +20,11 @@ def is_recording() -> bool:
 def forward(is_wanted: bool) -> None:
     """In a worker: tell the script of each warning, in place of showing it."""
     _module._showwarnmsg_impl = _tell if is_wanted else _show
+    hooks.before_update = _tell_update if is_wanted else lambda *where: None
+
+
+def _tell_update(*where: int) -> None:
+    hooks.tell("update", *where)
 
 
 def _tell(warning: warnings.WarningMessage) -> None:

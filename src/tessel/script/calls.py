@@ -19,25 +19,34 @@ from tessel.script._calling import place_of
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.containers import Search
 from tessel.script.declared.reads import may_raise
+from tessel.script.declared.widening import Widening
 from tessel.script.files.undeclared.hints import seems_to_write
 from tessel.script.files.undeclared.open_files import OpenFiles
-from tessel.script.future import Future, make_future, set_value
+from tessel.script.future import Future, make_future, pending_version, set_value
 from tessel.script.gating import loader, sources
 from tessel.script.labels import Labels
 from tessel.script.layout import assign
 from tessel.script.link import Link
-from tessel.script.modes import Mode, Shape
+from tessel.script.modes import Mode, Shape, Use
 from tessel.script.printing.output import Output
 from tessel.script.renaming.plan import is_fixed, unwrap
 from tessel.script.renaming.trap import is_plain_index
-from tessel.script.returned_arguments import Operands, is_discarded, require_kept
+from tessel.script.returned_arguments import (
+    CONTAINERS,
+    Operands,
+    is_discarded,
+    is_named_in_result,
+    leads_to_taking_over,
+    may_return_one_that_takes_over,
+    require_kept,
+)
 from tessel.script.returned_paths import returned_path
 from tessel.script.sharing import twins
 from tessel.script.sites import Site, Sites
 from tessel.script.start.hosted import ipython
 from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
-from tessel.values import builtin
+from tessel.values import builtin, hooks
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
 from tessel.values.errors import CannotTravel
@@ -81,6 +90,7 @@ class Line:
 
     __slots__ = (
         "compared",
+        "gives_suspects",
         "home",
         "is_check",
         "is_usual",
@@ -96,7 +106,10 @@ class Line:
         "shape",
         "site",
         "submit",
+        "sums",
         "tells_twins",
+        "widening",
+        "wider",
     )
 
     def __init__(
@@ -110,6 +123,8 @@ class Line:
     ) -> None:
         self.key, self.site, self.submit, self.home = key, site, submit, home
         self.shape = shape
+        self.widening: Widening | None = None  #: If some calls may need wider modes.
+        self.wider: dict[tuple[Use, ...], Line] = {}  #: For those calls, by the arguments.
         self.results, self.returns_any = prepared.results, bool(prepared.returned)
         self.places = places = {
             name: at for name, at in shape.keys.items() if type(at) in (int, str)
@@ -130,24 +145,32 @@ class Line:
         self.returns_sum = any(
             use.key == self.returned and use.mode is Mode.ACCUMULATE for use in shape.objects
         )
+        #: The accumulators that it may return, in any way.
+        self.sums = [
+            use
+            for use in shape.objects
+            if use.mode is Mode.ACCUMULATE and code and is_named_in_result(code, use.name)
+        ]
         #: Whether it returns what it only reads, unless it raises.
         self.is_check = bool(self.returned is not None and is_read and code and may_raise(code))
         self.path = returned_path(site.function, shape) if self.results == 1 else None
         self.tells_twins = code is not None and twins.tests_identity(code)
         self.compared = [places[name] for name in prepared.compared if name in places]
-        is_watched = self.compared or self.tells_twins
+        self.gives_suspects = may_return_one_that_takes_over(site.function)
+        is_watched = self.compared or self.tells_twins or self.gives_suspects
         self.is_usual = self.results == 1 and self.returned is None and not is_watched
 
 
-def _keeps_array(line: Line, operands: Operands, args: Any, kwargs: Any) -> bool | None:
+def _values_of(line: Line, names: set[str], args: Any, kwargs: Any) -> dict[str, Any]:
+    """Return what those of these names that are parameters or globals stand for in a call."""
     function: Any = line.site.function
     code, values = function.__code__, {}
-    for name in operands.names:
+    for name in names:
         if (at := line.places.get(name)) is not None:
             values[name] = unwrap((args if type(at) is int else kwargs)[at])
         elif name not in (*code.co_varnames, *code.co_freevars) and name in function.__globals__:
             values[name] = unwrap(function.__globals__[name])
-    return operands.keep_the_array(values)
+    return values
 
 
 class Caller:
@@ -169,6 +192,9 @@ class Caller:
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files, self._output = Labels(link), open_files, output
         self._helpers, self._has_noticed = 0, False
+        self._suspects: set[int] = set()  # Results that may take an array's operators over.
+        link.on_dropped.append(self._suspects.difference_update)
+        self._trusted: set[Site] = set()  # Those whose `+=` has been seen to keep the array.
 
     @property
     def helper_tasks(self) -> int:
@@ -197,6 +223,8 @@ class Caller:
                 self._waiter.ambient.look()
             if self._open_files.paths and not is_helper:
                 self._open_files.before_call()
+            if line.widening is not None:
+                line = self._widen(task, line, line.widening, args, kwargs, caller)
             submit, site = line.submit, line.site
             try:
                 ticket, written, must_wait = submit(args, kwargs)
@@ -215,7 +243,46 @@ class Caller:
             if not (must_wait or (site.may_wait and self._sites.must_wait(site, caller))):
                 path = line.path and line.path.of(args, kwargs)
                 return result if path is None else path
-        return self._waiter.wait_for_call(result, ticket, list(written))
+        value = self._waiter.wait_for_call(result, ticket, list(written))
+        if line.operands is not None and native.real_type(value) is np.ndarray:
+            self._trusted.add(site)
+        return value
+
+    def _widen(
+        self, task: Task, line: Line, widening: Widening, args: Any, kwargs: Any, caller: FrameType
+    ) -> Line:
+        """Return the line that suits one call."""
+        uses = widening.uses(args, kwargs, caller)
+        if line.sums and not is_discarded(caller, line.site.name):
+            # Only the script could put the accumulator in place of the task's recorder.
+            uses += [use for use in line.sums if not self._is_returned(line, use, args, kwargs)]
+        if not uses or hooks.is_older_job():
+            return line
+        if (key := tuple(uses)) not in line.wider:
+            prepared, shape = task.prepared, line.shape.widened(uses)
+            assert prepared is not None
+            form = Form(prepared.packed, prepared.results, shape)
+            submit = self._waiter.submitter.way(form, line.site)
+            line.wider[key] = Line(line.key, prepared, shape, line.site, submit, line.home)
+        return line.wider[key]
+
+    def _is_returned(self, line: Line, use: Use, args: Any, kwargs: Any) -> bool:
+        """Say whether a call's result can be taken to be this accumulator."""
+        if use.key != line.returned or line.operands is None:
+            return use.key == line.returned
+        cls = native.real_type(unwrap((args if type(use.key) is int else kwargs)[use.key]))
+        if cls is np.ndarray:
+            return self._keeps_array(line, line.operands, args, kwargs) is not False
+        return cls in CONTAINERS
+
+    def _keeps_array(self, line: Line, operands: Operands, args: Any, kwargs: Any) -> bool | None:
+        is_kept = operands.keep_the_array(_values_of(line, operands.names, args, kwargs))
+        if is_kept is not None or line.site in self._trusted:
+            return is_kept
+        values = _values_of(line, operands.sources, args, kwargs)
+        is_suspect = leads_to_taking_over(operands.sources, values)
+        is_suspect |= not self._suspects.isdisjoint(map(pending_version, values.values()))
+        return False if is_suspect and not hooks.is_older_job() else None
 
     def _stop_if_caught(self, error: CannotTravel, site: Site) -> None:
         if (stop := overruns.in_place_of(error, site)) is not error:
@@ -275,6 +342,8 @@ class Caller:
                 self._waiter.aliases.note_compared(unwrap(given), line.site.number)
         if line.tells_twins:
             self._waiter.aliases.note_teller()
+        if line.gives_suspects:
+            self._suspects.update(range(ticket + 1, ticket + 1 + line.results))
         if line.results > 1:
             return tuple(map(make_future, range(ticket + 1, ticket + 1 + line.results))), False
         result = make_future(ticket + 1)
@@ -288,8 +357,10 @@ class Caller:
                 if line.is_check:
                     result = self._verdict(self._nothing, line.site, result)
                 set_value(result, argument)
+            elif line.returns_sum and native.real_type(argument) in CONTAINERS:
+                set_value(result, argument)
             elif native.real_type(argument) is np.ndarray and line.operands is not None:
-                is_kept = line.returns_sum or _keeps_array(line, line.operands, args, kwargs)
+                is_kept = line.returns_sum or self._keeps_array(line, line.operands, args, kwargs)
                 if is_kept is not True:
                     if is_discarded(caller, line.site.name):
                         return result, False
@@ -328,6 +399,8 @@ class Caller:
         submit = self._waiter.submitter.way(form, site)
         home = self._waiter.ambient.meet(site, task.function, form.shape)
         line = prepared.lines[place, key] = Line(key, prepared, form.shape, site, submit, home)
+        widening = Widening(form.shape, site, self._sites, caller, dict(enumerate(args)) | kwargs)
+        line.widening = widening if widening.is_needed or line.sums else None
         return line
 
     def _find_site(self, task: Task, caller: FrameType) -> Site:

@@ -14,6 +14,8 @@ import typing
 from collections.abc import Callable, Iterable, Iterator
 from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
 
+from tessel.values import hooks
+
 
 class Mode(enum.Enum):
     READ = "Read"
@@ -107,6 +109,12 @@ class Shape:
             shape.inner[use.key] = value
         return shape
 
+    def widened(self, uses: Iterable[Use]) -> "Shape":
+        """Return the shape of a call in which these arguments are `ReadWrite`."""
+        shape, wider = copy.copy(self), [use._replace(mode=Mode.READ_WRITE) for use in uses]
+        shape.objects = [*{use.key: use for use in (*self.objects, *wider)}.values()]
+        return shape
+
     def add(self, use: Use) -> None:
         (self.paths if use.mode.is_path else self.objects).append(use)
 
@@ -154,7 +162,7 @@ class Parameters:
                 found = _declarations(list(_leaves(annotation, scope, 0)))
             except ValueError as error:
                 raise TypeError(f"parameter {name!r} of {function.__name__}: {error}") from None
-            if found and not as_declared:
+            if not as_declared:
                 found = _suit_to_code(found, function, name)
             if found:
                 self.declarations[name] = found
@@ -191,12 +199,18 @@ class Parameters:
 
 def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[Declaration]:
     """Give a parameter what the function's code shows that it needs, though its mode does not."""
-    from tessel.script.declared import reads  # Not earlier: a worker needs only the modes.
+    from tessel.script.declared import reads, side_writes  # Not earlier: workers need neither.
     from tessel.script.gating import path_flow
 
     if (code := getattr(inspect.unwrap(function), "__code__", None)) is None:
         return found
-    if all(each.mode is Mode.WRITE for each in found) and reads.reads_first(code, name):
+    if not found:
+        is_changed = side_writes.changes_cached_property(code, name) and not hooks.is_older_job()
+        return [Declaration(Mode.READ_WRITE, 0)] if is_changed else []
+    if all(each.mode is Mode.WRITE for each in found) and (
+        reads.reads_first(code, name)
+        or (reads.lends_first(code, name) and not hooks.is_older_job())
+    ):
         return [each._replace(mode=Mode.READ_WRITE) for each in found]
     if not any(each.mode.is_path for each in found):
         return found

@@ -54,6 +54,10 @@ class Replays:
         self._logs = 0  # That are waiting.
         self._replayed = 0  # Since everyone's were.
 
+    @property
+    def has_logs(self) -> bool:
+        return bool(self._waiting)
+
     def begin(self, cell: Cell | None) -> None:
         """A replay of no logs has put an accumulator on the cluster."""
         self.submitted += 1

@@ -1,13 +1,16 @@
 """Whether a task that does `x += y` and returns `x` has returned its argument.
 
 It has if `x` is an array, unless `y` takes the operator over, as a sparse matrix or a quantity with
-units does. Where the script cannot tell, it goes on as if so, and a further task checks that.
+units does. Where the script cannot tell, it goes on as if so, and a further task checks that. If
+it has cause to suspect one, the line's calls wait until one has given the array back.
 """
 
 import ast
+import collections
 import itertools
+import re
 from collections.abc import Mapping
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
@@ -19,6 +22,10 @@ from tessel.script.gating.syntax import statements, walk
 from tessel.values import arrays
 from tessel.values.errors import TaskMisuse
 from tessel.values.nodes import ATOMS
+
+_TAKING_OVER = re.compile(r"(pandas|xarray|pint|scipy\.sparse|astropy\.units)\b")
+#: Their operators such as `+=` change them in place, as an array's do.
+CONTAINERS = {list, set, dict, collections.deque, collections.Counter, collections.defaultdict}
 
 
 class Operands:
@@ -33,6 +40,7 @@ class Operands:
         assigned = {node.id for node in names if isinstance(node.ctx, ast.Store)} - {parameter}
         self.names: set[str] = set()  #: Parameters and globals that the operands come from.
         self.parameter, self._has_others = parameter, False
+        self.sources = _sources(nodes, unvisited)  #: Also by way of variables; with attributes.
         while unvisited:
             match unvisited.pop():
                 case ast.BinOp(left, operator, right) if not isinstance(operator, ast.MatMult):
@@ -65,12 +73,70 @@ class Operands:
         return None if unusual or self._has_others else True
 
 
+def _sources(nodes: list[ast.AST], operands: list[ast.expr]) -> set[str]:
+    values: dict[str, list[ast.expr]] = collections.defaultdict(list)
+    for node in nodes:
+        for target in node.targets if isinstance(node, ast.Assign) else ():
+            values[getattr(target, "id", "")].append(node.value)  # type: ignore[attr-defined]
+    found, parts = set[str](), operands[:]
+    for part in parts:  # The list grows as it is read.
+        match part:
+            case ast.Attribute(attr="values" | "to_numpy" | "toarray" | "magnitude" | "item"):
+                pass
+            case ast.Call(ast.Name("float" | "int" | "len")):
+                pass
+            case ast.Name(name):
+                parts += values.pop(name, [])
+                found.add(name)
+            case _:
+                found.add(getattr(part, "attr", ""))
+                parts += (each for each in ast.iter_child_nodes(part) if isinstance(each, ast.expr))
+    return found
+
+
+def leads_to_taking_over(names: set[str], values: Mapping[str, Any]) -> bool:
+    """Say whether one of these names is of a library whose objects take operators over."""
+    for value in (values[name] for name in names if name in values):
+        cls = native.real_type(value)
+        if cls is ModuleType:
+            homes = [value.__name__, *(f"{value.__name__}.{name}" for name in names)]
+        else:
+            homes = [(value if cls is FunctionType or issubclass(cls, type) else cls).__module__]
+        if any(_TAKING_OVER.match(str(home)) for home in homes):
+            return True
+    return False
+
+
+def may_return_one_that_takes_over(function: Any) -> bool:
+    definition = (
+        sources.definition_of(function.__code__) if type(function) is FunctionType else None
+    )
+    nodes = walk(definition) if definition else []
+    results = [node.value for node in nodes if isinstance(node, ast.Return) and node.value]
+    return bool(results) and leads_to_taking_over(_sources(nodes, results), function.__globals__)
+
+
 def _may_take_over(cls: type) -> bool:
     usual = np.ndarray.__array_ufunc__
     if issubclass(cls, np.ndarray):
         return cls.__array_ufunc__ is not usual
     has_hooks = hasattr(cls, "__array_ufunc__") or hasattr(cls, "__array_priority__")
     return has_hooks and cls is not Future
+
+
+def is_named_in_result(code: CodeType, parameter: str) -> bool:
+    """Say whether a function may return a parameter, by itself or among other things."""
+    function = sources.definition_of(code)
+    parts = (
+        [node.value for node in walk(function) if isinstance(node, ast.Return)] if function else []
+    )
+    for part in parts:  # The list grows as it is read.
+        match part:
+            case ast.Tuple(items) | ast.List(items) | ast.Dict(_, items):
+                parts += items
+            case ast.IfExp(_, first, second):
+                parts += first, second
+    return any(isinstance(part, ast.Name) and part.id == parameter for part in parts)
 
 
 def is_discarded(caller: FrameType, task: str) -> bool:

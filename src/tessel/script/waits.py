@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.script import engine
 from tessel.script.ambient.follower import Follower
 from tessel.script.calls import Caller
 from tessel.script.containers import Search
@@ -34,7 +35,9 @@ from tessel.script.renaming.remains import with_old_items
 from tessel.script.sharing.aliases import Aliases
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
+from tessel.values import hooks
 from tessel.values.codec import decode_constants
+from tessel.wire.editions import EDITION
 from tessel.wire.script import Report
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
@@ -56,6 +59,8 @@ class Waiter:
     ) -> None:
         self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
+        hooks.is_older_job = lambda: EDITION not in link.ready().notes
+        hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
         self.ambient = Follower(output, sites)
@@ -152,6 +157,12 @@ class Waiter:
         self.aliases.sweep()
         known = None if failure is None else [failure]
         self._update_cells(self.objects.all_cells(), partial=True, known=known)
+
+    def _replay_updates(self) -> None:
+        replays = self.submitter.replays
+        if replays.has_logs and not (engine.is_plain() or self._output.is_replaying()):
+            with self._lock:
+                replays.submit([] if hooks.is_older_job() else None)
 
     def check_shared_state(self) -> None:
         """Raise if the script and its tasks have parted ways. Every task must have settled."""

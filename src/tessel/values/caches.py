@@ -24,10 +24,10 @@ from typing import Any
 
 from xxhash import xxh3_64_intdigest as hash64
 
-from tessel.values import hooks
+from tessel.values import cached_appends, hooks, memos
 from tessel.values.bytecode import summarize
 from tessel.values.catalog import catalog
-from tessel.values.errors import TaskMisuse
+from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
 
@@ -39,6 +39,7 @@ PLACE = "entries"
 _FIRST_ENTRIES = 256
 _MAX_FILLS_TOLD = 32  #: Of one cache, unless its function has one of these words.
 _PRINTING = frozenset({"print", "write", "debug", "info", "warning", "error"})
+_MAX_OWN_KEYS = 8  #: Of the newest entries whose keys hold an object of the user's.
 _INNER = "__tessel_inner__"
 _CONSTANTS = (PurePath, enum.Enum, datetime.date, datetime.timedelta, range, type)
 
@@ -108,16 +109,18 @@ class _Watched:
         is_large = not self._tells_all and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
         if key is None or is_large or not _is_constant(arguments):
             return self._function(*args, **kwargs)
-        digests, opens = None, _files_opened()
+        digests, opens, appended = None, _files_opened(), None
         hooks.tell("filling", key, repr(arguments))
         try:
-            result = self._function(*args, **kwargs)
+            with cached_appends.watching() as paths:
+                result = self._function(*args, **kwargs)
+            appended = paths if hooks.in_worker else None
             made = _digest(result)
             # What a file held is known only by what came of it.
             self._tells_all |= (has_opened := _files_opened() != opens)
             digests = made, made if has_opened else _digest(tuple(self._settings()))
         finally:
-            hooks.tell("filled", key, repr(arguments), digests)
+            hooks.tell("filled", key, repr(arguments), digests, appended)
         return result
 
     def _settings(self) -> Iterator[Any]:
@@ -142,6 +145,8 @@ class _Original(_Watched):
         self._first: list[Entry] = []
         self._others: list[Entry] = []
         self._spare: list[bytes] = []  # Each entry, marshalled.
+        self._owned: list[Entry] = []  # Those whose keys hold objects that equal only themselves.
+        self._sent: list[Entry] = []  # Of those.
 
     def _clear(self) -> None:
         super()._clear()
@@ -149,9 +154,26 @@ class _Original(_Watched):
 
     def refresh(self) -> None:
         """Keep the place's value the same object for as long as the entries are the same."""
+        has_changed = self._read_entries()
+        # No call should wait for another's write to an object that it may never look up.
+        sent = [entry for entry in self._owned if not any(map(hooks.is_pending, _given(entry)))]
+        if not has_changed and len(sent) == len(self._sent) and _starts_with(sent, self._sent):
+            return
+        self._sent = sent
+        self.table.clear()
+        if self._keys:
+            self.table[PLACE] = [marshal.dumps(self._first, MARSHAL_VERSION), *self._others, *sent]
+        if self._spare:  # As an array, it is soon neither hashed nor copied at each call.
+            from numpy import frombuffer
+
+            data = marshalled_list(self._spare)
+            self.table[PLACE].append([hash64(data), frombuffer(data, "B")])
+
+    def _read_entries(self) -> bool:
+        """Return whether they have changed."""
         misses = self.cache.cache_info().misses
         if misses == self._misses:
-            return
+            return False
         self._misses, (stored, by_key) = misses, _parts(self.cache)
         # A recursion's cache may be a huge table, and has nowhere to look for a spare entry.
         keys = list(itertools.islice(stored, None if self._is_watched else _FIRST_ENTRIES))
@@ -159,25 +181,22 @@ class _Original(_Watched):
         known = len(self._keys)
         if not (_starts_with(keys, self._keys) and _starts_with(results, self._results)):
             known, self._first, self._others, self._spare = 0, [], [], []
+            self._owned = []
         elif known == len(keys):
-            return
+            return False
         self._keys, self._results, typed = keys, results, self.cache.cache_parameters()["typed"]
         for at in range(known, len(keys)):
             entry = (*_arguments(keys[at], typed), results[at])
             if not _is_atomic(entry):
-                self._others += [entry] if _is_constant(entry[:2]) else []
+                if _is_constant(entry[:2]):
+                    self._others.append(entry)
+                elif at >= len(keys) - _MAX_OWN_KEYS and _can_be_found_again(entry):
+                    self._owned = [*self._owned, entry][-_MAX_OWN_KEYS:]
             elif at < _FIRST_ENTRIES:
                 self._first.append(entry)
             else:
                 self._spare.append(marshal.dumps(entry, MARSHAL_VERSION))
-        self.table.clear()
-        if keys:
-            self.table[PLACE] = [marshal.dumps(self._first, MARSHAL_VERSION), *self._others]
-        if self._spare:  # As an array, it is soon neither hashed nor copied at each call.
-            from numpy import frombuffer
-
-            data = marshalled_list(self._spare)
-            self.table[PLACE].append([hash64(data), frombuffer(data, "B")])
+        return True
 
 
 class _Missing(Exception):
@@ -340,6 +359,25 @@ def _arguments(key: Any, typed: bool) -> tuple[tuple[Any, ...], tuple[Any, ...]]
     return key[:count], tuple(zip(pairs[::2], pairs[1::2], strict=True))
 
 
+def _given(entry: Entry) -> list[Any]:
+    return [*entry[0], *(value for _, value in entry[1])]
+
+
+def _can_be_found_again(entry: Entry) -> bool:
+    """Say whether an entry can travel in a call, which makes one copy of each of its objects."""
+    from tessel.values import members  # Not earlier: it imports this module.
+
+    for item in _given(entry):
+        cls: Any = type(item)
+        if not (_is_constant(item) or (is_user_class(cls) and cls.__hash__ is object.__hash__)):
+            return False
+    try:
+        members.mutable_objects([entry], members.stop_at_pending)
+    except CannotTravel:
+        return False
+    return not hooks.is_older_job()
+
+
 def _starts_with(items: list[Any], start: list[Any]) -> bool:
     return len(items) >= len(start) and all(map(operator.is_, items, start))
 
@@ -405,13 +443,14 @@ def parts(value: Any) -> list[Any]:
             unvisited += item
         elif (cls is SimpleNamespace or is_user_class(cls)) and cls.__dictoffset__:
             names = object.__getattribute__(item, "__dict__")
-            unvisited += (each for name, each in names.items() if not _is_memo(name, each))
+            unvisited += (each for name, each in names.items() if not _is_memo(cls, name, each))
     return found
 
 
-def _is_memo(name: object, value: Any) -> bool:
+def _is_memo(cls: type, name: object, value: Any) -> bool:
     """Say whether an attribute is taken for the object's own cache, which each worker may fill."""
-    return type(value) is dict and not value and str(name).startswith("_")
+    is_private = type(value) is dict and not value and str(name).startswith("_")
+    return is_private and not memos.is_tally(cls, str(name))
 
 
 def _marks(found: list[Any]) -> list[object]:

@@ -41,7 +41,7 @@ Recipe = tuple[Callable[..., Any], tuple[Any, ...]]
 _CODE_MARSHAL_VERSION = MARSHAL_VERSION if sys.version_info < (3, 14) else marshal.version
 _FUNCTION_FIELDS = ("__code__", "__defaults__", "__kwdefaults__", "__doc__")
 #: A function's place only for a task that may ask for it.
-ANNOTATIONS = "__annotations__"
+ANNOTATIONS, ANNOTATE = "__annotations__", "__annotate__"
 _MODULE_FIELDS = ("__name__", "__file__", "__package__")
 #: `Generic` and `ctypes` look at these while a class is being made.
 _IN_SKELETON = ("__slots__", "__orig_bases__", "_fields_", "_pack_", "_type_", "_length_")
@@ -128,7 +128,7 @@ def table(definition: Any) -> Mapping[str, Any]:
 
 def is_field(owner: Any, name: str) -> bool:
     """Return whether a place is an attribute of its owner, and not an entry of its table."""
-    is_functions = name in _FUNCTION_FIELDS or name == ANNOTATIONS
+    is_functions = name in _FUNCTION_FIELDS or name in (ANNOTATIONS, ANNOTATE)
     return type(owner) is CellType or (type(owner) is FunctionType and is_functions)
 
 

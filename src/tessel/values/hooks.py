@@ -26,10 +26,18 @@ is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 #: Says whether none of the user's functions resets the attributes of this name.
 is_left_alone: Callable[[str], bool] = lambda name: False  # noqa: E731
 
+#: Says whether 0.3.0 or an earlier release began the job, whose calls must stay as they were then.
+is_older_job: Callable[[], bool] = bool
+
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
 #: Says whether the last thing printed is an event that ends with this list, which may still grow.
 has_just_told: Callable[[list[Any]], bool] = lambda ending: False  # noqa: E731
+
+#: Has the updates of `Accumulate` tasks so far replayed, in the state that the process has now.
+replay_updates: Callable[[], None] = lambda: None  # noqa: E731
+#: Told a slab's start, the log and the step before each step is replayed, and nothing after a log.
+before_update: Callable[..., None] = lambda *where: None  # noqa: E731
 
 #: Told that the user's code is about to give `sys.stdout` another stream.
 before_redirect: Callable[[], None] = lambda: None  # noqa: E731

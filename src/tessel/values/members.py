@@ -20,6 +20,7 @@ from tessel.values.errors import CannotTravel
 from tessel.values.garbage import TRIALS, confirmed
 from tessel.values.marks import Apply, Blank, Recorder, Ref
 from tessel.values.modules import is_user_class
+from tessel.values.nodes import ATOMS
 from tessel.values.reducers import own_dict
 
 SEALING_LIBRARIES = ("pandas", "xarray")
@@ -86,11 +87,20 @@ def _open_parts(value: Any) -> list[Any]:
         is_alone = type(value.values) is np.ndarray and not value.refs.has_reference()
         return [value.values] if is_alone and not value.values.dtype.hasobject else []
     if _library[cls] == "pandas" and hasattr(cls, "iloc"):
-        return [value.attrs]
+        return [value.attrs, *_inside(value.attrs)]
     if _library[cls] != "xarray" or cls.__name__ not in ("Variable", "Dataset"):
         return []
     notes = [part for part in (value._attrs, value._encoding) if type(part) is dict]
-    return [value, *notes]
+    return [value, *notes, *_inside(value._attrs)]
+
+
+def _inside(attrs: Any) -> list[Any]:
+    is_flat = type(attrs) is not dict or ATOMS.issuperset(map(type, attrs.values()))
+    return [] if is_flat or hooks.is_older_job() else mutable_objects([attrs], stop_at_pending)
+
+
+def stop_at_pending(item: Any) -> Ref | None:
+    return _STOPPED if hooks.is_pending(item) else None
 
 
 def _with_other_views(objects: list[Any]) -> set[int]:
@@ -151,7 +161,7 @@ def decoded_identities(group: list[Any], objects: Sequence[Any]) -> dict[int, An
         return {WHOLE: group[0]}
     found = {n: v for n, v in enumerate(objects) if not issubclass(type(v), WITHOUT_IDENTITY)}
     if any(library_of(cls) in SEALING_LIBRARIES for cls in set(map(type, objects))):
-        shown = mutable_objects(group, lambda item: _STOPPED if hooks.is_pending(item) else None)
+        shown = mutable_objects(group, stop_at_pending)
         ids = {*map(id, shown), *map(id, filter(hooks.is_pending, objects))}
         return {number: value for number, value in found.items() if id(value) in ids}
     return found

@@ -12,13 +12,14 @@ from tessel.values.catalog import Namespace, catalog
 from tessel.values.errors import misuse
 
 Place = tuple[Any, str]  #: Owner and name.
+_MADE_WHEN_ASKED = definitions.ANNOTATIONS, definitions.ANNOTATE
 
 
 def make_guard(places: Iterable[Place], tables: Iterable[Mapping[Any, Any]]) -> Guard:
     """Return a test that the places hold the same objects as now, and the tables are no larger."""
     guard = Guard()
     for owner, name in places:
-        if type(owner) is FunctionType and name == definitions.ANNOTATIONS:  # Made when asked for.
+        if type(owner) is FunctionType and name in _MADE_WHEN_ASKED:
             read = functools.partial(definitions.read, owner, name)
             guard.expect_same(read, read())
         elif definitions.is_field(owner, name):

@@ -28,7 +28,16 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import caches, codec, definitions, imports, places, singletons
+from tessel.values import (
+    annotations,
+    caches,
+    codec,
+    definitions,
+    hooks,
+    imports,
+    places,
+    singletons,
+)
 from tessel.values.bytecode import Summary, summarize
 from tessel.values.catalog import Body, Namespace, catalog
 from tessel.values.definitions import ABSENT, ANNOTATIONS
@@ -237,6 +246,8 @@ class Reach:
             for owner in list(map(catalog.objects.get, self.recipes)):
                 if type(owner) is FunctionType and _is_annotated(owner):
                     self._visit_place(owner, ANNOTATIONS)
+                elif isinstance(owner, type | FunctionType):
+                    self._visit_unresolved(owner)
         for key, whole in list(self._modules.items()):
             namespace = self._namespace_of(catalog.objects[key])
             for name in _public_names(namespace.names):
@@ -247,6 +258,13 @@ class Reach:
                     or _ANY_ATTRIBUTE & self.words
                 ):
                     self._visit_place(namespace, name)
+
+    def _visit_unresolved(self, owner: Any) -> None:
+        name = definitions.ANNOTATE if type(owner) is FunctionType else "__annotate_func__"
+        place = catalog.keys[id(owner)], name
+        found = None if place in self.static else annotations.stand_in(owner)
+        if found is not None and not hooks.is_older_job():
+            self._add_static(place, found)
 
     def _visit_place(self, owner: Any, name: str) -> None:
         place = catalog.keys[id(owner)], name

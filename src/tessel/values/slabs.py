@@ -16,7 +16,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, codec, recorder
+from tessel.values import arrays, codec, hooks, recorder
 from tessel.values.errors import misuse
 from tessel.values.recorder import Log
 from tessel.values.sheaves import Sheaf
@@ -45,10 +45,12 @@ def replay_slab(part: np.ndarray, shape: tuple[int, ...], start: int, *logs: Log
     for number, log in enumerate(logs):
         try:
             with np.errstate(**recorder.USUAL_ERRORS):
-                slab.replay(log)
+                slab.replay(log, number)
         except Exception as error:
             vars(error)["tessel_log"] = number
             raise
+        finally:
+            hooks.before_update()
 
 
 class _Rows:
@@ -76,9 +78,10 @@ class _Slab:
     def __init__(self, part: np.ndarray, shape: tuple[int, ...], start: int) -> None:
         self._part, self._shape, self._place = part, shape, slice(start, start + len(part))
 
-    def replay(self, log: Log) -> None:
+    def replay(self, log: Log, number: int) -> None:
         handles = {0}  # Those that stand for the accumulator. `+=` may give something else.
         for handle, (name, operands, keywords) in enumerate(recorder.steps_of(log), 1):
+            hooks.before_update(self._place.start, number, handle)
             if name == "seterr":
                 np.seterr(**keywords)
             elif name not in ("refresh", "borrowed"):  # An array of numbers keeps no operand.

@@ -11,12 +11,14 @@ import socket
 import threading
 import time
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from tessel.launch.preload import LIBRARY
-from tessel.values import _audit
+from tessel.values import _audit, cached_appends
 from tessel.wire.framing import Channel, Message
 from tessel.wire.gauge import Gauge
 from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
@@ -39,14 +41,21 @@ class _Unit:
     handed_over: int = 0
 
 
+def _on_event(gauge: Gauge, event: str, arguments: tuple[Any, ...]) -> None:
+    if event in _SENDING:
+        gauge.note_signal()
+    elif event == "open":
+        cached_appends.on_open(*arguments)
+
+
 class Worker:
     def __init__(self, node: socket.socket, gauge: Gauge, folder: Path, outbox: Path) -> None:
         self._channel = Channel(node, Define | Work | Feed)
         self._messages = iter(self._channel)
         self._executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
-        _audit.install(lambda event, _: gauge.note_signal() if event in _SENDING else None)
-        for event in _SENDING:
+        _audit.install(partial(_on_event, gauge))
+        for event in *_SENDING, "open":
             _audit.want(event)
         self._outbox = str(outbox)
         self._lock = threading.Lock()

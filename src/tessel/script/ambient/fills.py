@@ -1,7 +1,8 @@
 """Tasks, and the script, that fill one entry of a `functools.cache`, each in its own process.
 
 Line by line only the first would run the function. So what the others print is hidden, and it is an
-error if they find another result because a global or a file has changed since.
+error if they find another result because a global or a file has changed since, or if they add
+to a file again.
 """
 
 import collections
@@ -20,6 +21,8 @@ class Fills:
         self._output = output
         #: By cache and arguments: digests of the result, and of the globals behind it.
         self._entries: dict[str, dict[str, Any]] = collections.defaultdict(dict)
+        #: By cache and arguments: the files that the first fill added to, if a task made it.
+        self._appended: dict[str, dict[str, list[str] | None]] = collections.defaultdict(dict)
         self._repeated: list[bool] = []  # For each fill that has begun.
         output.notices |= {"filling": self._begin, "filled": self._end, "cleared": self._forget}
         hooks.tell = output.tell
@@ -28,16 +31,27 @@ class Fills:
         self._repeated.append(arguments in self._entries[cache])
         self._output.is_muted = any(self._repeated)
 
-    def _end(self, cache: str, arguments: str, digests: tuple[Any, Any] | None) -> None:
+    def _end(
+        self,
+        cache: str,
+        arguments: str,
+        digests: tuple[Any, Any] | None,
+        appended: list[str] | None = None,
+    ) -> None:
         self._repeated.pop()
         self._output.is_muted = any(self._repeated)
         entries, function = self._entries[cache], catalog.objects.get(cache)
         if digests is None or function is None:
             return
+        if appended and arguments in self._appended[cache]:
+            self._refuse_rows(function.__name__, self._appended[cache][arguments], appended)
+        elif arguments not in entries and appended != []:
+            self._appended[cache][arguments] = appended
         first = entries[arguments] = entries.pop(arguments, digests)
         limit = function.cache_parameters()["maxsize"]
         if len(entries) > (_MAX_REMEMBERED if limit is None else limit):
             del entries[next(iter(entries))]
+            self._appended[cache].clear()  # Line by line too, any entry may be made again.
         if None not in (*first, *digests) and first[0] != digests[0] and first[1] != digests[1]:
             self._output.object_to(
                 TaskMisuse(
@@ -49,5 +63,16 @@ class Fills:
                 self._output.site,
             )
 
+    def _refuse_rows(self, name: str, first: list[str] | None, again: list[str]) -> None:
+        if path := next((path for path in again if first is None or path in first), None):
+            self._output.object_to(
+                TaskMisuse(
+                    f"the cached function {name} adds to {path}, and has now done so in more than"
+                    f" one process. Call {name} once in the script, before the tasks"
+                ),
+                self._output.site,
+            )
+
     def _forget(self, cache: str) -> None:
+        self._appended.pop(cache, None)
         self._entries.pop(cache, None)

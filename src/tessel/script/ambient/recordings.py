@@ -1,7 +1,7 @@
 """`warnings.catch_warnings(record=True)` in the user's code also collects what tasks warn of.
 
 Warnings join the list in program order. A look at it waits for earlier tasks, and so does the
-start or end of the block.
+start or end of the block. An update of an accumulator warns once, though each slab replays it.
 """
 
 import functools
@@ -21,6 +21,13 @@ _LOOKS = "__len__ __iter__ __reversed__ __getitem__ __contains__ __eq__ __repr__
 class _Recording(warned.Recording):
     def __init__(self, output: Output) -> None:
         self.output = output
+        self._update: tuple[int, ...] = ()  # The log and step that a slab is replaying.
+        self._of_updates: set[object] = set()  # What the slabs of one batch have warned of.
+
+    def hear_update(self, *where: int) -> None:
+        if where == (0, 0, 1):
+            self._of_updates.clear()
+        self._update = where[1:]
 
     def add(self, warning: warnings.WarningMessage) -> None:
         self.output.in_turn(functools.partial(self.append, warning))
@@ -29,6 +36,10 @@ class _Recording(warned.Recording):
         from tessel.values import codec  # Not earlier: it imports NumPy.
 
         message = codec.decode(encoded)[0]
+        if self._update:
+            if (mark := (self._update, str(message))) in self._of_updates:
+                return
+            self._of_updates.add(mark)
         earlier = ((str(each.message), each.filename, each.lineno) for each in list.__iter__(self))
         if is_repeated or (str(message), file, line) not in earlier:
             self.append(warnings.WarningMessage(message, type(message), file, line))
@@ -36,6 +47,7 @@ class _Recording(warned.Recording):
 
 def _after_tasks(method: Callable[..., Any]) -> Callable[..., Any]:
     def look(self: _Recording, *arguments: Any) -> Any:
+        hooks.replay_updates()
         self.output.drain()
         return method(self, *arguments)
 
@@ -53,6 +65,7 @@ def watch(output: Output) -> None:
     def entering(block: Any) -> Any:
         if not (block._record and is_user_file(sys._getframe(1).f_code.co_filename)):
             return enter(block)
+        hooks.replay_updates()
         output.drain() if blocks else None
         enter(block)
         blocks[id(block)] = recording = _Recording(output)
@@ -61,7 +74,10 @@ def watch(output: Output) -> None:
         return recording
 
     def leaving(block: Any, *error: Any) -> None:
-        leave(block, *error)
+        try:
+            hooks.replay_updates() if id(block) in blocks and error[0] is None else None
+        finally:
+            leave(block, *error)
         if id(block) in blocks:
             hooks.state_changed()
             try:
@@ -69,9 +85,10 @@ def watch(output: Output) -> None:
             finally:
                 del blocks[id(block)]
 
-    def hear(*event: Any) -> None:
+    def hear(method: Callable[..., None], *event: Any) -> None:
         for recording in list(blocks.values())[-1:]:  # A resumed script may record no more.
-            recording.hear(*event)
+            method(recording, *event)
 
     manager.__enter__, manager.__exit__ = entering, leaving
-    output.listeners["warning"] = hear
+    output.listeners["warning"] = functools.partial(hear, _Recording.hear)
+    output.listeners["update"] = functools.partial(hear, _Recording.hear_update)

@@ -4,6 +4,7 @@ A guess that it reads costs only parallelism, so the guesses lean that way.
 """
 
 import ast
+import enum
 import functools
 import itertools
 from collections.abc import Callable, Iterator
@@ -23,6 +24,13 @@ _ANY_FIELD = words("asdict astuple vars getattr setattr __dict__ _asdict model_d
 _WRITING = ("write", "save", "to_", "dump", "tofile")
 
 
+class _Step(enum.Enum):
+    READS = enum.auto()
+    SETS_SOME = enum.auto()
+    SETS_ALL = enum.auto()
+    LENDS = enum.auto()  #: To code that may read it, and whose text is not the user's.
+
+
 def root_of(node: ast.AST) -> ast.Name | None:
     """Return the variable that an expression is, or is a part of."""
     while isinstance(node, ast.Attribute | ast.Subscript):
@@ -33,9 +41,20 @@ def root_of(node: ast.AST) -> ast.Name | None:
 @functools.lru_cache(maxsize=1024)
 def reads_first(code: CodeType, parameter: str) -> bool:
     """Say whether a function looks at an array's items before it has set any."""
+    steps = (step for step in _steps_of(code, parameter) if step is not _Step.LENDS)
+    return next(steps, None) is _Step.READS
+
+
+@functools.lru_cache(maxsize=1024)
+def lends_first(code: CodeType, parameter: str) -> bool:
+    """Say whether a function may give an array to compiled code before it has set every item."""
+    steps = (step for step in _steps_of(code, parameter) if step in (_Step.LENDS, _Step.SETS_ALL))
+    return next(steps, None) is _Step.LENDS
+
+
+def _steps_of(code: CodeType, parameter: str) -> Iterator[_Step]:
     function = sources.definition_of(code)
-    steps = _steps(function, {parameter}, path_flow.helpers_of(code), ()) if function else iter(())
-    return next(steps, False)
+    return _steps(function, {parameter}, path_flow.helpers_of(code), ()) if function else iter(())
 
 
 def _steps(
@@ -43,8 +62,9 @@ def _steps(
     names: set[str],
     helpers: path_flow.Helpers,
     around: tuple[ast.FunctionDef, ...],
-) -> Iterator[bool]:
-    """Yield True for each read and False for each write, in the order that they run."""
+) -> Iterator[_Step]:
+    """Yield what a function does with an array, in the order that it runs."""
+    whole = set() if around else set(names)
 
     def is_it(node: ast.AST | None) -> bool:
         match node:
@@ -58,7 +78,7 @@ def _steps(
                 return verb(callee) in _VIEWS and any(map(is_it, operands(node)))
         return False
 
-    def of_call(call: ast.Call, *, is_statement: bool) -> Iterator[bool]:
+    def of_call(call: ast.Call, *, is_statement: bool) -> Iterator[_Step]:
         outputs = [each.value for each in call.keywords if each.arg in ("out", "output")]
         inputs = [part for part in operands(call) if part not in outputs and is_it(part)]
         name, writes = verb(call.func), any(map(is_it, outputs))
@@ -68,11 +88,17 @@ def _steps(
                 yield from _steps(helper, passed, helpers, (function, *around)) if passed else ()
         elif inputs and name not in _BLIND | _VIEWS:
             is_filled = is_statement and not (outputs or name in _READING)
-            yield not (is_filled or (name in _FILLING and not outputs))
+            if not (is_filled or (name in _FILLING and not outputs)):
+                yield _Step.READS
+            elif name not in _FILLING or (name == "fill" and inputs[0] in call.args):
+                yield _Step.LENDS
+            yield _Step.SETS_SOME
         elif writes:
-            yield False
+            yield _Step.SETS_SOME
+        elif inputs and name == "from_buffer":
+            yield _Step.LENDS
 
-    def visit(node: ast.AST, parent: ast.AST) -> Iterator[bool]:
+    def visit(node: ast.AST, parent: ast.AST) -> Iterator[_Step]:
         children = list(ast.iter_child_nodes(node))
         match node:
             case ast.Assign(targets, value):
@@ -80,8 +106,8 @@ def _steps(
                 if is_it(value):
                     names.update(each.id for each in targets if isinstance(each, ast.Name))
                 parts = [each for each in targets if not isinstance(each, ast.Name)]
-                yield from [True] if parts and is_it(value) else ()
-                yield from (False for each in targets if _is_set(each, is_it))
+                yield from [_Step.READS] if parts and is_it(value) else ()
+                yield from (_Step.SETS_SOME for each in targets if _is_set(each, is_it))
                 return
             case ast.For(target, whole) | ast.comprehension(target, whole) if is_it(whole):
                 last = target.elts[-1] if isinstance(target, ast.Tuple) else target
@@ -93,15 +119,28 @@ def _steps(
         match node:
             case ast.Call():
                 yield from of_call(node, is_statement=isinstance(parent, ast.Expr))
+            case ast.Attribute(part, "ctypes" | "__array_interface__") if is_it(part):
+                yield _Step.LENDS
             case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 pass
             case ast.BinOp() | ast.UnaryOp() | ast.Compare() | ast.AugAssign():
-                yield from [True] if any(map(is_it, children)) else ()
+                yield from [_Step.READS] if any(map(is_it, children)) else ()
             case ast.If(test) | ast.IfExp(test) | ast.While(test) | ast.FormattedValue(test):
-                yield from [True] if is_it(test) else ()
+                yield from [_Step.READS] if is_it(test) else ()
 
     for statement in function.body:
         yield from visit(statement, function)
+        yield from [_Step.SETS_ALL] if _filled_by(statement) in whole else ()
+
+
+def _filled_by(statement: ast.stmt) -> str | None:
+    """Return the variable of an array whose every item a statement sets."""
+    match statement:
+        case ast.Assign([ast.Subscript(ast.Name(name), index)]):
+            return name if ast.unparse(index) in (":", "...") else None
+        case ast.Expr(ast.Call(ast.Attribute(ast.Name(name), "fill"))):
+            return name
+    return None
 
 
 def _is_set(target: ast.expr, is_it: Callable[[ast.AST], bool]) -> bool:

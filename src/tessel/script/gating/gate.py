@@ -22,7 +22,7 @@ from typing import TYPE_CHECKING, Any
 from tessel.script import applying, engine, native
 from tessel.script.future import Future, is_settled, pending_version
 from tessel.script.future import value_of as known
-from tessel.script.gating import _hooks, kinds, loader, notices, originals, text
+from tessel.script.gating import _hooks, addresses, kinds, loader, notices, originals, text
 from tessel.script.gating._hooks import holds_stand_ins
 from tessel.script.gating.syntax import NAME
 from tessel.script.lifting.path_table import ROWS
@@ -210,6 +210,8 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
         return _same, (folder,), {}
     if id(function) in kinds.TEMPORARY and _files is not None:
         return _same, (_files.temporaries.make_lasting(function, args, kwargs),), {}
+    if kinds.is_builtin(function) and function.__name__ == "resize":
+        addresses.forget(function.__self__)
     if function is setattr and len(args) > 1:
         notices.patching(args[0], args[1])
     elif function is contextlib.redirect_stdout:

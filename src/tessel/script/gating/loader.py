@@ -14,7 +14,16 @@ from typing import Any
 
 from tessel.ambient import variables, workdir
 from tessel.script.files.hooks import unwatched
-from tessel.script.gating import _hooks, code_cache, looks, notices, originals, sources
+from tessel.script.gating import (
+    _hooks,
+    addresses,
+    code_cache,
+    empties,
+    looks,
+    notices,
+    originals,
+    sources,
+)
 from tessel.script.gating.originals import FUTURE_FLAGS
 from tessel.script.gating.path_flow import asks_times
 from tessel.script.gating.rewrite import rewrite
@@ -29,6 +38,8 @@ has_script = False
 
 def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | None = None) -> None:
     """Rewrite a tree in place. Its compiled code then needs `bind`."""
+    addresses.add_hooks(tree)
+    empties.add_hooks(tree, imported)
     notices.add_notices(tree, imported)
     looks.add_looks(tree, imported)
     rewrite(tree, imported, module)
@@ -45,7 +56,8 @@ def _bound(constant: object) -> object:
     name = hook_name(constant)
     if name is None:
         return constant
-    return vars(_hooks).get(name) or vars(notices).get(name) or vars(looks)[name]
+    homes = _hooks, notices, looks, addresses, empties
+    return next(vars(home)[name] for home in homes if name in vars(home))
 
 
 def compile_gated(

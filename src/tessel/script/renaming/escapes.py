@@ -18,7 +18,7 @@ from typing import Any
 import numpy as np
 
 from tessel.script import _births, native
-from tessel.script.gating import sources
+from tessel.script.gating import addresses, sources
 from tessel.script.renaming import flats, pointers
 from tessel.script.renaming.census import owner_of, search_heap
 from tessel.script.renaming.memory import is_array, layout_of
@@ -38,6 +38,9 @@ def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bo
     """`blocks` has the ids of the owners of memory that is being written already."""
     pointers.thaw()
     if site.has_escapes or any(map(_is_over_a_file, members)):
+        return True
+    if any(map(addresses.is_taken, members)) and not hooks.is_older_job():
+        site.has_escapes = True
         return True
     if confirmed(lambda: any(_is_lent(item, blocks) for item in members)):
         site.times_lent += 1

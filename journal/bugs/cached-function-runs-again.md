@@ -1,0 +1,13 @@
+# A cached function wrote or printed again in each worker
+
+- **Found by:** a model-run test of values in memory
+- **Showed as:** A row for each worker in a file, and repeated lines for an entry whose key was the script's own
+  object.
+- **Cause:** Each worker fills its own cache, and only entries with constant keys travelled.
+- **Fix:** A fill tells which files it appended to, and a second fill of the entry that appends to the same one is
+  refused. The script's newest eight entries whose keys are its own objects travel in the call, whose one encoder
+  keeps their identity.
+- **Test:** The cases `cached-function-adds-a-row-*` and `cache-is-keyed-by-an-object` in
+  `tests/script/cases/written.txt`.
+- **Cost:** Each call sends those keys and results. An audit hook sees each `open` in a worker.
+- **Left:** Entries with such keys that only tasks fill, and rows that compiled code or a program adds.

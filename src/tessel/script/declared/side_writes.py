@@ -1,0 +1,213 @@
+"""Changes that a task's code makes to an argument that it seems only to read, told from its text.
+
+A look-up adds a key to a `defaultdict`, and a `cached_property` keeps what is done to its value.
+A guess that there is such a change costs only parallelism.
+"""
+
+import ast
+import functools
+import itertools
+import re
+from collections.abc import Iterator
+from types import CodeType, FrameType
+from typing import Any
+
+from tessel.script.declared.reads import root_of
+from tessel.script.gating import path_flow, sources, syntax
+from tessel.script.gating.path_flow import verb, words
+
+#: ("constant", a value) or ("parameter", a name). None if the text does not show which key it is.
+Key = tuple[str, Any] | None
+_CHANGING = words("""append appendleft extend insert add update setdefault pop popleft popitem
+    remove discard clear sort reverse fill put""")
+_CHANGING_THEIR_FIRST = words("copyto put place putmask fill_diagonal at shuffle heappush heappop")
+_MAKES_GENERATOR = re.compile(r"(default_rng|Random|RandomState|Generator|SeedSequence)$")
+
+
+def _reached(
+    function: ast.FunctionDef,
+    names: set[str],
+    helpers: path_flow.Helpers,
+    seen: set[object],
+    *,
+    with_parts: bool,
+) -> Iterator[tuple[ast.FunctionDef, set[str]]]:
+    """Yield a function and the user's that it passes these names to, with their names for them."""
+    if (mark := (function, frozenset(names))) in seen or not names:
+        return
+    seen.add(mark)
+    yield function, names
+    for call in syntax.walk(function):
+        for helper in helpers(verb(call.func)) if isinstance(call, ast.Call) else ():
+            assert isinstance(call, ast.Call)
+            given = path_flow.pairs(helper, call)
+            if isinstance(call.func, ast.Attribute):
+                given.append(("self", call.func.value))
+            passed = {
+                name
+                for name, value in given
+                if _is_within(value, names) and (with_parts or type(value) is ast.Name)
+            }
+            yield from _reached(helper, passed, helpers, seen, with_parts=with_parts)
+
+
+def _is_within(node: ast.AST, names: set[str]) -> bool:
+    return (root := root_of(node)) is not None and root.id in names
+
+
+def changes_cached_property(code: CodeType, parameter: str) -> bool:
+    """Say whether a function changes in place what a parameter keeps in a `cached_property`."""
+    function = sources.definition_of(code)
+    if not function or not any("cached_property" in text for text in _texts(code)):
+        return False
+    helpers = path_flow.helpers_of(code)
+    reached = _reached(function, {parameter}, helpers, set(), with_parts=True)
+    return any(_changes(each, names, helpers) for each, names in reached)
+
+
+def _texts(code: CodeType) -> list[str]:
+    return [sources.text_of(code.co_filename), *sources.texts.values()]
+
+
+def _changes(function: ast.FunctionDef, names: set[str], helpers: path_flow.Helpers) -> bool:
+    aliases: dict[str, list[ast.FunctionDef]] = {}
+
+    def makers(node: ast.AST | None) -> list[ast.FunctionDef]:
+        """Return the cached properties whose value this may be, or be a part of."""
+        match node:
+            case ast.Name(name):
+                return aliases.get(name, [])
+            case ast.Attribute(owner, name):
+                own = filter(_is_cached, helpers(name) if _is_within(owner, names) else ())
+                return [*own, *makers(owner)]
+            case ast.Subscript(owner):
+                return makers(owner)
+        return []
+
+    for node in path_flow.in_order(function):
+        changed: list[ast.FunctionDef] = []
+        match node:
+            case ast.Assign([ast.Name(name)], value):
+                aliases[name] = makers(value) if not isinstance(value, ast.Subscript) else []
+            case ast.AugAssign(target):
+                changed = makers(target)
+            case ast.Subscript(owner, _, ast.Store() | ast.Del()):
+                changed = [each for each in makers(owner) if not _is_memo(each)]
+            case ast.Attribute(owner, _, ast.Store() | ast.Del()):
+                changed = makers(owner)
+            case ast.Call(callee, args, keywords):
+                outputs = [each.value for each in keywords if each.arg == "out"]
+                outputs += args[:1] if verb(callee) in _CHANGING_THEIR_FIRST else []
+                changed = [each for output in outputs for each in makers(output)]
+                for each in makers(getattr(callee, "value", None)):
+                    is_change = verb(callee) in _CHANGING and not _is_memo(each)
+                    changed += [each] if is_change or _makes_generator(each) else []
+        if changed:
+            return True
+    return False
+
+
+def _is_cached(function: ast.FunctionDef) -> bool:
+    return "cached_property" in map(verb, function.decorator_list)
+
+
+def _results(function: ast.FunctionDef) -> list[ast.expr]:
+    return [n.value for n in syntax.walk(function) if isinstance(n, ast.Return) and n.value]
+
+
+def _is_memo(function: ast.FunctionDef) -> bool:
+    return function.name.startswith("_") and [*map(ast.unparse, _results(function))] == ["{}"]
+
+
+def _makes_generator(function: ast.FunctionDef) -> bool:
+    calls = (each for each in _results(function) if isinstance(each, ast.Call))
+    return any(_MAKES_GENERATOR.search(verb(call.func)) for call in calls)
+
+
+@functools.lru_cache(maxsize=1024)
+def look_ups(code: CodeType, parameter: str) -> tuple[list[Key], bool]:
+    """Return the keys that a function looks up in a parameter, and whether it may also list it."""
+    first = sources.definition_of(code)
+    keys: list[Key] = []
+    does_more = False
+    reached = (
+        _reached(first, {parameter}, path_flow.helpers_of(code), set(), with_parts=False)
+        if first
+        else ()
+    )
+    for function, names in reached:
+        nodes = syntax.walk(function)
+        variables = [node for node in nodes if isinstance(node, ast.Name)]
+        assigned = {node.id for node in variables if not isinstance(node.ctx, ast.Load)}
+        fixed = set(code.co_varnames) - assigned if function is first else set()
+        for node in nodes:
+            match node:
+                case ast.Subscript(ast.Name(table), key, ast.Load()) if table in names:
+                    keys.append(_key(key, fixed))
+        does_more |= any(_listings(nodes, names))
+    return keys, does_more
+
+
+def _key(node: ast.expr, parameters: set[str]) -> Key:
+    match node:
+        case ast.Constant(value):
+            return "constant", value
+        case ast.Name(name) if name in parameters:
+            return "parameter", name
+    return None
+
+
+def _listings(nodes: list[ast.AST], names: set[str]) -> list[ast.Name]:
+    """Return the uses of these variables that could show which keys they have."""
+    indexed = {node.value for node in nodes if isinstance(node, ast.Subscript)}
+    used = (node for node in nodes if isinstance(node, ast.Name) and node not in indexed)
+    return [node for node in used if node.id in names and isinstance(node.ctx, ast.Load)]
+
+
+def may_be_listed(caller: FrameType, task: str, place: int | str) -> bool:
+    """Say whether, after the call that a frame is making, the keys of an argument may be seen."""
+    code = caller.f_code
+    if not sources.is_users(code.co_filename):
+        return True
+    _, *end = next(itertools.islice(code.co_positions(), caller.f_lasti // 2, None))
+    nodes = syntax.walk(tree := sources.tree_of(code.co_filename))
+    calls = [node for node in nodes if isinstance(node, ast.Call) and verb(node.func) == task]
+    given = {call: _argument(call, place) for call in calls}
+    own = next((c for c in calls if [c.end_lineno, c.end_col_offset] == end[::2]), None)
+    if own is None or not isinstance(variable := given[own], ast.Name):
+        return True
+    if any(isinstance(node, ast.arg) and node.arg == variable.id for node in _around(tree, own)):
+        return True  # The caller's caller has it by some other name.
+    loops = [node for node in _around(tree, own) if isinstance(node, ast.For | ast.While)]
+    # The outermost `for` looks at what it goes through only once, and a new key would stop it.
+    first = loops[0].body[0].lineno if loops and isinstance(loops[0], ast.For) else None
+    start = first or min(node.lineno for node in (*loops, own))
+    inside = {
+        node
+        for function in sources.definitions(code.co_filename).values()
+        if function.name != task and function not in _around(tree, own)
+        if variable.id not in {each.arg for each in function.args.args}
+        for node in syntax.walk(function)
+    }
+    of_task = {n for f in path_flow.helpers_of(code)(task) for n in syntax.walk(f)}
+    wholes = {node.iter for node in nodes if isinstance(node, ast.comprehension)}
+    listings = set(_listings(nodes, {variable.id})) - set(given.values()) - of_task
+    return any(
+        node in inside
+        or (node.lineno >= start and (node.lineno, node in wholes) != (own.lineno, 1))
+        for node in listings
+    )
+
+
+def _argument(call: ast.Call, place: int | str) -> ast.expr | None:
+    given: dict[object, ast.expr] = dict(enumerate(call.args))
+    return (given | {each.arg: each.value for each in call.keywords}).get(place)
+
+
+def _around(parent: ast.AST, inner: ast.AST) -> list[ast.AST]:
+    """Return the nodes that hold one, outermost first, with the parameters of the functions."""
+    for child in ast.iter_child_nodes(parent):
+        if found := [child] if child is inner else _around(child, inner):
+            parameters = ast.walk(parent.args) if isinstance(parent, ast.FunctionDef) else ()
+            return [parent, *parameters, *found]
+    return []

@@ -1,0 +1,78 @@
+"""Single calls that must act as `ReadWrite`, though their mode is right for other calls."""
+
+import collections
+import enum
+from types import CodeType, FrameType
+from typing import Any
+
+from tessel.script import native
+from tessel.script.declared import side_writes
+from tessel.script.modes import Mode, Shape, Use
+from tessel.script.renaming.plan import unwrap
+from tessel.script.sites import Site, Sites
+from tessel.values.nodes import ATOMS
+
+
+class Widening:
+    """One line's calls of one task."""
+
+    def __init__(
+        self, shape: Shape, site: Site, sites: Sites, caller: FrameType, given: dict[Any, Any]
+    ) -> None:
+        """`given` has the arguments of the line's first call."""
+        self._shape, self._site, self._sites = shape, site, sites
+        #: If a task raises, the script may go on with what it has made of their old items.
+        self._blanks = [use for use in shape.objects if use.mode is Mode.WRITE and site.may_wait]
+        self._tables: list[tuple[Use, list[side_writes.Key]]] = []
+        code: CodeType | None = getattr(shape.function, "__code__", None)
+        declared = {use.key for use in (*shape.objects, *shape.paths)} | shape.tuples.keys()
+        for name, key in shape.keys.items() if code else ():
+            if type(key) in (int, str) and key not in declared and _makes_entries(given[key]):
+                assert code is not None
+                keys, does_more = side_writes.look_ups(code, name)
+                if keys and (does_more or side_writes.may_be_listed(caller, site.name, key)):
+                    self._tables.append((Use(key, name, Mode.READ, 0), keys))
+        self.is_needed = bool(self._blanks or self._tables)
+
+    def uses(self, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> list[Use]:
+        """Return those that must be `ReadWrite` in this call."""
+        is_guarded = self._blanks and (self._site.is_direct or self._sites.is_in_try(caller))
+        found = self._blanks[:] if is_guarded and caller not in self._sites.mapping else []
+        given = dict(enumerate(args)) | kwargs if self._tables else {}
+        for use, keys in self._tables:
+            table = unwrap(given[use.key])
+            if _makes_entries(table) and not all(self._has(table, key, given) for key in keys):
+                found.append(use)
+                self._site.advise_if_repeated(
+                    f"calls of {self._site.name} run one after another, since a look-up may add a"
+                    f" key to the defaultdict `{use.name}`. Use `.get` in the task, or pass a dict."
+                )
+        return found
+
+    def _has(self, table: Any, key: side_writes.Key, given: dict[Any, Any]) -> bool:
+        """Say whether a table surely has a key."""
+        if key is None or type(table) in native.real_types:
+            return False
+        kind, value = key
+        if kind == "parameter":
+            if type(place := self._shape.keys.get(value)) not in (int, str):
+                return False
+            value = unwrap(given[place])
+        return _is_plain(value) and dict.__contains__(table, value)
+
+
+def _makes_entries(value: object) -> bool:
+    return issubclass(native.real_type(unwrap(value)), collections.defaultdict)
+
+
+def _is_plain(key: Any) -> bool:
+    """Say whether looking this up needs no wait."""
+    cls = type(key)
+    if cls is tuple:
+        return all(map(_is_plain, key))
+    is_known = (
+        cls in ATOMS
+        or issubclass(cls, enum.Enum)
+        or cls.__module__.partition(".")[0] in ("numpy", "datetime", "pathlib")
+    )
+    return is_known and cls.__hash__ is not None and cls not in native.real_types
