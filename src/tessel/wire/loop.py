@@ -34,7 +34,10 @@ def _pulse_if_safe(_: int, frame: FrameType | None) -> None:
 
 def _is_bug(context: dict[str, Any]) -> bool:
     """The network's errors are not: they close their connection, whose owner hears of it."""
-    return context.get("exception") is not None and "transport" not in context
+    error, future = context.get("exception"), context.get("future")
+    # uvloop leaves the future of a TLS handshake behind, if connecting is given up at some moments.
+    is_stray = isinstance(error, OSError) and future and not isinstance(future, asyncio.Task)
+    return error is not None and "transport" not in context and not is_stray
 
 
 def log_only_bugs(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
