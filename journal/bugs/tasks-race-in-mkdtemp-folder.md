@@ -18,5 +18,8 @@ a call whose result is an argument, nor between calls that each declare a path i
 **Cost.** Tasks that write, and are all given one such folder, run one at a time. In a script that has such a path, each call
 pays for the search, which stops at 1,024 objects.
 
-**Left.** A path that is only in a library's object, the environment or an unsynced result is missed. So is a write by a task whose
+A call that takes a writer's unsynced result may get the path from it. Later uses wait for that call, but it waits for no others:
+or else an ensemble that shares one such result would be serial.
+
+**Left.** A path that is only in a library's object or the environment is missed. So is a write by a task whose
 own code has no word for writing, and a task's use of a folder above the path that it was given.

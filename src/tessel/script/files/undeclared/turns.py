@@ -6,7 +6,7 @@ folder is not removed or write-protected while a task may have yet to write in i
 """
 
 import os
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from pathlib import PosixPath
 from typing import Any, NamedTuple, TypeVar
@@ -23,6 +23,7 @@ from tessel.script.modes import Shape
 from tessel.values.untracked import is_untracked
 
 _FIRST_SWEEP, _MAX_PATH = 4096, 4096
+_MAX_HANDED_ON, _MAX_RESULTS = 16, 65536
 Submitted = TypeVar("Submitted", bound=tuple[Any, ...])  #: Its first item is the ticket.
 
 
@@ -30,6 +31,8 @@ class _Use(NamedTuple):
     changes: bool
     #: Otherwise it is checked like any other, as it is if the call declares a path beside it.
     is_in_place: bool
+    #: Otherwise the call only takes the result of one that wrote there, which may be the path.
+    is_named: bool = True
 
 
 class _Users:
@@ -79,6 +82,8 @@ class Turns:
         self._link, self._table, self._temporaries, self._sync = link, table, temporaries, sync
         self._users, self._fillers = _Users(link), _Users(link)
         self._given: deque[tuple[int, str]] = deque()  # To tasks that write; not in `_fillers` yet.
+        # By ticket, oldest first: the paths that a call's result may name.
+        self._handed_on: OrderedDict[int, list[list[str]]] = OrderedDict()
         self._last_unbound = 0  # Of the calls that write, and declare no output.
 
     def taken_by(
@@ -159,11 +164,28 @@ class Turns:
         submitted = submit()
         for steps, use in uses:
             self._users.add(steps, use, submitted[0])
+        filled = [steps for steps, use in uses if use.changes and use.is_in_place]
+        self._hand_on(submitted[0], filled, after, changes=reach.changes)
         with unwatched:  # The script's uses of an open file raise no event.
             is_open = in_place and not open_paths(to_write=not reach.changes).isdisjoint(in_place)
         if is_open:
             self._link.wait(submitted[0])
         return submitted
+
+    def _hand_on(
+        self, ticket: int, filled: list[list[str]], after: list[int], *, changes: bool
+    ) -> None:
+        """Later uses wait for a call that may have a path from a result. It waits for none."""
+        handed_on = self._handed_on
+        taken = {steps[0]: steps for each in after for steps in handed_on.get(each, ())}
+        for steps in filled:
+            taken.pop(steps[0], None)
+        for steps in taken.values():
+            self._users.add(steps, _Use(changes, is_in_place=True, is_named=False), ticket)
+        if filled or taken:
+            handed_on[ticket] = [*filled, *taken.values()][:_MAX_HANDED_ON]
+            if len(handed_on) > _MAX_RESULTS:
+                handed_on.popitem(last=False)
 
     def _named(self, texts: list[str]) -> list[list[str]]:
         temporaries = self._temporaries
