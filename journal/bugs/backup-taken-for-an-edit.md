@@ -14,3 +14,6 @@ not go on, since a user may also choose an earlier restart file as a new start.
 
 **Cost.** A line of the journal for each published update. Of a file that the script itself rewrites, a version is noted
 as the next replaces it, if it has at most 256 kB. Larger ones, and folders that differ in any file, are not recognised.
+
+**Left.** A user who edits a file to exactly what the script once wrote there is stopped too. That edit and a `cp` from a backup
+leave the same file and the same journal, and one needs the original while the other must stand. The message gives both ways on.

@@ -20,3 +20,6 @@ reach.
 **Since.** A model-run review found that a plain overwrite with the job's own content was refused, and that an SQLite
 database was not guarded. A file that the run writes anew is now its own, and connecting counts as an update if the
 script's text has SQL that writes. Appends are not refused: a log would then block every `--sequential`.
+
+**Appended rows.** A whole run between a job's two left its rows in the middle of the job's. If what follows the job's first rows
+begins with those very rows, the job moves them behind it as it finishes, so the file is that of two runs in turn.

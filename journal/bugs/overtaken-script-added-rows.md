@@ -12,4 +12,8 @@
   done-markers stand, skips the lines that made them. There they are written. Knowing a takeover by the heads' words alone:
   a node often tells of it first.
 - **Rejected.** The same for every file that is open for writing: a database could then roll back into nothing, and delete its journal.
-- **Still open.** A script that wakes and writes to an open file before it next waits for Tessel has not yet heard of the later run.
+- **Since.** A script that woke and closed its file had not yet heard of the later run, and one with a file open in `"w"` mode
+  overwrote the new rows. Now the later run puts a copy in the place of a file that only earlier runs on its machine hold open; see
+  `script/files/handles.py`. A run that does hear gives up a `"w"` file that no longer ends where it would write. That costs a
+  descriptor in each run, and one scan of `/proc` in a resumed or fresh run that appends or overwrites.
+- **Still open.** A script on another machine, or whose file has two names or another writer, that writes before it hears.

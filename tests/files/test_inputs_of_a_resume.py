@@ -215,10 +215,10 @@ def test_a_small_original_whose_stash_has_gone_comes_from_the_ledger(study):
 
 
 def test_a_large_original_that_was_purged_from_its_stash_stops_the_resume(study):
-    write_files(study.work, {"balance": "0" * 10**6})
+    write_files(study.work, {"balance": "0" * (size := 17 * 2**20)})  # The ledger has no copy.
     study.fail('deposit("balance")')
     stashed = study.home.glob("originals/*/.tessel-*/*")
-    (original,) = (each for each in stashed if each.lstat().st_size == 10**6)
+    (original,) = (each for each in stashed if each.lstat().st_size == size)
     original.unlink()
     assert "put the original there" in study.run('deposit("balance")', status=1).stderr
     assert study.files()["balance"].endswith("0+")
@@ -379,3 +379,39 @@ def test_whether_a_loop_gathers(line, gathers):
     last = GATHERER.count("\n") + 1
     branches = Branches(f"{GATHERER}    {line}".encode())
     assert branches.gathers(frozenset({last - 1, last})) == gathers
+
+
+def test_an_original_of_megabytes_has_a_copy_in_the_ledger(study):
+    write_files(study.work, {"balance": (text := "01234" * 10**6)})
+    for _ in range(2):
+        study.fail('deposit("balance")')
+        shutil.rmtree(study.home)
+    study.run('deposit("balance")')
+    assert study.files()["balance"] == text + "+"
+
+
+def test_old_outputs_that_a_program_may_have_read_come_from_there_too(study):
+    write_files(study.work, dict.fromkeys("abc", "0" * 10**6))
+    study.fail(lines := 'os.system("true"); print(len(open("a").read())); [*map(write, "abc")]')
+    shutil.rmtree(study.home)
+    assert study.run(lines).stdout == "1000000\n"
+    assert [study.files()[name] for name in "abc"] == ["written"] * 3
+
+
+def test_a_fresh_run_asks_if_the_scripts_marker_is_ahead_of_an_update(study):
+    lines = UNEVEN.partition("; deposit")[0] + '\nos.path.exists("begun")\nopen("begun", "w")\n'
+    study.run(
+        'deposit("balance"); sync("balance")\n' + lines + "raise KeyboardInterrupt", status=130
+    )
+    (study.work / "../go").touch()
+    assert "m/restart" in study.run(lines, "--fresh", status=1).stderr
+    study.run(lines, "--fresh")
+
+
+def test_but_not_for_a_file_that_the_script_only_writes(study):
+    lines = UNEVEN.partition("; deposit")[0] + '\nopen("namelist", "w")\n'
+    study.run(
+        'deposit("balance"); sync("balance")\n' + lines + "raise KeyboardInterrupt", status=130
+    )
+    (study.work / "../go").touch()
+    study.run(lines, "--fresh")

@@ -147,7 +147,7 @@ def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path)
 
 @pytest.mark.parametrize("stash", ["in-reach", "lost"])
 def test_large_original_comes_from_its_stash_or_is_asked_for(stash, cluster, work, tmp_path):
-    original, empty = "0" * 300_000, {"TESSEL_HOME": str(tmp_path / "empty")}
+    original, empty = "0" * 17 * 2**20, {"TESSEL_HOME": str(tmp_path / "empty")}
     write_files(work, {"large": original})
     lines = 'append("large", "1"); barrier(); pause()'
     with start_paused(

@@ -257,3 +257,39 @@ def test_but_it_adds_one_that_the_later_run_has_skipped(options, program, cluste
         woken = old.finish()
     assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
     assert sorted((work / "rows.txt").read_text().split()) == ["0", "1", "2"]
+
+
+CLOSING = """
+    import os, sys, time
+    from pathlib import Path
+    import tessel
+
+    label = sys.stdin.read()
+    with open("rows.txt", sys.argv[1]) as rows:
+        rows.write(f"{label}{tessel.sync(tessel.task(lambda: 7)())}\\n")
+        if label == "old":
+            Path("../paused").touch()
+            while not os.access("../wake", os.F_OK):
+                time.sleep(0.02)
+            if sys.argv[2:]:
+                tessel.sync(tessel.task(lambda: 8)())
+"""
+
+
+@pytest.mark.parametrize(
+    ("args", "options"),
+    [(["a"], []), (["w"], []), (["w"], ["--fresh"]), (["w", "linked"], ["--fresh"])],
+)
+def test_a_woken_script_closes_its_file_to_no_effect(args, options, cluster, tmp_path):
+    """A file with two names cannot give way to a copy, so there the script must hear first."""
+    work = tmp_path / "work"
+    write_files(work, {"script.py": CLOSING, "rows.txt": ""})
+    if "linked" in args:
+        (tmp_path / "twin").hardlink_to(work / "rows.txt")
+    with cluster.runner.start(work, stdin="old", args=args) as old:
+        old.wait_for((tmp_path / "paused").exists, "the pause")
+        new = cluster.runner.run(work, stdin="new", args=args, options=options)
+        (tmp_path / "wake").touch()
+        woken = old.finish()
+    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert (work / "rows.txt").read_text() == "new7\n"

@@ -2,10 +2,11 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
-from tests.support.scripts import SCRIPT, write_files
+from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 SOURCE = """
     import os, sys, tessel
@@ -47,3 +48,24 @@ def test_the_resume_stops_until_it_has_the_original(decorator, mode, path, clust
     shutil.move(tmp_path / path, tmp_path / "spare")
     shutil.move(original, tmp_path / path)
     assert (cluster.runner.run(tmp_path).status, count.read_text()) == (0, "106")
+
+
+def test_records_that_are_older_than_the_files_stop_the_resume(tmp_path):
+    work, home = tmp_path / "work", tmp_path / "home"
+    source = SOURCE.format(decorator="@tessel.task", mode="ReadWriteFile", path="run/count")
+    write_files(work, {SCRIPT: source, "run/count": "100", "stop1": "", "stop3": ""})
+
+    def run():
+        outcome = EMBEDDED.run(work, env={"TESSEL_HOME": str(home)})
+        return outcome.status, (work / "run/count").read_text(), "backup" in outcome.stderr
+
+    assert run() == (3, "102", False)
+    subprocess.run(["tar", "cf", "backup.tar", "home"], cwd=tmp_path, check=True)
+    os.remove(work / "stop1")
+    assert run() == (3, "104", False)
+    os.remove(work / "stop3")
+    shutil.rmtree(home)
+    subprocess.run(["tar", "xf", "backup.tar"], cwd=tmp_path, check=True)
+    assert run() == run() == (1, "104", True)
+    (work / "run/count").write_text("100")
+    assert run() == (0, "106", False)

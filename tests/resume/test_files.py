@@ -1,10 +1,13 @@
 """A resumed run finds files as the first one did, whatever that did to them."""
 
+import os
 from collections import Counter
+from pathlib import Path
 
 import pytest
 
 from tests.resume.jobs import Job
+from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT
 
 FILE_OPERATIONS = """
@@ -92,6 +95,10 @@ def test_file_that_the_user_edits_after_the_stop_is_not_lost(cluster, tmp_path):
     script = FILE_OPERATIONS.format('append("state.txt", "a"); barrier()')
     job = Job(tmp_path, cluster.runner, {SCRIPT: script, "state.txt": "start"})
     job.stop_part_way()
+    # Until the watching shell has stamped the journal, an edit counts as made during the run.
+    journals = Path(os.environ["TESSEL_HOME"]).glob("originals/*/*.log")
+    (journal,) = (each for each in journals if os.fsencode(job.folder) in each.read_bytes())
+    wait_until(lambda: b'["died"]' in journal.read_bytes(), "the stamp")
     job.write({"state.txt": "corrected by hand"})
     job.finish()
 

@@ -122,3 +122,16 @@ def test_it_stops_before_it_adds_to_a_database_again(option, cluster, tmp_path):
     assert "twice" in refusal and "Traceback" not in refusal
     show = connect + 'print(base.execute("select * from t").fetchall())'
     assert study.run(show, option).stdout == "[(1,)]\n"
+
+
+@pytest.mark.parametrize("header", ["", "title\n"])
+def test_its_rows_do_not_end_up_among_the_jobs(header, cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    lines = f"""
+for member in range(%d):
+    with open("rows", "a") as rows:
+        rows.write({header!r} * (not rows.tell()) + f"{{member}}\\n")"""
+    study.fail(lines % 2)
+    study.run(lines % 4, "--sequential")
+    study.run(lines % 4)
+    assert study.files()["rows"] == header + "0\n1\n2\n3\n" * 2

@@ -17,3 +17,31 @@ def test_the_progress_that_a_program_notes_stands_with_its_work(reader, cluster,
     study.fail(SKIPS[reader])
     study.run(SKIPS[reader])
     assert study.files() == {"m/restart": "0+", "balance": "1\n"}
+
+
+EDITS = [
+    'os.system("printf + >> balance")',
+    'subprocess.run(["sed", "-i", "s/$/+/", "balance"])',
+    'subprocess.run("printf + | tee -a ../balance", shell=True, cwd="m", capture_output=True)',
+]
+
+
+@pytest.mark.parametrize("edit", EDITS)
+def test_a_text_tools_change_to_a_tasks_input_goes_back(edit, cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    lines = f'for _ in range(2):\n    print(sync(read("balance")))\n    {edit}'
+    study.fail(lines)
+    study.crash(lines)
+    assert study.run(lines).stdout == "0\n0+\n"
+    assert study.files()["balance"] == "0++"
+
+
+@pytest.mark.parametrize(
+    "guard", ['if not os.path.exists("done")', 'if sync(read("balance")) == "0"']
+)
+def test_but_it_stands_if_a_resume_may_skip_its_line(guard, cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    lines = f'{guard}:\n    sync(read("balance"))\n    {EDITS[0]}\n    Path("done").touch()'
+    study.fail(lines)
+    study.run(lines)
+    assert study.files()["balance"] == "0+"

@@ -124,8 +124,9 @@ class Link(Batch):
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
-        #: Called on a thread that is about to hear that a later run has the job.
-        self.on_taken_over: Callable[[], None] = lambda: None
+        #: Called on a thread that is about to hear that a later run has the job, with whether
+        #: that has resumed it.
+        self.on_replaced: Callable[[bool], None] = lambda is_taken_over: None
         #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
         self.drops = Drops(lambda: self.next_ticket)
@@ -382,8 +383,8 @@ class Link(Batch):
             raise self._stop_error() from None
 
     def _stop_error(self) -> JobStopped:
-        if (error := JobStopped(self._stopped)).is_taken_over:
-            self.on_taken_over()
+        if (error := JobStopped(self._stopped)).is_replaced:
+            self.on_replaced(error.is_taken_over)
         return error
 
     def _make_room(self) -> None:

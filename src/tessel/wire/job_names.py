@@ -123,9 +123,13 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
             " to its folder, so this is a new one; `--moved-from` brings a job to another folder"
         )
     # A job that has moved away from here keeps the name that it got here.
-    tags = (xxhash.xxh3_64_hexdigest(here.path, seed) for seed in itertools.count())
+    names = (new_name(wanted.title, here.path, seed) for seed in itertools.count())
     taken = {job.name for job in every}
-    return next(name for tag in tags if (name := f"{wanted.title} @{tag}") not in taken)
+    return next(name for name in names if name not in taken)
+
+
+def new_name(title: str, folder: bytes, seed: int = 0) -> str:
+    return f"{title} @{xxhash.xxh3_64_hexdigest(folder, seed)}"
 
 
 def _is_same_command(job: Known, wanted: Wanted) -> bool:

@@ -9,6 +9,7 @@ import builtins
 import sys
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
+from functools import cached_property
 from typing import NamedTuple
 
 #: How far a finding is followed: through values, then exceptions, then what its branches set.
@@ -23,6 +24,9 @@ _COLLECTING = {"write", "writelines", "writerow", "writerows", "insert", "setdef
 _OBJECT_MODES = {"Write", "ReadWrite", "Accumulate"}
 _APPENDING = {"a", "ab", "at", "a+"}
 _SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
+#: Calls that find out nothing but their arguments, and the command line.
+_BLIND = {*dir(builtins), "ArgumentParser", "add_argument", "parse_args", "product", "items"}
+_BLIND -= {"open", "input", "eval", "exec"}
 
 _Name = tuple[ast.AST, str]  # With the function or module that binds it.
 
@@ -68,6 +72,21 @@ class Branches:
     def users(self, opening: Sequence[Collection[int]]) -> frozenset[int]:
         """Return the lines that may use a handle which these frames open."""
         return self._follow(opening, _CALLERS, raises=False).users.difference(*opening)
+
+    def always_reaches(self, stack: Collection[int]) -> bool:
+        """Whether nothing that a run finds out, from files, tasks or programs, can skip a line."""
+        is_tried = any(
+            isinstance(node, ast.Try) and node.handlers
+            for statement in self._at(stack)
+            for node in self._outwards(statement)
+        )
+        return bool(stack) and not is_tried and self._skippable.isdisjoint(stack)
+
+    @cached_property
+    def _skippable(self) -> frozenset[int]:
+        calls = (node for node in ast.walk(self._module) if isinstance(node, ast.Call))
+        lines = {call.lineno for call in calls if _words([call.func]) - _BLIND}
+        return self._follow([lines], _EFFECTS, raises=False).lines
 
     def catches(self, line: int, error: str) -> bool:
         """Whether the function that has this line deals with a kind of OSError from it."""

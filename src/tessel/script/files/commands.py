@@ -9,6 +9,7 @@ import re
 import shlex
 import shutil
 from collections.abc import Iterator
+from itertools import groupby, pairwise
 from typing import Any, NamedTuple
 
 from tessel.script.files.merge import is_folder
@@ -26,6 +27,9 @@ _OPTIONS = {
 }
 #: Nothing that a shell would expand or redirect.
 _PLAIN_TEXT = re.compile(r"""[\w./=+:,@% '"-]+""")
+#: These keep no record of their own, and change only the files that their commands name.
+_TEXT_TOOLS = {"cat", "cut", "date", "echo", "grep", "head", "printf", "sed", "sort", "tail", "tee"}
+_IN_PLACE = re.compile(r"-[Enrsz]*i|--in-place")
 _SHELLS = "/bin/sh", "/bin/bash", "sh", "bash"
 
 
@@ -65,6 +69,37 @@ def started_by(event: str, arguments: tuple[Any, ...]) -> list[Command] | None:
             # From Python 3.14. It follows "subprocess.Popen", which has told of every path.
             return [Command("", "", [])]
     return None
+
+
+def edited_by(command: Any) -> list[str]:
+    """Return the words that may name the files which a command changes, if it only edits text."""
+    try:
+        if isinstance(command, str | bytes):
+            lines = _split(os.fsdecode(command))
+        elif len(words := list(map(os.fsdecode, command))) == 3 and words[0] in _SHELLS:
+            lines = _split(words[2]) if words[1] == "-c" else []
+        else:
+            lines = [words]
+    except (TypeError, ValueError):
+        return []
+    edited = []
+    for words in filter(None, lines):
+        if (program := os.path.basename(words[0])) not in _TEXT_TOOLS:
+            return []
+        if program == "tee" or (program == "sed" and any(map(_IN_PLACE.match, words))):
+            edited += words[1:]
+        edited += (word for before, word in pairwise(words) if before in (">", ">>"))
+    return edited
+
+
+def _split(line: str) -> list[list[str]]:
+    """Return the words of each command in a line of the shell, or none if it may hide others."""
+    if re.search(r"`|[$<>]\(|\n.", line):
+        return []
+    lexer = shlex.shlex(line, posix=True, punctuation_chars=True)
+    lexer.whitespace_split = True
+    parts = groupby(lexer, lambda word: word in (";", "&&", "||", "|", "&"))
+    return [list(words) for is_between, words in parts if not is_between]
 
 
 def events_of(commands: list[Command]) -> Iterator[Event]:

@@ -7,6 +7,7 @@ those gets a hidden file instead, as far above as a stash would be.
 
 import os
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from os import access, lstat  # By name, because the ones in `os` get wrapped.
@@ -21,6 +22,7 @@ from tessel.script.files.homes import at_last
 from tessel.script.files.log import Log
 from tessel.script.files.names import parents
 from tessel.script.files.stashes import folders_above, packed, state_of
+from tessel.script.files.trail import Trail
 from tessel.script.files.uses import Use
 from tessel.script.link import JobStopped, Link
 from tessel.store.parts import checksum_all
@@ -40,6 +42,7 @@ class _Notice(msgspec.Struct, array_like=True):
     home: bytes
     #: Some of the paths that the job overwrites, each with the checksum of its original.
     witnesses: list[tuple[bytes, int]]
+    run: str = ""  #: See `Log.run`. Records that do not have it are older than the files.
 
 
 class _Label:
@@ -121,9 +124,10 @@ class Flag:
         notice = self._label.read(_Notice)
         return notice if notice and notice.directory == os.fsencode(self.directory) else None
 
-    def raise_for(self, job: str, home: str, originals: dict[str, str]) -> None:
+    def raise_for(self, job: str, journal: Log, originals: dict[str, str]) -> None:
         """The job is about to overwrite these paths. Their values say where the originals are."""
-        own = self._own or _Notice(job, os.fsencode(self.directory), os.fsencode(home), [])
+        home = os.fsencode(os.path.dirname(journal.file))
+        own = self._own or _Notice(job, os.fsencode(self.directory), home, [], journal.run)
         inputs = [path for path, item in originals.items() if item]
         if not (new := inputs[: _WITNESSES - len(own.witnesses)]):
             return
@@ -132,6 +136,9 @@ class Flag:
             own.witnesses.append((name, checksum_all(packed(originals[path]))))
         self._own = own
         self._label.write(own)
+
+    def forget_run(self, notice: _Notice) -> None:
+        self._label.write(msgspec.structs.replace(notice, run=""))
 
     def lower(self, job: str = "", *, at_exit: bool = False) -> None:
         """Remove it, if it is that job's."""
@@ -142,28 +149,41 @@ class Flag:
 class LostJob:
     """Another job of this command has updated files here, and this run cannot undo that.
 
-    It may read them, or make them anew. It stops if it overwrites one that it has read.
+    Or a run of this job has, and its records have since come back from an older backup. This run
+    may read the files, or make them anew. It stops if it overwrites one that it has read.
     """
 
-    def __init__(self, home: bytes, paths: set[str] | None = None) -> None:
+    def __init__(self, home: bytes, paths: set[str] | None = None, *, is_own: bool = False) -> None:
         """`paths` are those that it has updated, if they are known."""
-        self._paths = paths
+        self._paths, self._is_own = paths, is_own
+        self._spared: set[str] = set()
         self._home, self._started_ns = os.fsdecode(home), time.time_ns()
         self._read: set[str] = set()  # Paths that held something from before this run.
 
     @classmethod
-    def find(cls, flag: Flag, link: Link, home: str) -> "LostJob | None":
-        """Call it before the journals in `home` are used."""
+    def find(cls, flag: Flag, link: Link, home: str, strays: list[str]) -> "LostJob | None":
+        """Call it before the journals in `home`, and its `strays`, are used."""
         if not (notice := flag.read()):
             return cls._of_earlier_release(flag.directory, link, home)
-        journals = {file.name for file in Path(home).glob(f"{notice.job}.*.log")}
-        if notice.job == link.ready().job_id or journals - {*Superseded(flag.directory).names()}:
+        files = *Path(home).glob("*.log"), *map(Path, strays)
+        journals = {file.name: file for file in files if file.name.startswith(f"{notice.job}.")}
+        if is_own := notice.job == link.ready().job_id:
+            run = notice.run.encode()
+            if not run or any(run in each.lines for each in Trail(link, "").earlier()):
+                return None
+            with suppress(OSError):
+                if any(run in file.read_bytes() for file in journals.values()):
+                    flag.forget_run(notice)  # This run is about to use that journal up.
+                    return None
+        elif journals.keys() - Superseded(flag.directory).names():
             return None
-        paths = {os.path.join(notice.directory, name): was for name, was in notice.witnesses}
-        if all(checksum_all(packed(os.fsdecode(path))) == paths[path] for path in paths):
+        paths = {os.fsdecode(os.path.join(notice.directory, n)): was for n, was in notice.witnesses}
+        back = [path for path in paths if checksum_all(packed(path)) == paths[path]]
+        if len(back) == len(paths):
             flag.lower()  # The user has put the originals back.
             return None
-        return cls(notice.home)
+        (lost := cls(notice.home, is_own=is_own)).spare(back)
+        return lost
 
     @classmethod
     def _of_earlier_release(cls, directory: str, link: Link, home: str) -> "LostJob | None":
@@ -179,6 +199,10 @@ class LostJob:
                     return cls(bytes(file.parent), paths)
         return None
 
+    def spare(self, paths: Iterable[str]) -> None:
+        """These hold their originals again."""
+        self._spared.update(paths if self._is_own else ())
+
     def before_use(self, use: Use) -> None:
         if use.kind in uses.READS and use.path not in self._read:
             times = [item[4] for item in tree.signature(use.path) if item[4]]
@@ -191,7 +215,15 @@ class LostJob:
         for path in paths:
             if self._paths is not None and self._paths.isdisjoint((path, *parents(path))):
                 continue
-            if not self._read.isdisjoint((path, path + "/", *parents(path))):
+            is_read = not self._read.isdisjoint((path, path + "/", *parents(path)))
+            if is_read and self._spared.isdisjoint((path, *parents(path))):
+                if self._is_own:
+                    raise JobStopped(
+                        f"this run may update {path} twice: a run of this job has updated files"
+                        " here since its records were made, as when those come from a backup. Put"
+                        " back the newer records, or the files that the job began with. To go on"
+                        " from the files as they are now, add --fresh"
+                    )
                 raise JobStopped(
                     f"this run may update {path} twice: an earlier run of this command has updated"
                     " files here, and was not seen to end. Its job is not on this cluster, and its"

@@ -160,6 +160,13 @@ class Guards:
                 self._changes[self._stack()].add(path)
         self._mark(path, guards, is_new=True)
 
+    def saw_folder_placed(self, source: str, target: str) -> None:
+        """The script moves a folder to a free path. `saw_move` sees to one that holds inputs."""
+        is_input = source in self.rewrites.kept or target in self._only_copies
+        if not (is_input or self._guards_of(target, is_new=True)):
+            is_caught = self._uses.catches("FileExistsError")
+            self.saw_folder(target, Found.BRANCH if is_caught else Found.FAIL)
+
     def saw_write(self, path: str, *, in_place: bool) -> None:
         """The script writes a file, other than at its end, or replaces it."""
         rewrites = self.rewrites

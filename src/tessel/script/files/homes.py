@@ -2,19 +2,24 @@
 
 import ctypes
 import fcntl
+import json
 import os
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from itertools import islice
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from pathlib import Path
 
 import xxhash
 
+from tessel.launch import embedded
 from tessel.script.files import waking
 from tessel.wire.durable import write_durably
 from tessel.wire.locks import lock_if_supported, no_locks
+from tessel.wire.renames import identity_of
 
+_OPENING_LINES = 3  # Of a journal.
 _holders: set[tuple[str, int, int]] = set()  # Of locks: the home, the process and the thread.
 
 
@@ -23,6 +28,26 @@ def home_of(name: str, cluster: str) -> str:
     key = xxhash.xxh3_64_hexdigest(os.fsencode(f"{name} {cluster}"))
     home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
     return os.path.realpath(f"{home}/originals/{key}")
+
+
+def place_of(title: str, directory: str, cluster: str) -> str:
+    """Return what the jobs of one command, folder and cluster share, whatever their names."""
+    is_embedded = Path(cluster).parent == embedded.home() / "jobs"
+    parts = title, directory, identity_of(directory), "" if is_embedded else cluster
+    return xxhash.xxh3_64_hexdigest(ascii(parts).encode())
+
+
+def strays(home: str, place: str) -> list[str]:
+    """Return the journals of a place that lie in other homes.
+
+    A job that has moved keeps its name, and so its home. If it is lost, the next gets another.
+    """
+    found, line = [], json.dumps(["place", place]).encode() + b"\n"
+    for file in Path(home).parent.glob("*/*.log"):
+        with suppress(OSError), file.open("rb") as log:
+            if str(file.parent) != home and line in islice(log, _OPENING_LINES):
+                found.append(str(file))
+    return found
 
 
 class EndMark:

@@ -48,7 +48,7 @@ from tessel.script.files.stashes import (
     sync_tree,
     sync_trees,
 )
-from tessel.script.files.tails import Appenders, drop_repeat
+from tessel.script.files.tails import Appenders, drop_repeat, move_past_rerun
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 from tessel.wire.renames import new_places
@@ -195,6 +195,12 @@ class Journal(Log):
             earlier = self.uncut[path], self.spans.get(path, []), self.last_marked.get(path, 0)
             if drop_repeat(path, self.ends[path], *earlier, is_cut_short=is_cut_short):
                 self.record("tail-back", path)
+
+    def gather_rows(self) -> None:
+        """The job has appended all that it will."""
+        for path in self.apart & self.found.keys():
+            if not (self.has_own_progress or Appenders(path, self.file).are_mixed()):
+                move_past_rerun(path, self.spans.get(path, []), self.found[path])
 
     def delete(self, item: str, path: str) -> None:
         """Delete the old content of a path, which the script has overwritten."""

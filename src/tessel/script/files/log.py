@@ -31,7 +31,7 @@ from tessel.wire.durable import sync_path
 from tessel.wire.locks import lock_if_supported, no_locks
 
 _FORMAT = 1
-_IDLE = ("format", "directory", "lease", "end", "append-uses", "own-progress")
+_IDLE = ("format", "directory", "place", "run", "lease", "end", "append-uses", "own-progress")
 # These need no sync.
 _DISPENSABLE = {"format", "aside", "settled", "touched", "written", "files"}
 _DISPENSABLE |= {"held", "marked", "traces", "awaits", "reached"}
@@ -63,6 +63,8 @@ class Log:
         self.linked: set[str] = set()  #: Originals' paths that had other names too.
         self.directory = ""  #: Where the run started. Releases before 0.3.0 did not say.
         self.title = ""  #: Its command, or its name.
+        self.place = ""  #: See `tessel.script.files.homes.place_of`.
+        self.run = os.urandom(8).hex()  #: It tells apart two runs that have had the same epoch.
         self.leftovers: dict[str, Leftover] = {}
         self.written: set[str] = set()  #: See `Leftover.written`.
         self.uses: dict[str, set[Use]] = {}  #: What the job did with an original, by its path.
@@ -170,8 +172,13 @@ class Log:
     def note_state(self, path: str, content: str | None = None) -> None:
         """Record what is at `path`, or what is at `content` and about to be moved there."""
         self.record("state", path, state_of(content or path))
-        if content and self.turns.get(path, 0) > self.reached:
-            self.record("reached", self.turns[path])
+        if content:
+            self.note_reached(self.turns.get(path, 0))
+
+    def note_reached(self, turn: int) -> None:
+        """A change with this place among the updates is about to be on disk."""
+        if turn > self.reached:
+            self.record("reached", turn)
 
     def litter(self, path: str) -> None:
         """Have `path` removed when the run ends, however it does."""
@@ -223,6 +230,9 @@ class Log:
             raise no_locks(os.path.dirname(self.file), "TESSEL_HOME")
         self.record("format", _FORMAT)
         self.record("directory", self.directory, self.title)
+        if self.place:
+            self.record("place", self.place)
+        self.record("run", self.run)
         sync_path(os.path.dirname(self.file))
         code = f"import sys, {__package__}.sealing as sealing; sealing.seal_dead_run(sys.argv[1])"
         seal = [sys.executable, "-P", "-c", code, self.file]
@@ -262,6 +272,8 @@ class Log:
                 self.created.discard(path)
             case "directory":
                 self.directory, self.title = path, detail
+            case "run":
+                self.run = path
             case "left":
                 self.leftovers[path] = Leftover(path, detail[0], detail[1], self.save, self.written)
             case "back":

@@ -5,7 +5,7 @@ import fcntl
 import os
 import shutil
 import signal
-from collections.abc import Callable, Container
+from collections.abc import Container
 from contextlib import suppress
 from functools import cache
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
@@ -34,17 +34,6 @@ def open_paths(*, to_write: bool = False) -> set[str]:
             if not to_write or (name.isdigit() and _is_writable(int(name))):
                 paths.add(readlink(f"/proc/self/fd/{name}"))
     return paths
-
-
-def stop_appending(is_wanted: Callable[[str], bool]) -> None:
-    """From now on, what this process appends to those of its open files goes nowhere."""
-    nowhere = os.open(os.devnull, os.O_RDWR)
-    for number in map(int, os.listdir("/proc/self/fd")):
-        with suppress(OSError):
-            appends = number > 2 and fcntl.fcntl(number, fcntl.F_GETFL) & os.O_APPEND
-            if appends and is_wanted(readlink(f"/proc/self/fd/{number}")):
-                os.dup2(nowhere, number, inheritable=False)
-    os.close(nowhere)
 
 
 def is_in_use(path: str, *others: str) -> bool:

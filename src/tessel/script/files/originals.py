@@ -10,7 +10,8 @@ from typing import cast
 
 from tessel.script.files.firsts import FirstUses
 from tessel.script.files.flags import Flag, LostJob
-from tessel.script.files.homes import home_of
+from tessel.script.files.handles import Rivals
+from tessel.script.files.homes import home_of, place_of, strays
 from tessel.script.files.journal import Journal
 from tessel.script.files.leases import Leases
 from tessel.script.files.loans import Loans
@@ -23,6 +24,7 @@ from tessel.script.files.uses import Uses
 from tessel.script.link import Link
 from tessel.values import tree
 from tessel.wire.durable import sync_path
+from tessel.wire.job_names import new_name
 
 
 class Originals:
@@ -31,17 +33,20 @@ class Originals:
         self.home = home_of(name, cluster)
         self.lock = threading.RLock()  #: Held while files change, and never in a wait for a task.
         self.receipts = Receipts(link, lambda path, now: self.journal.record("held", path, [now]))
-        self.loans = Loans(link)
+        self.loans, self.rivals, self._is_fresh = Loans(link), Rivals(self.home), is_fresh
         self.trail = Trail(link, self.receipts.directory)
         self.uses, self.firsts = Uses(), FirstUses()
         self._explained: set[str] = set()
         self.turns: dict[str, int] = {}  #: See `Log.turns`.
         self.is_recovering = True
         self.replay: Replay | None = None
+        place = place_of(link.title, self.receipts.directory, cluster)
+        self.strays = strays(self.home, place)
+        self._place = "" if name == new_name(link.title, os.getcwdb()) else place
         self.flag = Flag(self.receipts.directory, link.title)
         if is_fresh:
             self.flag.lower()
-        self.lost = None if is_fresh else LostJob.find(self.flag, link, self.home)
+        self.lost = None if is_fresh else LostJob.find(self.flag, link, self.home, self.strays)
 
     @property
     def has_journal(self) -> bool:
@@ -56,7 +61,7 @@ class Originals:
         last = max(map(str, Path(self.home).glob(f"{ready.job_id}.*.log")), default="")
         journal = Journal(f"{stem}.log" if f"{stem}.log" > last else f"{last[:-4]}.more.log")
         journal.directory, journal.turns = self.receipts.directory, self.turns
-        journal.title = self._link.title
+        journal.title, journal.place = self._link.title, self._place
         journal.on_sync = partial(self.trail.extend, journal.file)
         return cast(Journal, vars(self).setdefault("journal", journal))  # Two threads may be here.
 
@@ -90,6 +95,12 @@ class Originals:
         """The script is about to change a file by itself, and may just have woken."""
         self._leases.stop_if_replaced()
 
+    def before_emptying(self, path: str) -> None:
+        """The script is about to write anew a file that is there."""
+        if (self._is_fresh or self.is_resumed) and path in self.rivals.files:
+            with self.changing():
+                self.rivals.detach([path], self.journal)
+
     def is_kept(self, path: str) -> bool:
         return self.journal.has_original(path)
 
@@ -114,7 +125,7 @@ class Originals:
             self.journal.sync()
             self.receipts.add(originals)
             if not self.lost:
-                self.flag.raise_for(self._link.ready().job_id, self.home, originals)
+                self.flag.raise_for(self._link.ready().job_id, self.journal, originals)
 
     def release(self, path: str, *, is_outdated: bool = True) -> None:
         """Give up an original. One that a task's update has outdated is saved."""

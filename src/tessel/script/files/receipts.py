@@ -2,7 +2,7 @@
 
 The journal is on the script's machine. So that a job can resume elsewhere, each original also has a
 receipt in the ledger before it is overwritten: its checksum, where it is stashed, its content if
-that is small, and later the checksum of what replaced it. Paths under the directory in which the
+there is room, and later the checksum of what replaced it. Paths under the directory in which the
 run started are recorded relative to it, so the whole directory may move.
 """
 
@@ -20,6 +20,8 @@ from tessel.store.parts import checksum_all
 from tessel.values import tree
 
 _ORIGINAL, _CURRENT = "files.1.original.", "files.1.current."
+#: Contents that are too large for their receipts, by checksum. A job notes each only once.
+_COPY, _MAX_COPIED_BYTES = "files.1.copy.", 16 * 2**20
 _MAX_NOTE_BYTES, _MAX_TOTAL_BYTES = 256 * 1024, 16 * 2**20
 
 
@@ -31,19 +33,23 @@ class Receipts:
         self._link, self._on_update = link, on_update
         self.directory = os.getcwd().rstrip("/") + "/"
         self._room = _MAX_TOTAL_BYTES
-        self._added: dict[
-            str, list[Any]
-        ] = {}  # By name: the receipts that were noted with its own.
+        self._added: dict[str, list[Any]] = {}  # By name: the receipts noted with its own.
 
     def add(self, originals: dict[str, str]) -> None:
         """Record paths' originals, given where each is stashed: "" if there was nothing."""
-        receipts, room = [], _MAX_NOTE_BYTES
+        receipts, copies, room = [], {}, _MAX_NOTE_BYTES
         for path, item in originals.items():
             whole = packed(item)
-            small = sum(map(len, whole)) <= min(room, self._room)
-            content = b"".join(whole) if small else b""
+            checksum, size = checksum_all(whole), sum(map(len, whole))
+            content = b"".join(whole) if size <= min(room, self._room) else b""
             room, self._room = room - len(content), self._room - len(content)
-            receipts.append((path.removeprefix(self.directory), checksum_all(whole), item, content))
+            if item and not content and checksum not in self._copied and size <= self._spare:
+                self._copied.add(checksum)
+                self._spare -= size
+                copies[checksum] = b"".join(whole)
+            receipts.append((path.removeprefix(self.directory), checksum, item, content))
+        if copies:
+            self._link.note(f"{_COPY}{min(copies)}", marshal.dumps(list(copies.items()), 2))
         self._note(_ORIGINAL, receipts)
         self._added |= {receipt[0]: receipts for receipt in receipts}
 
@@ -75,6 +81,19 @@ class Receipts:
             published.setdefault(name, set()).add(checksum)
         return published
 
+    @cached_property
+    def _copies(self) -> dict[int, bytes]:
+        """Those of earlier runs, by checksum."""
+        return dict(self._read(_COPY))
+
+    @cached_property
+    def _copied(self) -> set[int]:
+        return set(self._copies)
+
+    @cached_property
+    def _spare(self) -> int:
+        return _MAX_COPIED_BYTES - sum(map(len, self._copies.values()))
+
     def overwritten(self, skip: set[str], known: set[str]) -> dict[str, tuple[tree.Tree, bool]]:
         """Return the originals to put back, and whether each path is sure to hold the job's work.
 
@@ -85,6 +104,7 @@ class Receipts:
             path = os.path.join(self.directory, name)
             if path in skip or checksum in (None, now := checksum_all(packed(path))):
                 continue
+            content = content or self._copies.get(checksum, b"")
             ours = path in known or now in self._published.get(name, ())
             ours = ours or not exists(path) or is_placeholder(path)
             if item and not (ours and (content or checksum_all(packed(item)) == checksum)):

@@ -69,10 +69,11 @@ class Recovery:
         self.settled: set[str] = set()  #: Originals' paths on which a journal has the last word.
         self.ours: set[str] = set()  #: Those that hold what an earlier run put there.
 
-    def from_home(self, job: str, *, is_fresh: bool) -> None:
+    def from_home(self, job: str, strays: list[str], *, is_fresh: bool) -> None:
         """Clear up after earlier runs of this name, and restore this directory's originals."""
         files = [f"{self._home}/{name}" for name in os.listdir(self._home) if name.endswith(".log")]
         files.remove(self._journal.file)
+        files += filter(exists, strays)
         files.sort(key=lambda file: (job in file, file), reverse=True)
         runs = {os.path.basename(run.file): run for run in self._trail.earlier()}
         for file in files:
@@ -376,7 +377,7 @@ def _refuse_uneven(earlier: Journal) -> None:
     if path := earlier.behind:
         earlier.record("behind", "")
         raise RuntimeError(
-            f"the last run stopped before an update of {path} was on disk, though later updates of"
+            f"the last run stopped before an update of {path} was on disk, though later changes of"
             " other files are. To start over from the files that it began with, run this without"
             " --fresh. To go on from the files as they are now, use --fresh once more"
         )

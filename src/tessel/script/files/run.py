@@ -9,7 +9,7 @@ from tessel.script.files.originals import Originals
 from tessel.script.files.placing import Layer
 from tessel.script.files.recovery import Recovery, stop_earlier_runs
 from tessel.script.files.replay import Replay
-from tessel.script.files.sealing import seal
+from tessel.script.files.sealing import seal, seal_dead_run
 from tessel.script.files.stashes import (
     exists,
     sync_trees,
@@ -27,11 +27,11 @@ class Run:
         self._link = link
         self._originals = originals = Originals(link, name, cluster, is_fresh=is_fresh)
         self.disk = Disk(originals)
-        link.on_taken_over = self.disk.usage.give_up_open_files
+        link.on_replaced = self.disk.usage.give_up_open_files
         self._end = EndMark(originals.home)
         try:
             self._refuse_finished(is_fresh)
-            if may_resume or exists(originals.home):
+            if may_resume or exists(originals.home) or originals.strays:
                 self._recover(is_fresh)
         except RuntimeError as error:
             self.close(finished=False)
@@ -48,12 +48,13 @@ class Run:
                 for path in reversed(list(originals.journal.aside)):
                     originals.journal.put_back(path)
                 originals.journal.give_back(originals.journal.leftovers)
-        if originals.journal.tails or originals.journal.uncut:
+        if originals.journal.tails or originals.journal.found:
             flush_open_files()
             with originals.changing():
                 originals.journal.give_tails_back(originals.journal.tails, last=True)
                 originals.journal.drop_repeats(originals.journal.uncut)
                 originals.journal.uncut.clear()
+                originals.journal.gather_rows()
         if originals.journal.ends:  # These will be the only copies of the results in them.
             if not open_paths(to_write=True).isdisjoint(originals.journal.ends):
                 flush_open_files()
@@ -99,15 +100,17 @@ class Run:
         """This comes before the script's next line, since compiled code may read files unseen."""
         originals = self._originals
         job, runs = self._link.ready().job_id, originals.trail.earlier()
-        if not (runs or originals.receipts.exist() or exists(originals.home)):
+        if not (runs or originals.receipts.exist() or exists(originals.home) or originals.strays):
             return
         stop_earlier_runs(runs)
+        for file in originals.strays:
+            seal_dead_run(file, taking_over=True)
         journal, recovery = (
             originals.journal,
             Recovery(originals.journal, originals.trail, originals.receipts),
         )
         with originals.changing():
-            recovery.from_home(job, is_fresh=is_fresh)
+            recovery.from_home(job, originals.strays, is_fresh=is_fresh)
             with recovery.from_elsewhere(originals.receipts.directory):
                 found = originals.receipts.overwritten(recovery.settled, recovery.ours)
                 for path, (original, is_ours) in found.items():
@@ -128,6 +131,10 @@ class Run:
                 for path in recovery.created:
                     journal.record("created", path)
                 journal.sync()
+            if not journal.has_own_progress:
+                originals.rivals.detach(journal.ends, journal)
+        if originals.lost:
+            originals.lost.spare(journal.originals)
         self.disk.made_earlier, self.disk.parents_made_earlier = (
             recovery.made,
             recovery.parents_made,

@@ -110,6 +110,24 @@ def drop_repeat(
     return False
 
 
+def move_past_rerun(path: str, spans: list[Span], found: int) -> None:
+    """If another run of the script has added all its rows after a stopped job's, put them first.
+
+    So that run's rows are not in the middle of the job's. A header stays at the top.
+    """
+    if not spans or not (first := spans[0]).is_in(path):
+        return
+    end = spans[1].start if spans[1:] else found
+    with open(path, "rb+") as file:
+        own = file.read(first.end.size - file.seek(first.start))
+        others = file.read(max(0, end - first.end.size))
+        for rows in filter(None, (own, own.partition(b"\n")[2] * (first.start == 0))):
+            if others.startswith(rows):
+                file.seek(first.end.size)
+                file.write(others[len(rows) :] + rows)
+                return
+
+
 class Appenders:
     """The unfinished jobs in one TESSEL_HOME that append to or update a path. Each has an entry."""
 

@@ -8,11 +8,11 @@ from stat import S_ISDIR
 
 from tessel.script.files import uses
 from tessel.script.files.appends import Appends
+from tessel.script.files.handles import stop_writing
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import (
     is_folder,
     open_paths,
-    stop_appending,
 )
 from tessel.script.files.names import parents
 from tessel.script.files.originals import Originals
@@ -34,6 +34,7 @@ class Usage:
         self._started_ns = time.time_ns()
         self._opened = set(map(hash, open_paths()))  # Files that the script may be writing to.
         self._appended: set[int] = set()  # Those that it has opened to add to.
+        self._emptied: set[int] = set()  # Those that it has opened to write anew.
         #: Those that it may be reading, and the folders above them.
         self._followed = {hash(each) for path in open_paths() for each in (path, *parents(path))}
         self._updates: set[Use] = set()
@@ -51,12 +52,24 @@ class Usage:
     def is_open_to_write(self, path: str) -> bool:
         return hash(path) in self._opened and path in open_paths(to_write=True)
 
-    def give_up_open_files(self) -> None:
-        """They are a later run's now. This one would add its buffered rows as it unwinds."""
-        if not self._originals.has_journal or self._originals.journal.has_own_progress:
-            return  # There are none, or that run skips the lines that made them.
+    def give_up_open_files(self, is_resumed: bool) -> None:
+        """They are a later run's now. This one would write its buffered rows as it unwinds.
+
+        A run with --fresh, or whose markers stand, may skip the lines that made them. So then they
+        are written, unless that run has written the file anew.
+        """
+        originals = self._originals
+        is_repeated = (
+            is_resumed and originals.has_journal and not originals.journal.has_own_progress
+        )
+
+        def is_wanted(path: str, appends: bool, is_adrift: bool) -> bool:
+            if appends:
+                return is_repeated and hash(path) in self._appended and not is_untracked(path)
+            return is_adrift and hash(path) in self._emptied and not is_untracked(path)
+
         with unwatched:
-            stop_appending(lambda path: hash(path) in self._appended and not is_untracked(path))
+            stop_writing(is_wanted)
 
     def saw_use(self, kind: str, path: str, task: str = "") -> Use:
         """The script, or one of its tasks, is about to use what is on disk at `path`."""
@@ -160,11 +173,20 @@ class Usage:
                 if not exists(path):
                     replay.before_write(path)
 
-    def saw_opened_to_write(self, path: str) -> None:
+    def saw_opened_to_write(self, path: str, *, is_anew: bool) -> None:
+        if is_anew:
+            self._emptied.add(hash(path))
         self.firsts.note_opened_to_write(path)
         self.saw_creation(path)
         self._opened.add(hash(path))
         self.saw_removal(path)
+
+    def saw_progress(self, path: str) -> None:
+        """The script writes a file. One that it has looked at may say how far the work has got."""
+        originals = self._originals
+        if originals.has_journal and originals.journal.awaits and self._uses.looks_at(path):
+            with originals.lock:
+                originals.journal.note_reached(next(self._turns))
 
     def saw_creation(self, path: str) -> None:
         """If the script has looked for this path first, a resumed run must not find it either."""

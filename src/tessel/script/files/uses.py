@@ -30,6 +30,7 @@ TASK_READ, UPDATE, UPDATE_AGAIN = "task-read", "update", "update-again"
 READS = READ, TASK_READ, UPDATE, PASS
 _BY_SCRIPT = ASK, LIST, READ, PASS
 _MAKERS = "os", "pathlib", "shutil"  # These modules make folders for their callers.
+_AGENTS = "tessel", "subprocess", *_MAKERS  # These do no more than their callers ask.
 _WRITES_SQL = rb"(?i)insert\s+(into|or)|update\s+\S+\s+set|delete\s+from|to_sql|commit\("
 _LIBRARIES = {"tessel", *sys.stdlib_module_names}
 
@@ -123,6 +124,17 @@ class Uses:
                 return True
             frame = frame.f_back
         return False
+
+    def is_by_user(self) -> bool:
+        """Whether the user's own code, and no library, has asked for what is being reported."""
+        for frame, _ in walk_stack(sys._getframe()):
+            if frame.f_globals.get("__name__", "").partition(".")[0] not in _AGENTS:
+                return self._is_users(frame)
+        return False
+
+    def is_always_reached(self) -> bool:
+        """Whether a resumed run will come to the present line too, whatever it finds."""
+        return not self.is_in_own_module() and self.branches.always_reaches(self.numbers())
 
     def is_called_by(self, module: str) -> bool:
         return any(frame.f_globals.get("__name__") == module for frame, _ in walk_stack(None))

@@ -15,6 +15,7 @@ from urllib.parse import unquote
 
 from tessel.ambient import workdir
 from tessel.script.files import uses
+from tessel.script.files.commands import edited_by
 from tessel.script.files.databases import SIDES
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
@@ -271,15 +272,19 @@ class Watcher:
                     self._adding(name.real)
                 if not flags & os.O_APPEND:
                     self._rewriting(name.real, in_place=flags & _WRITING == os.O_RDWR)
-                self._usage.saw_opened_to_write(name.real)
+                self._usage.saw_opened_to_write(name.real, is_anew=bool(flags & os.O_TRUNC))
                 if name.real in self._guards.rewrites.stood:
                     self._usage.firsts.created.discard(name.real)
                 self._publisher.dates.saw_write(name.real)
                 self._changing(name.real, leaving=False)
+                if flags & os.O_TRUNC and os.path.isfile(name.real) and self._is_own(name.real):
+                    self._disk.originals.before_emptying(name.real)
 
     def _rewriting(self, path: str, *, in_place: bool = False) -> None:
-        if self._is_own(path) and not self._usage.firsts.is_task_input(path):
-            self._guards.saw_write(path, in_place=in_place)
+        if self._is_own(path):
+            if not self._usage.firsts.is_task_input(path):
+                self._guards.saw_write(path, in_place=in_place)
+            self._usage.saw_progress(path)
 
     def _adding(self, path: str) -> None:
         if self._usage.firsts.is_task_input(path) and not exists(path) and self._is_own(path):
@@ -387,8 +392,17 @@ class Watcher:
                 self._looks.before_move(moved.real, goal.real)
                 if self._is_own(moved.real):
                     self._guards.saw_move(moved.real, goal.real, is_input=is_input)
+                if not is_input and is_folder(moved.real) and self._is_own(goal.real):
+                    self._placing_folder(moved.real, goal.real)
             self._changing(name.real, leaving=False)
         self._remove(target, folder, how=How.WRITE)
+
+    def _placing_folder(self, source: str, target: str) -> None:
+        """As with a new folder, the same line would go wrong if it found the target there."""
+        if self._disk.originals.uses.is_by_user():
+            self._usage.saw_mkdir(target, is_strict=True)
+            if not exists(target):
+                self._guards.saw_folder_placed(source, target)
 
     def _link(self, source: object, target: object, source_folder: int, folder: int) -> None:
         self._note(How.READ, self._look(ITSELF, source, source_folder))
@@ -431,6 +445,16 @@ class Watcher:
             name = self._name(_plain_part(os.path.join(folder, word)))
             if name and self._is_own(name.real):
                 self._usage.firsts.note_look(name.real + "/" * ("*" in word))
+        for word in edited_by(arguments[:2][-1]) if arguments else ():
+            if name := self._name(os.path.join(folder, word)):
+                self._editing(name.real)
+
+    def _editing(self, path: str) -> None:
+        """A text tool changes a file. That goes back if a resumed run is sure to do it again."""
+        is_input = self._usage.firsts.is_task_input(path) and os.path.isfile(path)
+        if is_input and self._is_own(path) and self._disk.originals.uses.is_always_reached():
+            self._usage.saw_removal(path)
+            self._changing(path, leaving=False)
 
     def _spawn(self, arguments: tuple[Any, ...]) -> None:
         """Another program may use any file, but a scratch file only if it is told the path."""
