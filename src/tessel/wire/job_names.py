@@ -5,6 +5,8 @@ The *name* that it is stored under is its title and a tag, so that one title can
 folders. Names never change, so a job's record says where its latest run was. Releases before 0.3.0
 stored the bare title, and no folder.
 
+The title ends in the run's index in a batch array, if its script reads that.
+
 A run with `--reuse` that has nothing to resume takes up a kept job of its folder: one with its
 title, or else the latest of the same script. So the record also says the latest run's title.
 """
@@ -30,6 +32,9 @@ from tessel.wire.renames import identity_of, new_places
 TAG_CHARACTERS = 18
 _RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for under new names.
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")
+ARRAY_INDICES = ["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"]
+ARRAY_INDICES += ["LSB_JOBINDEX", "SGE_TASK_ID"]
+_INDEX = re.compile(rf" \[(?:{'|'.join(ARRAY_INDICES)})=\d+\]\Z")
 #: The heading of a run's journal, as 0.2.0 noted it in the ledger. See `script.files.trail`.
 _HEADING = re.compile(rb"files\.1\.journal\.\d{6}\.0{12}(?:\xc4.|\xc5..)(\[[^\n]*)\n", re.DOTALL)
 #: A note of receipts, and the size of the first one's name. See `script.files.receipts`.
@@ -72,10 +77,17 @@ def title_of(name: str) -> str:
     return _TAG.sub("", name)
 
 
+def with_index(variable: str, index: str) -> str:
+    return f" [{variable}={index}]"
+
+
 def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) -> str:
     """Return the name of the user's job to resume or to reuse, or of a new one."""
     here = wanted.folder
-    jobs = {job.name: job.folder for job in every if _is_same_command(job, wanted) and not job.kept}
+    unfinished = [job for job in every if not job.kept]
+    jobs = {job.name: job.folder for job in unfinished if _is_same_command(job, wanted)}
+    if not any(folder and folder.path == here.path for folder in jobs.values()):
+        jobs |= _but_for_index(wanted, unfinished)
     known = {name: folder for name, folder in jobs.items() if folder}
     unplaced = [name for name in jobs if name not in known]
     renamed = [name for name in known if here.identity and known[name].identity == here.identity]
@@ -130,6 +142,25 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
 
 def new_name(title: str, folder: bytes, seed: int = 0) -> str:
     return f"{title} @{xxhash.xxh3_64_hexdigest(folder, seed)}"
+
+
+def _but_for_index(wanted: Wanted, jobs: list[Known]) -> dict[str, Folder | None]:
+    """Return this folder's job of the command, if only it or only this run has an array's index.
+
+    Earlier releases noted none, and a user may resume an array's task by hand.
+    """
+    found = [
+        job
+        for job in jobs
+        if job.folder and job.folder.path == wanted.folder.path and job.title != wanted.title
+        if job.title == _INDEX.sub("", wanted.title) or wanted.title == _INDEX.sub("", job.title)
+    ]
+    if len(found) > 1:
+        raise ClusterError(
+            f"{len(found)} tasks of an array are unfinished here, such as {found[0].title!r}. To"
+            " resume one, set that variable; to start another job, add `--job` with a new name"
+        )
+    return {job.name: job.folder for job in found}
 
 
 def _is_same_command(job: Known, wanted: Wanted) -> bool:

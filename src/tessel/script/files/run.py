@@ -1,6 +1,7 @@
 """The two ends of a run: undoing what earlier runs did, and leaving the files as they stay."""
 
 from tessel.script.files.disk import Disk
+from tessel.script.files.flags import Flag
 from tessel.script.files.homes import EndMark, locked, remove_if_unused
 from tessel.script.files.merge import (
     open_paths,
@@ -17,6 +18,7 @@ from tessel.script.files.stashes import (
 from tessel.script.files.tails import Appenders
 from tessel.script.link import JobStopped, Link
 from tessel.values.finalizers import flush_open_files
+from tessel.wire.job_names import title_of
 
 
 class Run:
@@ -24,7 +26,7 @@ class Run:
         self, link: Link, name: str, cluster: str, *, may_resume: bool, is_fresh: bool
     ) -> None:
         """Undo what earlier runs did. That waits for the master, unless there can be none."""
-        self._link = link
+        self._link, self._name = link, name
         self._originals = originals = Originals(link, name, cluster, is_fresh=is_fresh)
         self.disk = Disk(originals)
         link.on_replaced = self.disk.usage.give_up_open_files
@@ -80,6 +82,8 @@ class Run:
             self._end.clear_at_exit()
             if not originals.lost or journal.originals:
                 originals.flag.lower(at_exit=True)
+            if title_of(self._name) != self._link.title:  # It began under another title.
+                Flag(journal.directory, self._name).lower(self._link.ready().job_id)
 
     def _lap(self) -> str:
         """A kept job finishes many times, and each time is like another job's."""

@@ -1,8 +1,10 @@
 """The script's part in finding its job; see `tessel.wire.job_names`."""
 
 import os
+import re
 import shlex
 import sys
+from fnmatch import fnmatchcase
 from functools import partial
 from pathlib import Path
 
@@ -54,7 +56,7 @@ def _notify(text: str) -> None:
 
 def _title(options: RunOptions) -> str:
     title = options.job or shlex.join([os.path.realpath(options.script), *options.arguments])
-    title = as_text(title)
+    title = as_text(title + _array_index(options))
     if len(title) > _TITLE_START:  # As for `study.py data/*.nc`. Others are spared the imports.
         import hashlib
 
@@ -65,6 +67,22 @@ def _title(options: RunOptions) -> str:
             digest = hashlib.sha256(os.fsencode(title)).hexdigest()[:32]
             return f"{title[:_TITLE_START]} ... {digest}"
     return title
+
+
+def _array_index(options: RunOptions) -> str:
+    """A script that reads its index in a batch array has other work to do for each."""
+    if not (indices := [name for name in job_names.ARRAY_INDICES if name in os.environ]):
+        return ""
+    from tessel.script.start.software import variables_read
+
+    ignored = os.environ.get("TESSEL_IGNORE_ENV", "").replace(",", " ").split()
+    for name in filter(variables_read(options.script).__contains__, indices):
+        is_in_name = (index := os.environ[name]) in re.findall(r"0*(\d+)", options.job or "")
+        if index.isdecimal() and not (
+            is_in_name or any(fnmatchcase(name, each) for each in ignored)
+        ):
+            return job_names.with_index(name, index)
+    return ""
 
 
 def _folder_in_records(cluster: Path, here: Folder) -> Folder | None:

@@ -6,6 +6,7 @@ import re
 import site
 import sys
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 import xxhash
@@ -31,10 +32,29 @@ def _builds() -> dict[str, str]:
     return builds
 
 
+@cache
+def _texts(script: Path) -> dict[Path, str]:
+    texts = {}
+    for file in {script, *script.parent.glob("*.py")}:
+        with suppress(OSError):
+            texts[file] = file.read_text(errors="replace")
+    return texts
+
+
+def variables_read(script: Path) -> set[str]:
+    """Return those that the script reads by name, or the files beside it that it leads to."""
+    texts, used, found = _texts(script).copy(), [script], set[str]()
+    for file in used:  # It grows by the files that these name, and so may import or run.
+        names = set(re.findall(r"\w+", text := texts.pop(file, "")))
+        found.update(_VARIABLE.findall(text))
+        used += [each for each in texts if names.issuperset(re.findall(r"\w+", each.stem))]
+    return found
+
+
 def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
     """Return each package's version, and the size and time of each program that the user names.
 
-    It also says which variables the script reads, or the files beside it that it leads to.
+    It also says which variables the script reads.
 
     A thorough survey, for results that are kept long, has the other programs too, and those of
     the system that the user names. Those differ between machines, and would spoil many a resume.
@@ -46,16 +66,9 @@ def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
     }
     found["package:Python"] = platform.python_version() if is_thorough else ""
     words = set(sys.argv)
-    texts = {}
-    for file in {script, *script.parent.glob("*.py")}:
-        with suppress(OSError):
-            texts[file] = file.read_text(errors="replace")
-            words.update(re.findall(r"[\w.+-]+", texts[file]))
-    used = [script]
-    for file in used:  # It grows by the files that these name, and so may import or run.
-        names = set(re.findall(r"\w+", text := texts.pop(file, "")))
-        found |= {f"named:{name}": "yes" for name in _VARIABLE.findall(text)}
-        used += [each for each in texts if names.issuperset(re.findall(r"\w+", each.stem))]
+    for text in _texts(script).values():
+        words.update(re.findall(r"[\w.+-]+", text))
+    found |= {f"named:{name}": "yes" for name in variables_read(script)}
     own = sys.prefix, site.getuserbase(), sys.base_prefix, "/usr/local"
     for prefix in [each for each in own if each != "/usr"] + ["/usr"] * is_thorough:
         with suppress(OSError):

@@ -1,0 +1,11 @@
+# The tasks of a batch array shared one job
+
+- **Found by** a model-run test of the operator's tools.
+- **Showed:** Task 2 resumed and finished task 1's stopped job, so task 1's next run updated its file twice. On separate clusters, the
+  second task was refused, since the first had raised the folder's flag.
+- **Cause:** A job was its command and folder, and the tasks differ only in a variable.
+- **Fix:** If the script reads the array's index by name, that is part of the job's title. A job with no index, as an earlier release
+  left it, is still resumed by a run that has one, and the reverse.
+- **Rejected:** The index for every script. One that gets its member as an argument may be submitted again under another index.
+- **Test:** `tests/resume/test_arrays.py`.
+- **Left:** Runs that differ by any other variable, or whose index only a program reads, still share a job, and need `--job`.

@@ -1,0 +1,49 @@
+"""The tasks of a batch array run one command in one folder, each on its own file."""
+
+import pytest
+
+from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+
+SOURCE = """
+    import os, sys, tessel
+
+    @tessel.task
+    def step(path: tessel.ReadWriteFile):
+        with open(path, "a") as file:
+            file.write("+")
+
+    step("state" + os.environ.get("SLURM_ARRAY_TASK_ID", "1"))
+    tessel.barrier()
+    sys.exit(3 if sys.stdin.read() else 0)
+"""
+
+
+@pytest.fixture
+def run(cluster, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: SOURCE, "state1": "", "state2": ""})
+
+    def run(index, stdin="", runner=cluster.runner, **options):
+        env = {"SLURM_ARRAY_TASK_ID": str(index)} if index else {}
+        status = runner.run(work, env=env, stdin=stdin, **options).status
+        return status, (work / "state1").read_text(), (work / "state2").read_text()
+
+    return run
+
+
+@pytest.mark.parametrize("options", [[], ["--job", "study"]])
+def test_a_task_leaves_another_tasks_job_alone(options, run):
+    assert run(1, "stop", options=options) == (3, "+", "")
+    assert run(2, options=options) == (0, "+", "+")
+    assert run(1, options=options) == (0, "+", "+")
+
+
+def test_a_task_on_another_cluster_is_not_refused(run):
+    assert run(1, "stop") == (3, "+", "")
+    assert run(2, runner=EMBEDDED) == run(1) == (0, "+", "+")
+
+
+@pytest.mark.parametrize(("first", "second"), [(None, 1), (1, None)])
+def test_a_job_resumes_if_only_one_run_has_an_index(first, second, run):
+    assert run(first, "stop") == (3, "+", "")
+    assert run(second) == (0, "+", "")
+    assert run(first) == (0, "++", "")
