@@ -60,7 +60,18 @@ void note_untracked_open(const Place *place, int flags) {
         add_state(HAS_UNTRACKED_OPEN);
 }
 
+static bool is_read_in_place(int descriptor) {
+    char path[PATH_MAX];
+    Place place;
+    return is_viewing() && descriptor_path(descriptor, path) >= 0 && without_root(path) == path &&
+           resolve(&place, AT_FDCWD, path, NO_FOLLOW) >= 0 && place.side != OUTSIDE;
+}
+
 int flock(int file, int operation) {
+    /* HDF5 takes this to read. Kept, it would make the script, which has run ahead, fail to write
+     * the file again. The read is checked later, so it is enough to know that no writer has it. */
+    if (operation == (LOCK_SH | LOCK_NB) && is_read_in_place(file))
+        return KERNEL(flock, file, operation) < 0 ? -1 : KERNEL(flock, file, LOCK_UN);
     if (operation & LOCK_EX && is_lent(file)) /* Other tasks may have the same file open. */
         prepare_descriptor(file);
     if (!(operation & (LOCK_NB | LOCK_UN)) && check_lock(file) < 0)
