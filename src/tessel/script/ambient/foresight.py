@@ -55,6 +55,7 @@ class Sight(NamedTuple):
     exits: bool  #: Whether it may register an exit handler.
     seeds: bool  #: Whether it may seed a global generator.
     times: bool  #: Whether it may set a timer, and leaves its signal to the script's handler.
+    starts_log: bool  #: Whether it may empty a log that all its calls share, and leave it open.
 
 
 def foresee(function: Any, file: str, line: int) -> Sight:
@@ -113,6 +114,7 @@ def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object)
         "atexit.register" in names,
         any(name.endswith("random.seed") for name in names),
         "signal.signal" not in names and not names.isdisjoint(("signal.alarm", "signal.setitimer")),
+        ".removeHandler" not in names and any(_empties_log(text, call) for call in calls),
     )
 
 
@@ -175,6 +177,17 @@ def _may_set(name: str, gives_nothing: bool) -> bool:
         return is_named
     words = getattr(getattr(function, "__code__", None), "co_names", ())
     return data.notice(function) or any(w == "rcParams" or _KNOWN.search(f".{w}") for w in words)
+
+
+def _empties_log(text: Text, call: ast.Call) -> bool:
+    if text.called(call) not in ("logging.basicConfig", "logging.FileHandler"):
+        return False
+    options = {each.arg: each.value for each in call.keywords}
+    mode = options.get("filemode") or options.get("mode") or next(iter(call.args[1:]), None)
+    # With `force`, or a handler for each member, no call goes on with an earlier one's.
+    name = options.get("filename") or next(iter(call.args), call)
+    is_shared = text.called(call) == "logging.basicConfig" or not _varies(text, ast.Expr(name))
+    return getattr(mode, "value", "") in ("w", "w+") and "force" not in options and is_shared
 
 
 def _is_setter(name: str) -> bool:

@@ -1,6 +1,7 @@
 """Calls that run in the script, where they find and leave any state as they do line by line.
 
-One kind is a task that does nothing but change settings, which takes no time.
+One kind is a task that does nothing but change settings, which takes no time. The first call of
+a task that empties a log and sets it up stays too, or each worker would empty that again.
 
 The other may depend on state inside a compiled library. That cannot travel, and nothing shows
 whether a task reads it. So once the script has changed it, calls that name one of the library's
@@ -22,7 +23,8 @@ from tessel.script.sites import Site
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
 
-_NO_LIBRARY = "none"
+_NO_LIBRARY, _ONCE = "none", "once"
+_logging: set[object] = set()  # Functions that have had their chance to set up a log.
 _SETS_UP = re.compile(r"(.*_)?(init|set|seed|srand|config|load)", re.IGNORECASE)
 
 
@@ -39,10 +41,15 @@ class Homebound:
         self.always = next((f for f in files if self._sets_up(elf.read(f).exports)), None)
         if sight.only_sets_up and not has_writes:
             self.always = _NO_LIBRARY
+        if sight.starts_log and site.function not in _logging:
+            _logging.add(site.function)
+            self.always = self.always or _ONCE
 
     def reason(self) -> str | None:
         """Return the name of a library that keeps this call in the script."""
         first = None
+        if self.always is _ONCE:
+            self.always, first = None, _NO_LIBRARY
         while self._count < len(compiled.LIBRARIES):
             library = compiled.LIBRARIES[self._count]
             self._count += 1

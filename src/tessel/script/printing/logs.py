@@ -26,7 +26,7 @@ from tessel.values.modules import is_user_class
 _LOOKS = ("open", "os.remove", "os.rename", "tessel.stat", "tessel.lstat")
 _LISTINGS = ("os.listdir", "os.scandir", "shutil.rmtree")
 _MEMORIES = (list, collections.deque, io.StringIO)
-_USUAL = {*vars(logging.Handler()), "handle", "close", "stream"}
+_USUAL = {*vars(logging.Handler()), "handle", "close", "stream", "setFormatter", "setStream"}
 
 
 class Logs:
@@ -75,20 +75,47 @@ class Logs:
             return True
 
         vars(handler).update(handle=handle, close=functools.partial(self._close, handler))
+        self._order_settings(handler)
         # With two locks, `logging.shutdown` would take them in one order and a replay in the other.
         handler.lock = self._output.lock
+        for each in handler, *(value for value in held if isinstance(value, logging.Handler)):
+            self._watch_stream(each)
+        if has_memory or _figures_of(handler):
+            self._watch_attributes(handler)
+        if (module := sys.modules.get("logging.handlers")) and isinstance(
+            handler, module.QueueHandler
+        ):
+            module.QueueListener.enqueue_sentinel = _waiting(module.QueueListener.enqueue_sentinel)
+
+    def _order_settings(self, handler: logging.Handler) -> None:
+        """Earlier tasks' records are to get the earlier format and stream."""
+        cls: Any = type(handler)
+
+        def set_format(fmt: logging.Formatter | None) -> None:
+            self._output.in_turn(functools.partial(cls.setFormatter, handler, fmt))
+
+        def set_stream(stream: Any) -> Any:
+            self._output.before_use()
+            old = cls.setStream(handler, stream)
+            self._watch_stream(handler)
+            return old
+
+        vars(handler).update(setFormatter=set_format)
+        if isinstance(handler, logging.StreamHandler):
+            vars(handler).update(setStream=set_stream)
+
+    def _watch_stream(self, handler: logging.Handler) -> None:
         if isinstance(handler, logging.FileHandler):
             self._watch_path(handler.baseFilename)
-        else:  # It may print, to whatever `sys.stdout` is when its turn comes.
-            value_hooks.before_redirect = self._output.drain
-            for value in held:
-                if isinstance(value, io.IOBase) and value not in (sys.stdout, sys.stderr):
-                    self._guarded.append(Guarded(value, self._output.before_use))
-                    if type(name := getattr(value, "name", None)) is str and os.path.isfile(name):
-                        self._watch_path(name)
-                        self._files.append((handler, value))
-        if has_memory or (is_user_class(type(handler)) and vars(handler).keys() - _USUAL):
-            self._watch_attributes(handler)
+            return
+        # It may print, to whatever `sys.stdout` is when its turn comes.
+        value_hooks.before_redirect = self._output.drain
+        for value in list(vars(handler).values()):
+            if isinstance(value, io.IOBase) and value not in (sys.stdout, sys.stderr):
+                self._guarded.append(Guarded(value, self._output.before_use))
+                if type(name := getattr(value, "name", None)) is str and os.path.isfile(name):
+                    self._watch_path(name)
+                    self._files.append((handler, value))
 
     def _watch_path(self, name: str) -> None:
         if not self._folders:
@@ -99,12 +126,13 @@ class Logs:
 
     def _watch_attributes(self, handler: logging.Handler) -> None:
         """Wait before a look at what a handler counts or collects."""
-        cls, wait = type(handler), self._output.before_use
+        cls, wait, figures = type(handler), self._output.before_use, _figures_of(handler)
 
         def look(handler: logging.Handler, name: str) -> Any:
             if name == "__class__":
                 return cls
-            if name not in _USUAL and name in object.__getattribute__(handler, "__dict__"):
+            own = object.__getattribute__(handler, "__dict__")
+            if name in figures or (name not in _USUAL and name in own):
                 wait()
             return cls.__getattribute__(handler, name)
 
@@ -162,6 +190,25 @@ class Logs:
             if id(handler) not in in_use:
                 with contextlib.suppress(OSError, ValueError):
                     file.flush()
+
+
+def _figures_of(handler: logging.Handler) -> set[str]:
+    """Return the attributes that a user's handler has of its own, some perhaps from its class."""
+    classes = list(filter(is_user_class, type(handler).__mro__))
+    names = {name for cls in classes for name, value in vars(cls).items() if not callable(value)}
+    names.update(vars(handler) if classes else ())
+    return {name for name in names - _USUAL if not name.startswith("__")}
+
+
+def _waiting(method: Any) -> Any:
+    """Have a queue's listener stop only after the records of earlier tasks."""
+
+    @functools.wraps(method)
+    def waiting(listener: Any) -> Any:
+        looks.before_log_use()
+        return method(listener)
+
+    return method if hasattr(method, "__wrapped__") else waiting
 
 
 def _stem(path: str) -> str:
