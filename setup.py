@@ -6,6 +6,7 @@ from setuptools import Extension, setup
 
 HEADERS = [str(header) for header in Path("src").rglob("*.h")]
 PRELOAD = sorted(Path("src/tessel/preload").glob("*.c"))
+VERSIONS = "src/tessel/preload/versions.h"
 
 setup(
     ext_modules=[
@@ -21,7 +22,7 @@ setup(
             depends=HEADERS,
             libraries=["dl", "pthread"],
             extra_compile_args=["-O2", "-fno-delete-null-pointer-checks"],
-            extra_link_args=["-Wl,-Bsymbolic", "-Wl,-z,now"],
+            extra_link_args=["-Wl,-Bsymbolic", "-Wl,-z,now", f"-Wl,--version-script={VERSIONS}"],
         ),
     ]
 )

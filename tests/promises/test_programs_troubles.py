@@ -25,6 +25,16 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+SWALLOWED = """
+@task
+def simulate(marks):
+    if not os.listdir(marks):
+        os.system(f"sh -c 'mkdir {marks}/$$; exec sleep 600'; true")
+        return "cut short"
+    return "again"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
 SURVIVOR = """
 import subprocess
 from pathlib import Path
@@ -62,9 +72,10 @@ int main(int count, char **words) {
 """
 
 
-def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path):
+@pytest.mark.parametrize("source", [KILLED, SWALLOWED], ids=["raised", "swallowed"])
+def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
     (marks := tmp_path / "marks").mkdir()
-    write_files(tmp_path / "work", {"script.py": HEADER + KILLED})
+    write_files(tmp_path / "work", {"script.py": HEADER + source})
     with cluster.runner.start(tmp_path / "work", args=[marks]) as script:
         script.wait_for(lambda: os.listdir(marks), "the program")
         os.kill(int(os.listdir(marks)[0]), signal.SIGTERM)
@@ -124,6 +135,22 @@ def test_a_program_that_is_always_killed_still_gives_its_error(cluster, tmp_path
     """
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "-9\n", str(outcome)
+
+
+def test_a_task_that_ends_its_own_program_runs_once(cluster, tmp_path):
+    body = """
+        import subprocess, tempfile
+
+        @task
+        def simulate(marks):
+            tempfile.mkdtemp(dir=marks)
+            return subprocess.run(["timeout", "0.01", "sleep", "600"]).returncode
+
+        print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+    """
+    (marks := tmp_path / "marks").mkdir()
+    outcome = run(cluster.runner, tmp_path / "work", body, args=[marks])
+    assert outcome.stdout == "124\n" and len(os.listdir(marks)) == 1, str(outcome)
 
 
 def test_a_doubted_error_waits_for_no_other_node(tmp_path):

@@ -18,6 +18,8 @@ MODEL = """
 #include <stdio.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 #define BY(way) if (!strcmp(words[1], way))
 static char text[10001];
@@ -38,6 +40,14 @@ int main(int count, char **words) {
     BY("aio") {
         struct aiocb request = {.aio_fildes = file, .aio_buf = text, .aio_nbytes = 10000};
         for (aio_write(&request); aio_error(&request) == EINPROGRESS;) usleep(1000);
+    }
+    BY("splice") {
+        int ends[2];
+        if (!pipe(ends) && write(ends[1], text, 10000)) splice(ends[0], NULL, file, NULL, 10000, 0);
+    }
+    BY("syscall") {
+        syscall(SYS_writev, file, &(struct iovec){text, 10000}, 1);
+        _exit(0);
     }
     BY("mmap") if (!ftruncate(file, 10000))
         memcpy(mmap(0, 10000, PROT_WRITE, MAP_SHARED, file, 0), text, 10000);
@@ -75,7 +85,7 @@ FILLED = """
 @pytest.mark.parametrize(
     ("flags", "ways"),
     [
-        (["-O0"], WAYS),
+        (["-O0"], (*WAYS, "dprintf", "splice", "syscall")),
         (["-O2", "-D_FORTIFY_SOURCE=2", "-D_FILE_OFFSET_BITS=64"], ("dprintf", *WAYS[:3])),
     ],
     ids=["plain", "fortified"],
@@ -152,3 +162,35 @@ def test_a_streams_failure_on_another_file_is_no_full_disk(command, cluster, tmp
     """
     outcome = run(cluster.runner, tmp_path, body, args=[command])
     assert outcome.stdout == "done\n", str(outcome)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_program_that_maps_its_output_finds_no_handler_and_keeps_its_own_dprintf(
+    cluster, tmp_path
+):
+    model = """
+        #include <fcntl.h>
+        #include <signal.h>
+        #include <sys/mman.h>
+        int dprintf(const char *text);
+        int main(int count, char **words) {
+            struct sigaction old;
+            mmap(0, 10, PROT_WRITE, MAP_SHARED, open(words[1], O_RDWR | O_CREAT, 0644), 0);
+            sigaction(SIGBUS, 0, &old);
+            return old.sa_handler == SIG_DFL ? dprintf("debug") : 1;
+        }
+    """
+    body = """
+        import subprocess
+
+        @task
+        def simulate(out: tessel.WriteFile):
+            return subprocess.run(["./model", out]).returncode
+
+        print(tessel.sync(simulate("out")))
+    """
+    write_files(tmp_path, {"model.c": model, "own.c": "int dprintf(char *text) { return 7; }"})
+    for command in "-shared -fPIC own.c -o own.so", "model.c ./own.so -o model":
+        subprocess.run(["cc", "-w", *command.split()], cwd=tmp_path, check=True)
+    outcome = run(cluster.runner, tmp_path, body)
+    assert outcome.stdout == "7\n", str(outcome)

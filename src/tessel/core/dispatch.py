@@ -176,10 +176,10 @@ class Dispatcher:
             self.estimates.learn_sizes(self._graph, outcome)
         if self.loans.on_ran(unit.tasks, outcome):
             self._commits.squash(unit)
-        elif outcome.failed and (
-            self._lost_input(unit, outcome)
+        elif (outcome.failed or outcome.is_doubtful) and (
+            (outcome.failed and self._lost_input(unit, outcome))
             or (outcome.is_doubtful and self._may_try_elsewhere(unit.tasks[-1], host))
-            or self._may_retry(unit.tasks[-1])
+            or (outcome.failed and self._may_retry(unit.tasks[-1]))
         ):
             self._planner.alone.add(unit.tasks[-1])
             self._commits.squash(unit)

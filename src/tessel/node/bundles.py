@@ -65,7 +65,8 @@ class Bundles:
         bundle, outcome = self._by_piece.get(unit), finished.outcome
         if bundle is None:
             return False
-        if outcome.failed or outcome.count < len(bundle.tickets[unit]) or finished.parts[0].path:
+        is_odd = outcome.failed or outcome.is_doubtful
+        if is_odd or outcome.count < len(bundle.tickets[unit]) or finished.parts[0].path:
             self.detach(unit)
             return False
         if sum(one.parts[0].size for one in [finished, *bundle.held.values()]) >= LARGE_BYTES:

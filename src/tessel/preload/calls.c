@@ -254,6 +254,8 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
 
 /* Changing attributes. */
 
+static int dated(const Place *place, int result) { return age_canary(place->path, result); }
+
 HOOK(int, chmod, (const char *path, mode_t mode), CHANGE(AT_FDCWD, FOLLOW),
      KERNEL(fchmodat, AT_FDCWD, place.path, mode))
 HOOK(int, fchmodat, (int at, const char *path, mode_t mode, int flags),
@@ -270,16 +272,16 @@ int lchown(const char *path, uid_t user, gid_t group) {
     return fchownat(AT_FDCWD, path, user, group, AT_SYMLINK_NOFOLLOW);
 }
 HOOK(int, utimensat, (int at, const char *path, const struct timespec times[2], int flags),
-     CHANGE(at, FOLLOWING(flags)), KERNEL(utimensat, at, place.path, times, flags))
+     CHANGE(at, FOLLOWING(flags)), dated(&place, KERNEL(utimensat, at, place.path, times, flags)))
 HOOK(int, futimesat, (int at, const char *path, const struct timeval times[2]), CHANGE(at, FOLLOW),
-     NEXT(futimesat)(at, place.path, times))
+     dated(&place, NEXT(futimesat)(at, place.path, times)))
 HOOK(int, lutimes, (const char *path, const struct timeval times[2]), CHANGE(AT_FDCWD, NO_FOLLOW),
-     NEXT(lutimes)(place.path, times))
+     dated(&place, NEXT(lutimes)(place.path, times)))
 int utimes(const char *path, const struct timeval times[2]) {
     return futimesat(AT_FDCWD, path, times);
 }
 HOOK(int, utime, (const char *path, const struct utimbuf *times), CHANGE(AT_FDCWD, FOLLOW),
-     NEXT(utime)(place.path, times))
+     dated(&place, NEXT(utime)(place.path, times)))
 HOOK(int, setxattr, (const char *path, const char *name, const void *value, size_t size, int flags),
      CHANGE(AT_FDCWD, FOLLOW), KERNEL(setxattr, place.path, name, value, size, flags))
 HOOK(int, lsetxattr,

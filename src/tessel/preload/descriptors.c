@@ -128,8 +128,6 @@ void *mmap(void *address, size_t size, int protection, int flags, int file, off_
     long result = KERNEL(mmap, address, size, protection, flags, file, at);
     if (result == -1 && reclaim(file))
         result = KERNEL(mmap, address, size, protection, flags, file, at);
-    if (result != -1)
-        watch_mapping(file, protection, flags);
     return (void *)result;
 }
 ALIAS(mmap64, mmap);
@@ -150,18 +148,20 @@ int fcntl(int file, int command, ...) {
 ALIAS(fcntl64, fcntl);
 
 /* The kernel allows these on a descriptor that only reads, or libc goes on to write unseen. */
-#define CHANGING(type, name, parameters, ...)                                                      \
+#define CHANGING(type, name, after, parameters, ...)                                               \
     type name parameters {                                                                         \
         prepare_descriptor(file);                                                                  \
-        return NEXT(name)(file, __VA_ARGS__);                                                      \
+        return after(file, NEXT(name)(file, __VA_ARGS__));                                         \
     }
 
-CHANGING(int, fchmod, (int file, mode_t mode), mode)
-CHANGING(int, fchown, (int file, uid_t user, gid_t group), user, group)
-CHANGING(int, futimens, (int file, const struct timespec times[2]), times)
-CHANGING(int, futimes, (int file, const struct timeval times[2]), times)
-CHANGING(int, fsetxattr, (int file, const char *name, const void *value, size_t size, int flags),
-         name, value, size, flags)
+#define NOTHING_MORE(file, result) result
+
+CHANGING(int, fchmod, NOTHING_MORE, (int file, mode_t mode), mode)
+CHANGING(int, fchown, NOTHING_MORE, (int file, uid_t user, gid_t group), user, group)
+CHANGING(int, futimens, age_canary_by_descriptor, (int file, const struct timespec times[2]), times)
+CHANGING(int, futimes, age_canary_by_descriptor, (int file, const struct timeval times[2]), times)
+CHANGING(int, fsetxattr, NOTHING_MORE,
+         (int file, const char *name, const void *value, size_t size, int flags), name, value, size, flags)
 
 int posix_fallocate(int file, off_t at, off_t size) {
     prepare_descriptor(file);

@@ -8,9 +8,7 @@
 #include "faults.h"
 
 #include <aio.h>
-#include <signal.h>
 #include <stdio_ext.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/statfs.h>
 
@@ -40,6 +38,12 @@ static bool is_disk_full(void) {
     struct statfs disk;
     return is_viewing() && KERNEL(statfs, view_root(), &disk) == 0 &&
            disk.f_blocks && disk.f_bavail * disk.f_frsize < FULL_BYTES;
+}
+
+/* As a program or a task ends. Mappings, `splice` and static programs write past every hook. */
+void check_disk(void) {
+    if (is_disk_full())
+        note_fault(ENOSPC);
 }
 
 void check_file(int descriptor) {
@@ -108,6 +112,7 @@ __attribute__((destructor)) void flush_streams(void) {
     for (FILE *stream = _IO_list_all; stream; stream = stream->_chain)
         finish_stream(stream, check_stream);
     _IO_list_unlock();
+    check_disk();
 }
 
 static pid_t first_process;
@@ -162,8 +167,7 @@ int fclose(FILE *stream) {
     return result;
 }
 
-/* These write through a stream that is gone when they return. `dprintf` itself has no hook, nor has
- * `splice`: libraries have functions of their own by those names, with other arguments. */
+/* These write through a stream that is gone when they return. */
 
 static int checked_print(int file, int result) {
     if (result < 0)
@@ -186,6 +190,28 @@ int __dprintf_chk(int file, int level, const char *format, ...) {
     va_end(rest);
     return result;
 }
+
+/* Libraries have functions of their own by these two names, with other arguments. So the hooks have
+ * libc's versions, and no default one: they replace only what was linked against libc. */
+#ifdef __x86_64__
+int tessel_dprintf(int file, const char *format, ...) {
+    va_list rest;
+    va_start(rest, format);
+    int result = vdprintf(file, format, rest);
+    va_end(rest);
+    return result;
+}
+
+ssize_t tessel_splice(int from, off64_t *from_at, int file, off64_t *at, size_t size,
+                      unsigned flags) {
+    ssize_t result = NEXT_OF_VERSION(splice, "GLIBC_2.5")(from, from_at, file, at, size, flags);
+    if (result < 0)
+        check_file(file);
+    return result;
+}
+
+__asm__(".symver tessel_dprintf, dprintf@GLIBC_2.2.5\n.symver tessel_splice, splice@GLIBC_2.5");
+#endif
 
 /* libc's own threads make asynchronous writes. A request may be in the middle of being filled in
  * again, so a short count alone proves nothing. */
@@ -213,20 +239,29 @@ ssize_t aio_return(struct aiocb *request) {
 }
 ALIAS(aio_return64, aio_return);
 
-/* A write to a mapped file is refused by SIGBUS. The process still dies of it. */
-static void on_bus_error(int number) {
-    if (is_disk_full())
-        note_fault(ENOSPC);
-    signal(number, SIG_DFL);
-    raise(number);
+/* A cleaner of old files may take a task's for such. See `tessel.worker.files.canary`. */
+static void match_canary(const struct stat *file) {
+    char canary[ROOT_MAX + 16];
+    struct stat status;
+    int error = errno;
+    sprintf(canary, "%s-canary", view_root());
+    if (status_of(canary, &status) && file->st_mtime < status.st_mtime)
+        KERNEL(utimensat, AT_FDCWD, canary, ((struct timespec[]){file->st_mtim, file->st_mtim}), 0);
+    errno = error;
 }
 
-void watch_mapping(int descriptor, int protection, int flags) {
-    struct sigaction action;
-    if (protection & PROT_WRITE && flags & MAP_SHARED && !(flags & MAP_ANONYMOUS) &&
-        is_nodes_file(descriptor) && !sigaction(SIGBUS, NULL, &action) &&
-        action.sa_handler == SIG_DFL)
-        sigaction(SIGBUS, &(struct sigaction){.sa_handler = on_bus_error}, NULL);
+int age_canary(const char *path, int result) {
+    struct stat status;
+    if (result == 0 && path && is_viewing() && !strncmp(path, view_root(), strlen(view_root())) &&
+        status_of(path, &status))
+        match_canary(&status);
+    return result;
+}
+
+int age_canary_by_descriptor(int descriptor, int result) {
+    char path[PATH_MAX];
+    return is_viewing() && descriptor_path(descriptor, path) == 0 ? age_canary(path, result)
+                                                                  : result;
 }
 
 /* Network file systems report a failed write as late as this. */

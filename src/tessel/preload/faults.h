@@ -10,7 +10,12 @@ void check_count(int descriptor, ssize_t written, size_t size);
 void finish_stream_before_reopening(FILE *stream);
 void flush_streams(void);
 void check_streams_before_exec(void);
-void watch_mapping(int descriptor, int protection, int flags);
+void check_disk(void);
+int age_canary(const char *path, int result); /* These two return `result`. */
+int age_canary_by_descriptor(int descriptor, int result);
+
+/* children.c */
+int note_status(int status); /* Returns it. */
 
 /* table.c */
 enum { UNSEEN_WRITES = -1 };

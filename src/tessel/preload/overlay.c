@@ -1,6 +1,8 @@
 /* Making a task's changes in the private tree: new files, copies, removals, renames and links. */
 #include "view.h"
 
+#include "faults.h"
+
 /* A smaller file is copied as soon as it is opened for writing. See `descriptors.c`. */
 enum { LENT_FROM_BYTES = 1 << 20 };
 
@@ -59,7 +61,7 @@ static int copy_attributes(const char *to, const struct stat *status) {
     struct timespec times[] = {status->st_atim, status->st_mtim};
     if (!S_ISLNK(status->st_mode) && KERNEL(fchmodat, AT_FDCWD, to, status->st_mode & 07777) < 0)
         return -1;
-    return KERNEL(utimensat, AT_FDCWD, to, times, AT_SYMLINK_NOFOLLOW);
+    return age_canary(to, KERNEL(utimensat, AT_FDCWD, to, times, AT_SYMLINK_NOFOLLOW));
 }
 
 static int copy_content(const char *from, const char *to) {
@@ -207,6 +209,8 @@ static int check_empty(const Place *folder) {
 
 /* Hides the disk at a place, whatever the private tree may hold there later. */
 static int hide(Place *place) {
+    if (place->flags & DECLARED)
+        add_state(HAS_REMOVED);
     clear_old_file(place);
     return take_over(place, REMOVED);
 }

@@ -73,6 +73,8 @@ enum {
 /* The table's state. `table.py` has the same numbers. */
 enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
+enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
+enum { HAS_REMOVED = 512 };                     /* At or under a declared path. */
 
 enum { ROOT_MAX = 1024, FOLLOW = 0, NO_FOLLOW = 1 };
 

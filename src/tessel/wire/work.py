@@ -205,7 +205,7 @@ class Outcome(Record):
     raised: list[int] = msgspec.field(default_factory=list)
     #: For each part that is a recipe, its bases. All are named by their extents' checksums.
     bases: dict[int, list[int]] = msgspec.field(default_factory=dict)
-    is_doubtful: bool = False  #: The last call failed, but that may be the node's doing.
+    is_doubtful: bool = False  #: The last call's outcome may be the node's doing.
 
 
 class Finished(Message):

@@ -406,6 +406,7 @@ class Executor:
             self._sandbox.leave(call, failed)
         except OSError as error:
             raise NodeFault(error) from None
+        self._outputs.is_doubtful |= self._sandbox.lost_program
 
     def _fail(self, call: Call, error: BaseException) -> None:
         """Report an exception, and store what the task writes as it left it."""
@@ -414,7 +415,7 @@ class Executor:
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=True)
         is_killed = failures.is_of_killed_program(error) and not self._gauge.has_signalled
-        self._outputs.is_doubtful = self._sandbox.may_have_filled_disk() or is_killed
+        self._outputs.is_doubtful |= self._sandbox.may_have_filled_disk() or is_killed
         failure = failures.describe(error, self._kinds[call.kind].name, self._encode_now)
         self._reporting().failure = failure
         if self._arguments is not None and self._bound is not None:

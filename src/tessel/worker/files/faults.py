@@ -31,12 +31,16 @@ class DiskFaults:
             room = shutil.disk_usage(self._root).free
             self._may_have_filled = failed and 2 * (self._written - before) >= room
         if number <= 0:
-            os.stat(self._root)  # A cleaner of old files may have removed it.
             is_doubtful = failed or number == _UNSEEN_WRITES
             if not is_doubtful or not is_full(self._root):
                 return
             number = errno.ENOSPC
         raise OSError(number, f"{os.strerror(number)}, for the files of a task in {self._root}")
+
+    @property
+    def is_blind(self) -> bool:
+        """Whether the call has run a program that may pass no hook."""
+        return bool(self._noted() == _UNSEEN_WRITES)
 
     def take_doubt(self) -> bool:
         """Whether a failed call's static program may have filled the disk, and then cleared up."""

@@ -257,6 +257,7 @@ class Layout:
             ranked = new - self._step_ns * (last - stamp.rank) // (last + 1)
             when = times.get(place, ranked if stamp.time_ns is None else stamp.time_ns)
             os.utime(path + place, ns=(when, when), follow_symlinks=False)
+            self._view.canary.saw(when, path + place)
 
     def _fill(self, use: Use, path: str) -> None:
         """Put at `path` what the task must find there."""

@@ -21,9 +21,12 @@ from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.table import (
     COPIED,
     FULL,
+    HAS_REMOVED,
     LOCKED,
+    LOST_PROGRAM,
     NOTED,
     OUT_OF_TURN,
+    SENT_SIGNAL,
     TOOK_TURN,
     WRITTEN,
     Entry,
@@ -57,6 +60,9 @@ class Sandbox:
         self.saw_order = False
         #: Whether the unit is to end here. A later call's failure could have it all run again.
         self.must_stop = False
+        self.lost_program = (
+            False  #: Whether the last call's seems to have been killed from outside.
+        )
         self.has_scratch = False  #: Whether the last call to `enter` had a scratch path.
 
     def begin(
@@ -64,7 +70,7 @@ class Sandbox:
     ) -> None:
         """Start a unit."""
         self._table.set_busy(is_busy=True)
-        self.must_stop = False
+        self.must_stop = self.lost_program = False
         self._outputs = outputs
         self._calls, self._inputs, self._counted = calls, inputs, False
         root, notes = self.view.root, self._notes
@@ -77,12 +83,14 @@ class Sandbox:
     def end(self) -> None:
         """End a unit."""
         self._collector.end()
+        self.view.canary.end_unit()
         self.undeclared.end()
         self._table.set_busy(is_busy=self._outputs.is_doubtful)  # The worker is then killed.
 
     def abandon(self) -> None:
         """End a unit that will run again, and give back its room."""
         self._notes.clear()
+        self.view.canary.end_unit()
         self.undeclared.end()
         for use in self._layout.uses if self._layout else ():
             if use.pins:
@@ -129,7 +137,14 @@ class Sandbox:
         """
         self._finish_writing()
         with self._table:
+            state = self._table.state[0]
+            os.stat(self.view.root)
+            self.view.canary.check(
+                may_have_removed=bool(state & HAS_REMOVED) or self._disk.is_blind
+            )
             self._disk.check(failed=failed)
+        self.lost_program = state & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
+        self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN)) or self.lost_program
         try:
             with self._table:
                 faults = self._finish(call, failed)
@@ -201,7 +216,6 @@ class Sandbox:
     def _finish(self, call: Call, failed: bool) -> list[str]:
         layout, state, faults = self._layout, self._table.state[0], []
         entries = dict(self._table.entries()) if state & NOTED else {}
-        self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN))
         if state & FULL:
             faults.append(
                 "the task used too many undeclared paths to follow; pass their folder through "

@@ -26,6 +26,7 @@ def lay(view: View, occupied: set[str], given: OldFiles, *, is_remade: bool) -> 
             reads.append(read := Read(name_of(path), MISSING, was_given=True, old=Old.NEEDED))
             if content and content.items:
                 content.extract(view.root + path, time_ns=time_ns)
+                view.canary.saw(time_ns, view.root + path)
                 read.sight = in_tree(content)
                 if content.items[0][1] & S_IFREG and read.sight.size <= _MAX_KEPT_BYTES:
                     read.content = content.alone("")

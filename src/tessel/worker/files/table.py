@@ -22,6 +22,8 @@ LOCKED, UNTRACKED = 1 << 29, 1 << 30
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN = 8, 16  #: See `locks.c`.
+LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
+HAS_REMOVED = 512  #: At or under a declared path.
 
 _STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL = 0, 1, 2, 6, 7, 8
 _ENTRY = struct.Struct("4xIIIqqqQ")

@@ -11,6 +11,7 @@ from stat import S_ISDIR
 from tessel.values import origin, tree
 from tessel.values.tree import Tree
 from tessel.worker.files import exempt
+from tessel.worker.files.canary import Canary
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.mirror import Mirror
 from tessel.worker.files.table import (
@@ -32,7 +33,7 @@ class View:
     def __init__(self, folder: str) -> None:
         self.mirror = Mirror(folder)
         self.root = self.mirror.root
-        self.table = Table(self.root)
+        self.canary, self.table = Canary(self.root), Table(self.root)
         self.has_folders = False  #: Whether the mirror still has those of an earlier call.
         self.given: dict[str, tree.Signature] = {}  #: The files and links that `lay` has put.
         self._chosen = {os.path.dirname(folder): DIRECT}
@@ -99,6 +100,7 @@ class View:
             else:
                 tree.remove(private + name)
                 content.extract(private + name, name, time_ns=time_ns)
+                self.canary.saw(time_ns)
                 self.given[path + name] = tree.signature(private + name)
                 self.table.mark(path + name, ABSENT | GIVEN)
 

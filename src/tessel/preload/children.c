@@ -1,0 +1,70 @@
+/* How a task's programs end, whoever then swallows their errors.
+ *
+ * One that ends while the node's disk is full may have met that in a way that no hook sees. One that
+ * is killed, though the task has sent no signal, may have been killed from outside.
+ */
+#include "view.h"
+
+#include "faults.h"
+
+#include <signal.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+/* `tessel.wire.template` has the same list. */
+static bool is_outside_signal(int number) {
+    return number == SIGKILL || number == SIGTERM || number == SIGINT || number == SIGHUP ||
+           number == SIGQUIT || number == SIGUSR1 || number == SIGUSR2;
+}
+
+static void note_end(int signal) {
+    int error = errno;
+    check_disk();
+    if (is_outside_signal(signal) && is_viewing())
+        add_state(LOST_PROGRAM);
+    errno = error;
+}
+
+int note_status(int status) {
+    if (status != -1 && (WIFEXITED(status) || WIFSIGNALED(status)))
+        note_end(WIFSIGNALED(status) ? WTERMSIG(status) : 0);
+    return status;
+}
+
+pid_t wait4(pid_t child, int *status, int options, struct rusage *usage) {
+    int own;
+    pid_t ended = NEXT(wait4)(child, status ? status : &own, options, usage);
+    if (ended > 0)
+        note_status(status ? *status : own);
+    return ended;
+}
+
+pid_t wait3(int *status, int options, struct rusage *usage) {
+    return wait4(-1, status, options, usage);
+}
+
+pid_t waitpid(pid_t child, int *status, int options) { return wait4(child, status, options, NULL); }
+
+int waitid(idtype_t kind, id_t child, siginfo_t *news, int options) {
+    int result = NEXT(waitid)(kind, child, news, options);
+    if (result == 0 && news && news->si_pid && news->si_code <= CLD_DUMPED)
+        note_end(news->si_code == CLD_EXITED ? 0 : news->si_status);
+    return result;
+}
+
+int pclose(FILE *stream) { return note_status(NEXT(pclose)(stream)); }
+
+int kill(pid_t process, int signal) {
+    if (signal && is_viewing())
+        add_state(SENT_SIGNAL);
+    return KERNEL(kill, process, signal);
+}
+
+int killpg(pid_t group, int signal) { return group < 0 ? fail(EINVAL) : kill(-group, signal); }
+
+/* It may first be called in a signal handler, where nothing can be looked up. */
+__attribute__((constructor)) static void prepare_to_wait(void) {
+    int error = errno;
+    wait4(INT_MAX, NULL, WNOHANG, NULL);
+    errno = error;
+}

@@ -1,0 +1,55 @@
+"""A site's cleaner of old files passes over the nodes' data while a task runs."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from tests.promises.snippets import HEADER
+from tests.support.clusters import running_cluster
+from tests.support.scripts import write_files
+
+SOURCE = """
+import glob, shutil
+from pathlib import Path
+
+@task
+def extend(folder: tessel.ReadWriteDir, marks):
+    restart = max(glob.glob(f"{folder}/*"), key=os.path.getmtime)
+    Path(marks, "begun").touch()
+    while not os.path.exists(f"{marks}/go"):
+        time.sleep(0.02)
+    os.system(f"echo ended > log; mkdir -p {folder}; echo {restart} > {folder}/2002")
+
+@task
+def unpack(folder: tessel.ReadWriteDir, marks):
+    shutil.copy2("archive", f"{folder}/2002")
+    Path(marks, "begun").touch()
+    while not os.path.exists(f"{marks}/go"):
+        time.sleep(0.02)
+
+globals()[sys.argv[2]]("run", tessel.untracked(sys.argv[1]))
+"""
+
+
+@pytest.mark.parametrize("way", ["extend", "unpack", "everything"])
+def test_what_a_cleaner_takes_is_not_the_tasks_own_removal(tmp_path, way):
+    (marks := tmp_path / "marks").mkdir()
+    old = {"run/2000": "data", "run/2001": "data", "archive": "data"}
+    write_files(work := tmp_path / "work", {"script.py": HEADER + SOURCE, **old})
+    for days, name in enumerate(old, 1):
+        os.utime(work / name, (days * 86400, days * 86400))
+    with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
+        args = [marks, "unpack" if way == "unpack" else "extend"]
+        with cluster.runner.start(work, args=args) as script:
+            script.wait_for((marks / "begun").exists, "the task")
+            for folder in (tmp_path / "cluster").glob("data/*/work"):
+                if way == "everything":
+                    shutil.rmtree(folder)
+                else:
+                    subprocess.run(["find", folder, "-type", "f", "-mtime", "+30", "-delete"])
+            (marks / "go").touch()
+            outcome = script.finish()
+    assert outcome.status == 0, str(outcome)
+    assert sorted(os.listdir(work / "run")) == ["2000", "2001", "2002"]
