@@ -35,3 +35,36 @@ def test_a_task_meets_the_protection_as_it_would_line_by_line(tmp_path):
     write_files(tmp_path, {SCRIPT: SOURCE, "kept": "old", "replaced": "old"})
     outcome = Runner((*ORDINARY, sys.executable)).run(tmp_path)
     assert outcome.stdout == "[Errno 13] Permission denied: 'kept'\nold new True\n", str(outcome)
+
+
+FOLDERS = """
+import os
+from pathlib import Path
+from tessel import barrier, task
+
+@task
+def run(folder):
+    os.mkdir(folder)
+    Path(folder, "history").write_text("output")
+    os.chmod(folder, 0o555)
+    return folder
+
+@task
+def add(folder, mode):
+    os.chmod(folder, 0o755)
+    Path(folder, "notes").write_text("more")
+    os.chmod(folder, mode)
+
+run("kept")
+add(run("again"), 0o555)
+add(run("opened"), 0o755)
+barrier()
+for name in "kept", "again", "opened":
+    print(os.access(name, os.W_OK), len(os.listdir(name)))
+"""
+
+
+def test_a_task_protects_a_folder_that_it_has_made(tmp_path):
+    write_files(tmp_path, {SCRIPT: FOLDERS})
+    outcome = Runner((*ORDINARY, sys.executable)).run(tmp_path)
+    assert outcome.stdout == "False 1\nFalse 2\nTrue 2\n", str(outcome)

@@ -254,7 +254,13 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
 
 /* Changing attributes. */
 
-static int dated(const Place *place, int result) { return age_canary(place->path, result); }
+static int dated(const Place *place, int result) {
+    if (result == 0 && place->flags & DECLARED && S_ISDIR(place->status.st_mode)) {
+        add_flags(place->name, DATED, NULL);
+        add_state(HAS_DATES);
+    }
+    return age_canary(place->path, result);
+}
 
 HOOK(int, chmod, (const char *path, mode_t mode), CHANGE(AT_FDCWD, FOLLOW),
      KERNEL(fchmodat, AT_FDCWD, place.path, mode))
@@ -264,7 +270,7 @@ int lchmod(const char *path, mode_t mode) {
     return fchmodat(AT_FDCWD, path, mode, AT_SYMLINK_NOFOLLOW);
 }
 HOOK(int, fchownat, (int at, const char *path, uid_t user, gid_t group, int flags),
-     CHANGE(at, FOLLOWING(flags)), KERNEL(fchownat, at, place.path, user, group, flags))
+     CHANGE(at, FOLLOWING(flags)), owned(at, KERNEL(fchownat, at, place.path, user, group, flags)))
 int chown(const char *path, uid_t user, gid_t group) {
     return fchownat(AT_FDCWD, path, user, group, 0);
 }

@@ -154,10 +154,16 @@ ALIAS(fcntl64, fcntl);
         return after(file, NEXT(name)(file, __VA_ARGS__));                                         \
     }
 
+int owned(int file, int result) {
+    if (result == 0 && is_viewing())
+        add_state(HAS_OWNERS);
+    return result;
+}
+
 #define NOTHING_MORE(file, result) result
 
 CHANGING(int, fchmod, NOTHING_MORE, (int file, mode_t mode), mode)
-CHANGING(int, fchown, NOTHING_MORE, (int file, uid_t user, gid_t group), user, group)
+CHANGING(int, fchown, owned, (int file, uid_t user, gid_t group), user, group)
 CHANGING(int, futimens, age_canary_by_descriptor, (int file, const struct timespec times[2]), times)
 CHANGING(int, futimes, age_canary_by_descriptor, (int file, const struct timeval times[2]), times)
 CHANGING(int, fsetxattr, NOTHING_MORE,

@@ -115,6 +115,8 @@ int copy_up(Place *place, unsigned use) {
 int prepare_change(Place *place, int at, const char *path, int following) {
     if (look(place, at, path, following, LOOKED) < 0)
         return -1;
+    if (is_folder(place) && place->side == PRIVATE && !(place->flags & DECLARED))
+        add_flags(place->name, COPIED, NULL);
     return place->status.st_mode && !is_folder(place) ? copy_up(place, READ) : 0;
 }
 

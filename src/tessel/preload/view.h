@@ -38,7 +38,8 @@ enum {
     CLAIMED = 1 << 5,
     APPENDED = 1 << 6, /* For a declared file: it was made so, with no look first. */
     WRITTEN = 1 << 7,
-    COPIED = 1 << 8, /* The private file began as a copy of the disk's. If declared: linked to. */
+    COPIED = 1 << 8, /* The private file began as a copy of the disk's. If declared: linked to.
+                      * Of a private folder: its attributes have been changed. */
     USES = (1 << 9) - 1,
     /* These hold for all below the path too. The first three hide the disk. */
     DECLARED = 1 << 9,
@@ -70,11 +71,13 @@ enum {
     UNTRACKED = 1 << 30, /* Here and below, by the user's choice. */
 };
 
+#define DATED (1u << 31) /* Of a declared folder: the task has set its time. */
+
 /* The table's state. `table.py` has the same numbers. */
 enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
-enum { HAS_REMOVED = 512 };                     /* At or under a declared path. */
+enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* At or under a declared path. */
 
 enum { ROOT_MAX = 1024, FOLLOW = 0, NO_FOLLOW = 1 };
 
@@ -197,6 +200,7 @@ void note_untracked_open(const Place *place, int flags);
 /* descriptors.c */
 void lend(int descriptor);
 bool is_lent(int descriptor);
+int owned(int file, int result); /* After a change of owner. Returns `result`. */
 void move_descriptors(const struct stat *old, const char *copy);
 void prepare_descriptor(int descriptor);
 

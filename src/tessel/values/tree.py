@@ -14,9 +14,10 @@ import os
 import struct
 from bisect import bisect_right
 from collections.abc import Callable, Container, Iterator, Sequence
+from contextlib import suppress
 from functools import cached_property
 from os import lstat, stat_result  # By name: the script's process wraps `os.lstat`.
-from stat import S_IMODE, S_ISDIR, S_ISLNK, S_ISREG
+from stat import S_IMODE, S_ISDIR, S_ISGID, S_ISLNK, S_ISREG, S_ISUID
 from typing import Any, NamedTuple
 
 from tessel.wire import reading
@@ -52,12 +53,13 @@ Signature = list[Item]
 
 
 class Stamp(NamedTuple):
-    """What tasks have done to one file of a tree."""
+    """What tasks have done to one file or folder of a tree."""
 
     rank: int  #: In the order in which they wrote its files. 0 if it is the script's.
     time_ns: int | None = None  #: A modification time that one of them set.
     is_fresh: bool = True  #: Whether the last of them wrote it.
     is_replaced: bool = False  #: Whether that one put another file in its place, if `LINKED`.
+    owner: tuple[int, int] | None = None  #: A user and a group that they gave it, or -1 for either.
 
 
 FRESH = Stamp(1)
@@ -127,6 +129,15 @@ def move(source: str, target: str) -> None:
             source = target
         finally:
             os.chmod(source, S_IMODE(mode))
+
+
+def set_owner(path: str, owner: tuple[int, int]) -> None:
+    """Do so if this account may."""
+    with suppress(OSError):
+        mode = lstat(path).st_mode
+        os.chown(path, *owner, follow_symlinks=False)
+        if mode & (S_ISUID | S_ISGID):  # The system has cleared those.
+            os.chmod(path, S_IMODE(mode))
 
 
 class Packed(Sequence[Buffer]):
@@ -250,7 +261,8 @@ def is_lone(end: Buffer) -> bool:
 
 
 def _encode_stamps(stamps: Stamps) -> bytes:
-    return marshal.dumps({name: tuple(stamp) for name, stamp in stamps.items()}, 2)
+    rows = {name: stamp[: None if stamp.owner else -1] for name, stamp in stamps.items()}
+    return marshal.dumps({name: tuple(row) for name, row in rows.items()}, 2)
 
 
 def pack_one(mode: int, content: Buffer) -> bytes:

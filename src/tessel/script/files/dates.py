@@ -129,7 +129,7 @@ def times_in(content: Tree, span: range, staged: str, old: str) -> dict[str, int
     for name, mode, _ in content.items:
         if not S_ISREG(mode):
             continue
-        rank, given, is_fresh, _ = content.stamps.get(name, FRESH)
+        rank, given, is_fresh, *_ = content.stamps.get(name, FRESH)
         if (
             not is_fresh
             and exists(old + name)

@@ -33,6 +33,7 @@ from tessel.script.files.operands import (
     GONE,
     KNOWN,
     LINK,
+    MAKER,
     MAY_REMOVE,
     NEW,
     OCCUPIED,
@@ -116,6 +117,10 @@ def _after(entry: Entry, mode: int) -> int:
     """Return the mode of a write at or under a pending path."""
     mode |= REPLACES | entry.mode & (PROTECTED | SETS_PERMISSIONS)
     is_unsure = entry.mode & SETS_PERMISSIONS or (mode & DIRECTORY and entry.mode & MAY_REMOVE)
+    if (maker := entry.mode & MAKER) and mode & READ:
+        mode = mode & ~MAKER | maker
+    elif maker and maker != mode & MAKER and not mode & BY_SCRIPT:
+        mode, is_unsure = mode | SETS_PERMISSIONS, True
     return mode | READ if is_unsure else mode
 
 
@@ -123,6 +128,14 @@ def _digit(mode: int, is_open: bool) -> bytes:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
     return b"%d" % (bool(mode & REPLACES) + 2 * is_occupied + 4 * is_open)
+
+
+def _paths_in(argument: Any) -> Iterator[tuple[Any, ...]]:
+    if type(argument) is list:
+        for item in argument:
+            yield from _paths_in(item)
+    elif type(argument) is tuple:
+        yield from _paths_in(argument[1]) if len(argument) == 2 else [argument]  # Of a dict, if 2.
 
 
 def _side(spelling: str, name: Name, side: str, mode: int) -> object:
@@ -198,6 +211,8 @@ class Describer:
             arguments += self._linked_files()
             self.is_repeatable = False
         arguments += self._sides
+        if any(mode & LINKED for _, mode in self._writes):
+            arguments += self._twins(list(_paths_in(arguments)))
         count = len(self._writes)
         self.writes = (
             [(count - at, *write) for at, write in enumerate(self._writes)] if count else []
@@ -258,6 +273,25 @@ class Describer:
             for goal, name in names
             if self._table.covers(name.real) or _is_modest_file(name.real)
         ]
+
+    def _twins(self, paths: list[tuple[Any, ...]]) -> list[object]:
+        """Describe each file that the call reads, if it is another name for one that it writes."""
+        written: dict[tuple[int, int], tuple[int, str]] = {}
+        read = []
+        with unwatched:
+            for at, (mode, _, spelling, *_) in enumerate(paths):
+                if spelling.startswith(self._scratch.root):
+                    continue
+                if self._table.covers(real := self.name(spelling).real) or real in self._below:
+                    continue
+                is_read = mode & (READ | WRITE | DIRECTORY) == READ
+                for name, status in walk(real) if is_read or mode & LINKED else ():
+                    if S_ISREG(status.st_mode) and status.st_nlink > 1:
+                        if not is_read:
+                            written.setdefault((status.st_dev, status.st_ino), (at, name))
+                        elif not name:
+                            read.append((at, (status.st_dev, status.st_ino)))
+        return [["twin", at, *written[file]] for at, file in read if file in written]
 
     def clear_inside(self, folder: str, ticket: int) -> dict[str, int]:
         """Remove the entries inside a folder. Return what its own is to have as `absorbed`."""
@@ -368,7 +402,7 @@ class Describer:
     def _note_write(self, name: Name, mode: int) -> int:
         """Return the mode to describe. A task that writes all of a file can't tell REPLACES."""
         self._writes.append((name, mode))
-        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED)
+        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED | MAKER)
         is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
         return mode & ~REPLACES if is_plain and self._spares_replaces else mode
 
@@ -474,7 +508,9 @@ class Describer:
         described = mode, form, spelling, name.route, sources
         if self._link.is_reusable and declared & (READ | WRITE | BY_SCRIPT) == WRITE:  # noqa: SIM102
             if top is None and path not in self._below and not path.startswith(self._scratch.root):
-                self._grounds.add(declared & ~SETS_PERMISSIONS, path, described, len(self._inputs))
+                self._grounds.add(
+                    declared & ~(SETS_PERMISSIONS | MAKER), path, described, len(self._inputs)
+                )
         return described
 
     def _may_pass_link(self, path: str, above: list[str]) -> bool:

@@ -19,6 +19,10 @@ KNOWN = GONE | FILE | LINK | FOLDER | NEW | LEAVES_FOLDER
 SETS_PERMISSIONS, MAY_REMOVE = LEAVES_FOLDER << 1, LEAVES_FOLDER << 2
 #: Line by line, a file would be at the path. A worker is told apart from the mode.
 OCCUPIED = 1 << 30
+#: Above this, a mode stands for the task that made the file, if that starts programs. Those may
+#: give it any permissions. Another call of that task is taken to give it the same.
+MAKER_SHIFT = 32
+MAKER = -1 << MAKER_SHIFT
 
 
 @dataclass(frozen=True, slots=True)

@@ -61,12 +61,16 @@ class Collector:
     ) -> None:
         self._root, self._shelf, self._notes = root, shelf, notes
         self._unstored, self._inputs, self._outputs = unstored, inputs, outputs
+        #: Of the call to collect: the folders that it has dated, and whether it has set owners.
+        self.dated: list[str] = []
+        self.has_owners = False
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
     ) -> list[str]:
         """Return what the task did wrong. `is_open` says that an output may yet change."""
         self._layout, self._appended, self._is_open = layout, appended, is_open
+        self._folder_times: set[int] | None = None
         written = [use for use in layout.uses if use.mode & WRITE]
         self._notes += [("moves", moves.end()) for moves in layout.moves]
         faults = [self._check(use) for use in layout.uses if use.is_checked]
@@ -219,10 +223,27 @@ class Collector:
         items = catalog.census.items
         assert catalog.stamper
         catalog.stamper.take(items, changes, replaced, layout.began_ns, layout.times)
+        if self.has_owners:
+            catalog.stamper.take_owners(path, os.lstat(self._root))
+        for folder in self.dated:
+            if (name := folder.removeprefix(use.real)) != folder and name in items:
+                status = os.lstat(path + name)
+                if layout.times.get(when := status.st_mtime_ns, when not in self._made_up_times()):
+                    catalog.stamper.take_folder_time(
+                        name, when, layout.began_ns, status.st_ctime_ns
+                    )
         for name in changes.keys() & items.keys() if layout.has_scratch else ():
             found = mentions.in_file(catalog.content(path, name))
             self._notes += [("named", number) for number in found]
         return changes
+
+    def _made_up_times(self) -> set[int]:
+        """Return those of the folders that the call only reads, which it may have copied."""
+        if self._folder_times is None:
+            read = (self._root + use.real for use in self._layout.uses if not use.mode & WRITE)
+            found = (status for path in read for _, status in tree.walk(path))
+            self._folder_times = {each.st_mtime_ns for each in found if S_ISDIR(each.st_mode)}
+        return self._folder_times
 
     def _patch(self, version: int, path: str, catalog: Catalog) -> bool:
         wanted = self._inputs.expected.get(version)

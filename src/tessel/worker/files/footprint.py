@@ -50,6 +50,7 @@ class Read(NamedTuple):
 class Kind(enum.Enum):
     FILE = enum.auto()  #: Or a link.
     FOLDER = enum.auto()  #: Without what is in it.
+    CHANGED_FOLDER = enum.auto()  #: The attributes of one that is not on the disk yet.
     REMOVED = enum.auto()  #: With all that was in it.
 
 
@@ -98,6 +99,10 @@ def take(view: View, entries: dict[str, Entry]) -> Footprint:
             reads.append(Read(path, how, found, bool(flags & RETAINED)))
     gone = sorted(path for path in removed - own if not is_inside(path, removed))
     changes = [Change(path, Kind.REMOVED) for path in gone]
+    for path, entry in entries.items():
+        is_changed = entry.flags & (COPIED | WRITTEN) == COPIED and path in view.mirror.folders
+        if is_changed and os.path.isdir(view.root + path):
+            changes.append(Change(path, Kind.CHANGED_FOLDER, view.root + path))
     met = {
         path: _MET.get(kinds, Shape.UNSTEADY)
         for path, entry in entries.items()

@@ -108,6 +108,8 @@ def _value(argument: Any) -> object:
     if type(argument) is list:
         if argument[0] == "dict":
             return {key: _value(item) for key, item in argument[1:]}
+        if argument[0] == "twin":
+            return None
         if argument[0] == "device":
             return _FORMS[argument[1]](argument[2])
         return _CONTAINERS[argument[0]]([_value(item) for item in argument[1:]])
@@ -145,6 +147,7 @@ class Layout:
         self.links: dict[str, str] = {}  #: Those that the spellings go through, with their targets.
         self._passed: set[str] = set()  # Folders that a spelling goes through.
         self._protected: list[str] = []
+        self._twins = [each[1:] for each in arguments if type(each) is list and each[0] == "twin"]
         versions = iter(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
@@ -193,6 +196,14 @@ class Layout:
         for use in uses:
             self._take_census(use, root + use.real)
         self.moves = [Moves(root, path) for path in sorted(self._open)]
+        for read, written, name in () if self.is_nested else self._twins:
+            self._join(uses[read], root + uses[written].real + name)
+
+    def _join(self, use: Use, other: str) -> None:
+        """Make a file that the call reads another name for one that it writes."""
+        os.unlink(path := self._view.root + use.real)
+        os.link(other, path)
+        use.is_checked, use.catalog.key = False, None
 
     def _take_census(self, use: Use, path: str) -> None:
         catalog, census = use.catalog, use.catalog.census
@@ -371,4 +382,8 @@ class Layout:
         for name, _, _ in source.items if place or source.stamps else ():
             if f"{name}/".startswith(part + "/"):
                 stamp = source.stamps.get(name, FRESH)
-                use.stamps[place + name[len(part) :]] = stamp._replace(rank=stamp.rank + last)
+                use.stamps[inner := place + name[len(part) :]] = stamp._replace(
+                    rank=stamp.rank + last
+                )
+                if stamp.owner:
+                    tree.set_owner(self._view.root + use.real + inner, stamp.owner)

@@ -20,7 +20,10 @@ from tessel.worker.files.open_files import OpenFiles
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.table import (
     COPIED,
+    DATED,
     FULL,
+    HAS_DATES,
+    HAS_OWNERS,
     HAS_REMOVED,
     LOCKED,
     LOST_PROGRAM,
@@ -225,6 +228,9 @@ class Sandbox:
             appended = {path for path, entry in entries.items() if entry.flags & How.APPENDED}
             for path in [path for path, entry in entries.items() if entry.flags & COPIED]:
                 layout.distrust(path)
+            dated = self._table.entries() if state & HAS_DATES else ()
+            self._collector.dated = [path for path, entry in dated if entry.flags & DATED]
+            self._collector.has_owners = bool(state & HAS_OWNERS)
             is_open = bool(self._open_files.unfinished)
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open

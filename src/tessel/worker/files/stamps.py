@@ -7,7 +7,7 @@ on the ticks of a clock, so it is kept only if the user's code asks for times.
 import os
 import time
 from collections.abc import Iterator
-from stat import S_ISREG
+from stat import S_ISDIR, S_ISREG
 
 from tessel.ambient import variables
 from tessel.values import tree
@@ -23,12 +23,37 @@ class Stamper:
     def __init__(self, items: dict[str, Item], given: Stamps, *, is_scripts: bool) -> None:
         usual = Stamp(0) if is_scripts else FRESH
         files = (name for name, item in items.items() if S_ISREG(item[1]))
-        self.by_name = {name: given.get(name, usual) for name in files}
+        self.by_name = {name: given.get(name, usual)._replace(owner=None) for name in files}
+        own = [(name, stamp) for name, stamp in given.items() if name in items]
+        self._owners = {name: stamp.owner for name, stamp in own if stamp.owner}
+        self._folder_times = {
+            name: stamp.time_ns
+            for name, stamp in own
+            if stamp.time_ns is not None and S_ISDIR(items[name][1])
+        }
         self._ranks = {name: stamp.rank for name, stamp in self.by_name.items()}
         self._fresh = list(self.by_name)
 
     def stamps(self) -> Stamps:
-        return {name: stamp for name, stamp in sorted(self.by_name.items()) if stamp != FRESH}
+        stamps = self.by_name | {name: Stamp(1, when) for name, when in self._folder_times.items()}
+        for name, owner in self._owners.items():
+            stamps[name] = stamps.get(name, FRESH)._replace(owner=owner)
+        return {name: stamp for name, stamp in sorted(stamps.items()) if stamp != FRESH}
+
+    def take_owners(self, path: str, usual: os.stat_result) -> None:
+        """After `take`, if the call has changed any. New files get those of `usual`."""
+        found = (
+            (name, -1 if s.st_uid == usual.st_uid else s.st_uid, s.st_gid)
+            for name, s in tree.walk(path)
+        )
+        pairs = ((name, (user, -1 if gid == usual.st_gid else gid)) for name, user, gid in found)
+        self._owners = {name: owner for name, owner in pairs if owner != (-1, -1)}
+
+    def take_folder_time(self, name: str, when: int, began_ns: int, status_ns: int) -> None:
+        """After `take`, for a folder that the call has dated. It may have added to it since."""
+        self._folder_times.pop(name, None)
+        if not -_TICK_NS < status_ns - when < time.time_ns() - began_ns + _TICK_NS:
+            self._folder_times[name] = when
 
     def take(
         self,
@@ -44,6 +69,10 @@ class Stamper:
             stamps[name] = stamps[name]._replace(is_fresh=False)
         for name in changes.keys() | replaced:
             old, new = changes.get(name), items.get(name)
+            if not (old and new and old[5] == new[5]):  # It has come, gone or been replaced.
+                self._owners.pop(name, None)
+                for folder in name, name.rpartition("/")[0]:
+                    self._folder_times.pop(folder, None)
             if new and S_ISREG(new[1]):
                 if name in stamps and name not in replaced and old and old[3] == new[3]:
                     continue

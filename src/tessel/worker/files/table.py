@@ -18,12 +18,12 @@ WRITTEN, COPIED, DECLARED, REMOVED, ABSENT = (1 << bit for bit in range(7, 12))
 EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in range(12, 19))
 SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
 OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in range(23, 29))
-LOCKED, UNTRACKED = 1 << 29, 1 << 30
+LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN = 8, 16  #: See `locks.c`.
 LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
-HAS_REMOVED = 512  #: At or under a declared path.
+HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: At or under a declared path.
 
 _STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL = 0, 1, 2, 6, 7, 8
 _ENTRY = struct.Struct("4xIIIqqqQ")

@@ -224,7 +224,7 @@ class Undeclared:
         path, private = change.path, change.private
         if change.kind is Kind.REMOVED:
             uses.add(path, Deed.REMOVE, MISSING, Packed(""))
-        elif change.kind is Kind.FOLDER:
+        elif change.kind is not Kind.FILE:
             uses.add(path, Deed.MAKE_FOLDER, FOLDER, packed_folder(private))
         else:
             status = os.lstat(private)

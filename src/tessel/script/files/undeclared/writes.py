@@ -4,6 +4,7 @@ import os
 import shutil
 import tempfile
 from contextlib import ExitStack
+from stat import S_IMODE, S_IWUSR
 from typing import NamedTuple
 
 from tessel.script.files.dates import Dates
@@ -11,7 +12,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Names, shown
 from tessel.script.files.placing import Layer
-from tessel.script.files.stashes import exists
+from tessel.script.files.stashes import exists, opened
 from tessel.script.files.table import Table
 from tessel.script.files.undeclared import live_databases
 from tessel.script.files.undeclared.checks import Checker, Settled, Written, restamps, touches
@@ -56,6 +57,7 @@ class Writes:
         self._past, self._looks, self._written, self._sites = past, looks, written, sites
         self._ranks = 1  # The most writes that a task of this batch has.
         self._overwritten: set[str] = set()  # Files that were there before any task's write.
+        self._protected: set[str] = set()  # Folders that tasks have made, and then protected.
         self._noted: set[tuple[int, bytes, bool]] = set()
 
     def note_reads(self, task: Settled, checker: Checker) -> None:
@@ -100,15 +102,33 @@ class Writes:
             for step in steps
             if step.write.deed is not Deed.MAKE_FOLDER or self._disk.is_kept(step.write.path)
         }
+        modes = self._folder_modes(steps)
+        around = self._protected.intersection(os.path.dirname(step.write.path) for step in steps)
         with self._disk.publishing(list(paths)):
             folders = (step.write.path for step in steps if step.write.deed is Deed.MAKE_FOLDER)
             self._disk.expect_folders(
                 [path for path in folders if not is_folder(path) or path in paths]
             )
-            for step in steps:
-                self._make(step)
+            with opened(*around):
+                for step in steps:
+                    self._make(step)
+            for folder in filter(is_folder, modes):
+                os.chmod(folder, S_IMODE(os.lstat(folder).st_mode) & ~S_IWUSR | modes[folder])
+                if folder in self._disk.journal.originals:
+                    self._disk.journal.note_state(folder)
         if any(step.write.sight.shape is sights.Shape.LINK for step in steps):
             self._names.forget()
+
+    def _folder_modes(self, steps: list[_Step]) -> dict[str, int]:
+        """Return the owner's write bit for those folders that may lack it once they are filled."""
+        modes = {}
+        for step in steps:
+            if step.write.deed is Deed.MAKE_FOLDER:
+                path, bit = step.write.path, step.contents[0].items[0][1] & S_IWUSR
+                if not bit or path in self._protected:
+                    self._protected.add(path)
+                    modes[path] = bit
+        return modes
 
     def _without_live_databases(self, steps: list[_Step], tasks: list[Settled]) -> list[_Step]:
         """Make the steps for those, and return the others."""
