@@ -11,6 +11,7 @@ from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISDIR
 from typing import NamedTuple
 
+from tessel.script.files.attributes import give_attributes
 from tessel.script.files.dates import Dates, last_rank
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
@@ -375,6 +376,7 @@ class Publisher:
         source = first.path if isinstance(first, StagedTree) and first.is_lent else None
         with disk.loans.moving(source, lambda: top) if source else nullcontext():
             disk.put(top, layers, self._table.entries[top].guarded)
+        give_attributes(top, layers)
         if old != top and not exists(old):
             disk.loans.forget(old)
         self.overwriting.pop(top, None)
