@@ -15,5 +15,14 @@
   names, which put debugging text into an output, or crashed. Taking any old failure of a stream at `exec` or `freopen` for the disk's:
   a shell's failed write to a closed descriptor then voided its task for ever. The disk must now be full too. The same goes for standard
   error at any time, which had that fault before.
-- **Still unseen,** unless the task fails while the disk is full: `dprintf` in an unfortified program, `splice`, `io_uring` and `libaio`; a stream that failed before `_exit`, or
-  before `exec` in a forked child or a program with threads; SIGBUS that a program handles itself, or that a quota causes.
+- **Still unseen,** if the disk has room again before the program ends: `libaio`, static programs, SIGBUS that a program handles itself, and a stream
+  that failed before `_exit`. So is a quota that only those meet.
+
+## A rule for all of them
+
+- **Fix.** The disk is looked at whenever a program exits or is waited for, and when a task that wrote files ends. If it is full, the
+  attempt is void (`preload/children.c`). On x86-64, `dprintf` and `splice` have hooks with libc's symbol versions and no default
+  one, which a library's own functions never meet.
+- **Removed.** The handler for SIGBUS, since the parent now sees that death. A model-run review had shown that a program which installs its own
+  only if it finds none then died of the signal.
+- **Cost.** One `statfs` at each of those moments.

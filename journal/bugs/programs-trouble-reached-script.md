@@ -8,8 +8,11 @@
 
 **Fix.** Such a failure is doubted, and the task is tried twice more, on another node if one has a free core.
 Waiting for another node was tried, and held a real error back until that one's long task ended. For a signal,
-the task must have sent none itself. For a static program, the task must have written half of the disk's room. A task
-that swallows either error is still believed.
+the task must have sent none itself. For a static program, the task must have written half of the disk's room.
+
+A task that swallowed the kill was at first believed. Hooks for the `wait` functions now see each child's end, at any depth, and a
+hook for `kill` sees whether the task or its programs sent a signal. If not, a success is doubted as a failure is. A shell that
+dies by passing the signal on to itself counts as having sent it.
 
 The worker is replaced after each such attempt. At first it was not, and a model whose shell had been killed wrote into the
 next attempt's file.

@@ -332,7 +332,7 @@ class Describer:
             if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
             self._writes.append((Name(text, None), mode))  # The first use of its folder.
-            return mode & ~SETS_PERMISSIONS, PATH, text, None, ()
+            return mode & ~(SETS_PERMISSIONS | MAKER), PATH, text, None, ()
         if value is None:
             return None
         if kind is Operand:
