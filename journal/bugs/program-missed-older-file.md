@@ -11,5 +11,7 @@
   not repeatable. A job that meets an old file records one note, with its time of starting: a resume takes a later file for its own.
 - **Rejected.** `ReadWriteFile` for every task that starts a program: that changes fingerprints, and orders every loop that reuses a name.
   Running again after any look: `cp`, HDF5 and Fortran look first. An empty stand-in: `test -s` would overwrite.
-- **Still missed.** A program that opens the file to write, would create it, and keeps what is in it, as SQLite does. Files inside a pending
+- **Tried and failed.** Counting every read: netCDF reads a signature in the file that it is about to create, so each such task ran twice.
+  A bare `open` by the process that then empties or removes the file is now excused, as is a stream that is closed unread.
+- **Still missed.** A program that really reads in that way. A program that opens the file to write, would create it, and keeps what is in it, as SQLite does. Files inside a pending
   folder. An old file over 1 GiB that the task leaves in place is a refusal.

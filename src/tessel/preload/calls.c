@@ -38,6 +38,7 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode) {
     bool is_lent = false;
     if (prepare_open(&place, at, path, flags, &is_lent) < 0)
         return -1;
+    note_probe(&place, flags);
     if (is_printed(path))
         flags = (flags & ~O_TRUNC) | O_APPEND;
     int file =

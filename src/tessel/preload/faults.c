@@ -161,6 +161,7 @@ int fclose(FILE *stream) {
     bool is_ours = __fwriting(stream) && is_nodes_file(stream->_fileno);
     if (is_ours)
         check_stream(stream);
+    excuse_if_unread(stream);
     int result = NEXT(fclose)(stream);
     if (result && is_ours && is_disk_error(errno))
         note_fault(errno);

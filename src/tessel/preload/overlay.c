@@ -233,6 +233,7 @@ int unlinkat(int at, const char *path, int flags) {
         KERNEL(unlinkat, AT_FDCWD, place.private, flags);
         return hide(&place);
     }
+    excuse_probes(&place);
     int result = KERNEL(unlinkat, at, place.path, flags);
     return result < 0 ? -1 : hide(&place);
 }

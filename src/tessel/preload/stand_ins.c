@@ -30,8 +30,42 @@ void show_stand_in(Place *place) {
 
 /* The task has read, moved or linked what is there. */
 void want_old_file(const Place *place) {
-    if (is_open_question(place) && place->status.st_mode)
+    if (is_open_question(place) && place->status.st_mode) {
         add_flags(place->name, WANTED, NULL);
+        count_wants(1);
+    }
+}
+
+/* Before a stream is closed. It may have been opened only to see whether the file is there. */
+void excuse_if_unread(FILE *stream) {
+    char path[PATH_MAX];
+    int file = stream->_fileno, error = errno;
+    if (is_viewing() && count_wants(0) && !stream->_IO_buf_base && file > STDERR_FILENO &&
+        !(KERNEL(fcntl, file, F_GETFL) & O_ACCMODE) && !KERNEL(lseek, file, 0, SEEK_CUR) &&
+        !descriptor_path(file, path) && (flags_of(without_root(path)) & (WANTED | CLEARED)) == WANTED)
+        count_wants(-1);
+    errno = error;
+}
+
+/* netCDF has HDF5 look for a signature in any file that it is about to create. Either may be linked
+ * statically, so this is known by its form: a bare `open`, by the process that then starts afresh. */
+static struct {
+    ino_t file;
+    int count;
+} probes;
+
+void note_probe(const Place *place, int flags) {
+    if (flags == O_RDONLY && is_open_question(place) && place->status.st_mode) {
+        probes.count = 1 + (probes.file == place->status.st_ino ? probes.count : 0);
+        probes.file = place->status.st_ino;
+    }
+}
+
+void excuse_probes(const Place *place) {
+    if (is_open_question(place) && probes.count && probes.file == place->status.st_ino) {
+        count_wants(-(probes.count < count_wants(0) ? probes.count : count_wants(0)));
+        probes.count = 0;
+    }
 }
 
 /* Whatever is there from now on is the task's own. */
@@ -48,6 +82,8 @@ void open_old_file(Place *place, int flags) {
     bool is_there = place->status.st_mode, writes = flags & (O_ACCMODE | O_TRUNC);
     bool keeps = !writes || (flags & (O_APPEND | O_TRUNC)) == O_APPEND;
     bool is_cp = flags & O_TRUNC && !strcmp(program_invocation_short_name, "cp");
+    if (flags & O_TRUNC)
+        excuse_probes(place);
     if ((flags & O_CREAT || is_cp) && !(is_there && keeps)) {
         clear_old_file(place);
         if (is_there && !(flags & O_TRUNC))

@@ -28,6 +28,7 @@ typedef struct {
     uint32_t is_busy;    /* The worker has a unit, or died with one. */
     uint32_t is_in_turn; /* See `locks.c`. */
     uint32_t usual;      /* The permissions of a new file, by the script's umask. */
+    int32_t wants;       /* See `stand_ins.c`. */
     uint32_t home;       /* The worker's; see `home`. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
@@ -126,6 +127,8 @@ int need_turn(void) {
     add_state(table->is_in_turn ? TOOK_TURN : OUT_OF_TURN | NOTED);
     return table->is_in_turn ? 0 : fail(ENOLCK);
 }
+
+int count_wants(int change) { return __atomic_add_fetch(&table->wants, change, __ATOMIC_ACQ_REL); }
 
 mode_t usual_permissions(void) { return table->usual; }
 
@@ -237,7 +240,7 @@ void tessel_view_clear(void) {
     for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
         table->chains[bucket_of(ENTRY(at)->name)] = 0;
     table->end = table->first;
-    table->state = table->fault = 0;
+    table->state = table->fault = table->wants = 0;
 }
 
 /* Forgets the lasting entries too. */

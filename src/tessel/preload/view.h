@@ -164,6 +164,7 @@ void count_open(void);
 unsigned add_state(unsigned state); /* Returns what it was. */
 int need_turn(void);
 mode_t usual_permissions(void);
+int count_wants(int change); /* Of stand-ins' content. Returns the new count. */
 bool is_viewing(void);
 const char *view_root(void);
 char *without_root(char *path);
@@ -188,6 +189,9 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
 /* stand_ins.c */
 void show_stand_in(Place *place);
 void want_old_file(const Place *place);
+void excuse_if_unread(FILE *stream);
+void note_probe(const Place *place, int flags);
+void excuse_probes(const Place *place);
 void clear_old_file(const Place *place);
 void open_old_file(Place *place, int flags);
 

@@ -158,7 +158,7 @@ def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.reports = unit.body.reports(outcome.stored)
     outcome.placed = unit.outputs.placed[:]
     outcome.raised = unit.outputs.raised[:]
-    outcome.is_doubtful = outcome.failed and unit.outputs.is_doubtful
+    outcome.is_doubtful = unit.outputs.is_doubtful and not outcome.continuing
     outcome.bases = unit.outputs.bases.copy()
     outcome.ended, outcome.pid = time.time(), os.getpid()
     return Finished(outcome, parts)

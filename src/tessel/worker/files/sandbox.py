@@ -240,7 +240,8 @@ class Sandbox:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
         if entries or self._old_reads:
             locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
-            reads = [*self._old_reads, *stand_ins.misled(entries, failed=failed)]
+            misled = stand_ins.misled(entries, has_wants=self._table.has_wants, failed=failed)
+            reads = [*self._old_reads, *misled]
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
             self.undeclared.add_reads(reads)

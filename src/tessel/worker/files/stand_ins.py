@@ -35,10 +35,10 @@ def lay(view: View, occupied: set[str], given: OldFiles, *, is_remade: bool) -> 
     return reads
 
 
-def misled(entries: dict[str, Entry], *, failed: bool) -> Iterator[Read]:
+def misled(entries: dict[str, Entry], *, has_wants: bool, failed: bool) -> Iterator[Read]:
     """Yield a read that is sure to be stale for each stand-in that would not do."""
     for path, (flags, _) in entries.items():
         if flags & STOOD_IN and not flags & CLEARED:
             yield Read(name_of(path), UNSTEADY, old=Old.NEEDED)
-        elif flags & WANTED or (failed and flags & REOPENED):
+        elif (has_wants and flags & WANTED) or (failed and flags & REOPENED):
             yield Read(name_of(path), UNSTEADY, old=Old.REPLACED)

@@ -25,7 +25,7 @@ OUT_OF_TURN, TOOK_TURN = 8, 16  #: See `locks.c`.
 LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
 HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: At or under a declared path.
 
-_STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL = 0, 1, 2, 6, 7, 8
+_STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL, _WANTS = 0, 1, 2, 6, 7, 8, 9
 _ENTRY = struct.Struct("4xIIIqqqQ")
 
 
@@ -76,6 +76,11 @@ class Table:
 
     def set_usual(self, permissions: int) -> None:
         self.state[_USUAL] = permissions
+
+    @property
+    def has_wants(self) -> bool:
+        """Whether the call may have read a stand-in that it opened."""
+        return bool(self.state[_WANTS])
 
     def mark(self, path: str, flags: int) -> None:
         """Give a path these flags until the next `clear`."""
