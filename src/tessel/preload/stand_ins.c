@@ -54,8 +54,13 @@ static struct {
     int count;
 } probes;
 
+static bool is_shell(void) {
+    const char *name = program_invocation_short_name;
+    return strlen(name) >= 2 && !strcmp(strchr(name, 0) - 2, "sh");
+}
+
 void note_probe(const Place *place, int flags) {
-    if (flags == O_RDONLY && is_open_question(place) && place->status.st_mode) {
+    if (flags == O_RDONLY && is_open_question(place) && place->status.st_mode && !is_shell()) {
         probes.count = 1 + (probes.file == place->status.st_ino ? probes.count : 0);
         probes.file = place->status.st_ino;
     }
