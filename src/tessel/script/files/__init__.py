@@ -18,6 +18,7 @@ run        the start and the end of a run
 originals  the right to change files, and what is kept first
 usage      what a resume needs to know of the run's uses of files
 guards     which of the script's own changes go back, and which stand
+creations  its new paths that no guard covers
 branches   the lines that a look at a path can skip
 rewrites   those changes, in the journal
 databases  the files beside an SQLite database

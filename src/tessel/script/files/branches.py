@@ -94,6 +94,12 @@ class Branches:
             self._catching[line, error] = self._catches(line, _CAUGHT | {error})
         return self._catching[line, error]
 
+    def ends_script(self, line: int) -> bool:
+        """Whether a test on this line guards against a second run, by exiting or raising."""
+        tests = [each for each in self._at([line]) if isinstance(each, ast.If | ast.Assert)]
+        lasts = [each.body[-1] if isinstance(each, ast.If) else each for each in tests]
+        return any(_is_exit(node) for last in lasts for node in (last, *self._heads[last]))
+
     def gathers(self, lines: frozenset[int]) -> bool:
         """Whether a pass over these lines seems to leave something that a new process would lack.
 

@@ -8,7 +8,7 @@ together, or stand together:
   a task whose files are not on disk. The script then takes the same way, and skips done tasks.
 - They stand if it covers *lasting* work, which cannot be undone or is too dear to do again: a
   program, a connection, or seconds of the script's own time. Then the marker waits for tasks.
-- If it covers neither, the marker is left alone, as a cache should be.
+- If it covers neither, the marker is left alone, as a cache should be, once it is whole.
 
 A file that the job began with, and that the script moves, or reads and removes, may be the only
 copy of what tasks have yet to convert. So it goes back too, or else the change waits for them.
@@ -24,6 +24,7 @@ from typing import NamedTuple
 
 from tessel.script.files import hooks, uses
 from tessel.script.files.branches import Reach
+from tessel.script.files.creations import Creations
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.originals import Originals
@@ -54,6 +55,9 @@ class _Guard:
     by: str
     lines: frozenset[int]
     is_bare: bool  # It covers nothing but the change of its marker.
+    is_cache: (
+        bool  # It neither ends the script, nor goes by a listing, which may say where to begin.
+    )
     left_alone: list[str] = field(default_factory=list)  # Markers that it has created.
     goes_back: bool = False
     is_lasting: bool = False
@@ -81,6 +85,7 @@ class Guards:
         self._lock, self._link, self._originals, self._uses = lock, link, originals, originals.uses
         self._table, self._scratch, self._publisher = table, scratch, publisher
         self.rewrites = Rewrites(originals)
+        self._creations = Creations(self._uses, self.rewrites)
         self._reaches: dict[tuple[str, str, bool], Reach] = {}
         self._users: dict[_Stack, frozenset[int]] = {}  # Of the handles that these lines open.
         self._guards: dict[tuple[str, frozenset[int]], _Guard] = {}
@@ -94,6 +99,9 @@ class Guards:
         self._appending: set[int] = set()
         #: Changes that go back, by the stack that made them.
         self._changes: defaultdict[_Stack, set[str]] = defaultdict(set)
+        self._cached: dict[str, _Guard] = {}  # Markers that libraries made, and are left alone.
+        #: Markers that go back until their guards look again, by the look's lines.
+        self._half_written: dict[str, list[tuple[_Guard, str]]] = {}
         self._read: set[int] = set()  # Hashes of the paths that the script has opened to read.
         self._removed: set[int] = set()
         self._only_copies: set[str] = set()  # Where moves that stand have put the job's inputs.
@@ -105,6 +113,10 @@ class Guards:
             self._see_programs_markers()
         self._passes[by] = self._now()
         self._marked.pop(by, None)
+        self._creations.saw_look(by)
+        for guard, path in self._half_written.pop(by, ()):
+            if not guard.goes_back:
+                self.rewrites.let_stand(path)
         if asked:
             self._sought[by] = asked
 
@@ -112,6 +124,7 @@ class Guards:
         self._read.add(hash(path))
 
     def saw_lasting_work(self) -> None:
+        self._creations.saw_lasting_work()
         self._lasting.update(here := self._uses.numbers())
         self._settle(self._marked_over(here))
         for by, path in list(self._sought.items()):
@@ -158,6 +171,9 @@ class Guards:
             else:
                 self.rewrites.create([path], is_marker=False)
                 self._changes[self._stack()].add(path)
+        elif not guards and self._is_open_to_undo(path) and self._creations.admits_folder(path):
+            self.rewrites.create([path], is_marker=True)
+            self._changes[self._stack()].add(path)
         self._mark(path, guards, is_new=True)
 
     def saw_folder_placed(self, source: str, target: str) -> None:
@@ -167,12 +183,13 @@ class Guards:
             is_caught = self._uses.catches("FileExistsError")
             self.saw_folder(target, Found.BRANCH if is_caught else Found.FAIL)
 
-    def saw_write(self, path: str, *, in_place: bool) -> None:
+    def saw_write(self, path: str, *, in_place: bool, is_exclusive: bool) -> None:
         """The script writes a file, other than at its end, or replaces it."""
         rewrites = self.rewrites
         self._spare_only_copy(path)
         if not exists(path) and path not in rewrites.databases:
-            self._saw_new_file(path)
+            is_exclusive = is_exclusive and not self._uses.catches("FileExistsError")
+            self._saw_new_file(path, in_place or is_exclusive or hash(path) in self._read)
         elif hash(path) not in self._read:
             self._mark(path, self._guards_of(path, is_new=False), is_new=False)
         else:
@@ -293,7 +310,7 @@ class Guards:
     def finish(self) -> None:
         self.rewrites.check_repeats()
 
-    def _saw_new_file(self, path: str) -> None:
+    def _saw_new_file(self, path: str, is_noticed: bool) -> None:
         self._read.discard(hash(path))
         is_moved = any(use.kind == uses.MOVE for use in self._uses.of(path))
         if is_moved or not self._originals.firsts.is_untouched(path):
@@ -302,8 +319,31 @@ class Guards:
             self.rewrites.unmade.add(path)
         if guards := self._guards_of(path, is_new=True):
             self._mark(path, guards, is_new=True)
+            if path in guards[0].left_alone[-1:] and self._is_kept_open():
+                self.rewrites.update(path)
+                self._half_written.setdefault(guards[0].by, []).append((guards[0], path))
         elif any(self._reach(use.by, True).is_test for use in looks):
             self._undo(path, is_new=True)  # It skips nothing, but the next run would build on it.
+        elif self._is_open_to_undo(path) and self._creations.admits_file(
+            path, is_noticed=is_noticed
+        ):
+            self._undo(path, is_new=True)
+
+    def _is_kept_open(self) -> bool:
+        """Whether the script goes on writing, after the next line, to the file that it opens."""
+        here = self._uses.numbers()
+        return (
+            bool(here)
+            and self._uses.is_by_user()
+            and max(self._handle_users(), default=0) > here[0] + 1
+        )
+
+    def _is_open_to_undo(self, path: str) -> bool:
+        """Whether a new path has yet to be judged, with a folder or a marker above it."""
+        is_lasting = any(guard.is_lasting for guard in self._marked_over(self._uses.numbers()))
+        return not (
+            is_lasting or self._originals.created_around(path) or hash(path) in self._removed
+        )
 
     def _is_cleared_first(self, folder: str) -> bool:
         """Whether the script removes a folder that it finds, before it makes one."""
@@ -322,6 +362,8 @@ class Guards:
     ) -> None:
         """Have a change go back, unless a guard above it stands."""
         self._see_programs_markers()
+        for folder in self._cached.keys() & parents(path):  # It is no cache, if it changes.
+            self._send_back(self._cached.pop(folder))
         if is_new:
             self.rewrites.create([path], is_marker=True)
         elif self.rewrites.is_first(path) or is_folder(path):
@@ -343,7 +385,9 @@ class Guards:
             return
         for guard in guards:
             guard.is_lasting = self._is_lasting(guard)
-            if not guard.is_lasting and self._is_unfinished(guard):
+            if not guard.is_lasting and (
+                (is_new and not guard.is_cache) or self._is_unfinished(guard)
+            ):
                 self._send_back(guard)
             self._marked.setdefault(guard.by, set()).add(guard)
         self._settle(guards)
@@ -359,6 +403,9 @@ class Guards:
             self._changes[guards[0].stack].add(path)
         elif is_new:
             guards[0].left_alone.append(path)
+            self._creations.saw_standing(path)
+            if not self._uses.is_by_user():
+                self._cached[path] = guards[0]
             for stack in self._changes_under(guards[0]):  # Only folders, which it will skip.
                 for folder in self._changes.pop(stack, ()):
                     self.rewrites.let_stand(folder)
@@ -406,6 +453,7 @@ class Guards:
             stacks = {stack for stack, paths in list(self._changes.items()) if path in paths}
             others = set(map(self._uses.exactly, stacks - {self._stack()}))
             self.rewrites.forbid_repeat(path, others)
+        self._creations.saw_standing(path)
         self.rewrites.let_stand(path)
 
     def _changes_under(self, guard: _Guard) -> list[_Stack]:
@@ -448,7 +496,7 @@ class Guards:
                 reach = reach._replace(lines=reach.lines | {here[0]})
             is_skipping = not is_folder and use.kind != uses.LIST and reach.lines & self._lasting
             if not reach.lines.isdisjoint(here) or (is_skipping and not is_update):
-                guards.append(self._guard(use.by, reach.lines))
+                guards.append(self._guard(use.by, reach.lines, is_listing=use.kind == uses.LIST))
         return guards
 
     def _stack(self) -> _Stack:
@@ -459,11 +507,12 @@ class Guards:
             self._users[stack] = self._uses.branches.users([[line] for line in stack])
         return self._users[stack]
 
-    def _guard(self, by: str, lines: frozenset[int]) -> _Guard:
+    def _guard(self, by: str, lines: frozenset[int], *, is_listing: bool = False) -> _Guard:
         if (by, lines) not in self._guards:
             self._passes.setdefault(by, self._now())
             is_bare = len(lines) == 2 and self._uses.numbers()[:1] == [max(lines)]
-            self._guards[by, lines] = _Guard(by, lines, is_bare)
+            is_cache = not (is_listing or self._uses.branches.ends_script(min(lines, default=0)))
+            self._guards[by, lines] = _Guard(by, lines, is_bare, is_cache)
         return self._guards[by, lines]
 
     def _reach(self, by: str, missed: bool) -> Reach:

@@ -4,10 +4,12 @@ A use is by a task, which is known by its name, or by the script, and then known
 script's lines on the stack. Both survive edits elsewhere in the script.
 """
 
+import os
 import re
 import sys
+import threading
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from enum import Enum, auto
 from functools import cached_property
@@ -19,6 +21,7 @@ import xxhash
 
 from tessel.script.files.branches import Branches
 from tessel.values import origin
+from tessel.values.modules import is_tessel_file
 
 #: The script asks about a path, lists it, reads it, or passes it to compiled code.
 ASK, LIST, READ, PASS = "ask", "list", "read", "pass"
@@ -132,6 +135,18 @@ class Uses:
                 return self._is_users(frame)
         return False
 
+    def is_scripts(self, path: str) -> bool:
+        """Whether a path that is being changed is no library's settings or cache."""
+        folders = path.rpartition("/")[0].removeprefix(origin.directory).split("/")
+        if any(name[:1] == "." and os.fsencode(name) not in self._source for name in folders):
+            return False
+        frame: FrameType | None = sys._getframe()
+        while frame and not frame.f_code.co_filename.startswith("<frozen importlib"):
+            if frame.f_code.co_name == "<module>" and self._is_users(frame):
+                return True
+            frame = frame.f_back
+        return frame is None
+
     def is_always_reached(self) -> bool:
         """Whether a resumed run will come to the present line too, whatever it finds."""
         return not self.is_in_own_module() and self.branches.always_reaches(self.numbers())
@@ -204,7 +219,7 @@ class Uses:
         return use in earlier or any(
             other.path == use.path
             and other.kind in kinds
-            and (other.by == same or self.is_gone(other))
+            and (other.by in (same, "") or self.is_gone(other))
             for other in earlier
         )
 
@@ -220,12 +235,18 @@ class Uses:
             self._tests[by] = self.branches.reach(self.numbers_of(by), (), True).is_test
         return self._tests[by]
 
-    def _frames(self) -> Iterator[FrameType]:
-        frame: FrameType | None = sys._getframe(2)
+    def _frames(self) -> list[FrameType]:
+        own = self._frames_from(sys._getframe(2))
+        is_aside = not own and threading.current_thread() is not threading.main_thread()
+        return self._frames_from(_waiting_frame()) if is_aside else own
+
+    def _frames_from(self, frame: FrameType | None) -> list[FrameType]:
+        found = []
         while frame:
             if frame.f_globals.get("__file__") == self._file:
-                yield frame
+                found.append(frame)
             frame = frame.f_back
+        return found
 
     @cached_property
     def _digests(self) -> list[str]:
@@ -252,10 +273,14 @@ def _has_lines(use: Use) -> bool:
     return bool(use.by) and ":" not in use.by
 
 
-def is_scripts(path: str) -> bool:
-    """Whether a path that is being changed is no library's settings or cache."""
-    is_hidden = "/." in path.rpartition("/")[0].removeprefix(origin.directory)
-    return not (is_hidden or is_importing())
+def _waiting_frame() -> FrameType | None:
+    """Return the main thread's frame, if it is waiting for a library's thread, as for Zarr's."""
+    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    if not frame or frame.f_globals is not vars(threading):
+        return None
+    while frame and frame.f_globals is vars(threading):
+        frame = frame.f_back
+    return frame if frame and not is_tessel_file(frame.f_code.co_filename) else None
 
 
 def is_importing() -> bool:

@@ -271,7 +271,7 @@ class Watcher:
                 if flags & os.O_CREAT:
                     self._adding(name.real)
                 if not flags & os.O_APPEND:
-                    self._rewriting(name.real, in_place=flags & _WRITING == os.O_RDWR)
+                    self._rewriting(name.real, flags)
                 self._usage.saw_opened_to_write(name.real, is_anew=bool(flags & os.O_TRUNC))
                 if name.real in self._guards.rewrites.stood:
                     self._usage.firsts.created.discard(name.real)
@@ -280,10 +280,11 @@ class Watcher:
                 if flags & os.O_TRUNC and os.path.isfile(name.real) and self._is_own(name.real):
                     self._disk.originals.before_emptying(name.real)
 
-    def _rewriting(self, path: str, *, in_place: bool = False) -> None:
+    def _rewriting(self, path: str, flags: int = 0) -> None:
         if self._is_own(path):
             if not self._usage.firsts.is_task_input(path):
-                self._guards.saw_write(path, in_place=in_place)
+                in_place, is_exclusive = flags & _WRITING == os.O_RDWR, bool(flags & os.O_EXCL)
+                self._guards.saw_write(path, in_place=in_place, is_exclusive=is_exclusive)
             self._usage.saw_progress(path)
 
     def _adding(self, path: str) -> None:
@@ -298,7 +299,7 @@ class Watcher:
         """Whether a resumed run is to undo the script's changes to a path."""
         if path.startswith(self._scratch.root) or is_untracked(path) or path.endswith(SIDES):
             return False
-        return uses.is_scripts(path)
+        return self._disk.originals.uses.is_scripts(path)
 
     def _restamp(self, path: object, folder: int | None, how: How = How.READ) -> None:
         # A folder's new mode may shut out what tasks have yet to put there.

@@ -1,0 +1,69 @@
+"""New paths that no guard covers, and that a resumed run would notice if it found them.
+
+They go back, like any other change. But a script may skip its programs by a look whose reach is
+not known, such as a count of the files in a folder. If it may, none of these paths goes back.
+"""
+
+import os
+import re
+from string import digits
+
+from tessel.script.files import uses
+from tessel.script.files.names import parents
+from tessel.script.files.rewrites import Rewrites
+from tessel.script.files.uses import Use, Uses
+
+
+class Creations:
+    def __init__(self, mine: Uses, rewrites: Rewrites) -> None:
+        self._uses, self._rewrites = mine, rewrites
+        self._paths: set[str] = set()
+        self._recent: set[str] = set()  # Looks since the last program or connection.
+        self._may_be_markers = self._keeps_progress = False
+
+    def saw_look(self, by: str) -> None:
+        self._recent.add(by)
+
+    def saw_lasting_work(self) -> None:
+        self._recent.clear()
+        if self._may_be_markers:
+            self._give_up()
+
+    def saw_standing(self, path: str) -> None:
+        """What is to stay must not go with a folder around it."""
+        for folder in self._paths.intersection(parents(path)):
+            self._paths.remove(folder)
+            self._rewrites.let_stand(folder)
+
+    def admits_file(self, path: str, *, is_noticed: bool) -> bool:
+        """`is_noticed` says that the opening itself goes by what it finds."""
+        own = self._uses.of(path)
+        is_noticed = is_noticed or any(use.kind == uses.ASK for use in own)
+        looks = self._uses.looks_at(path) + self._uses.listings_above(path)
+        return self._admits(path, looks, is_noticed)
+
+    def admits_folder(self, path: str) -> bool:
+        """The script would go on if it found the folder, but a library may not."""
+        stem = re.escape(os.fsencode(os.path.basename(path).rstrip(digits)))
+        looks = self._uses.looks_at(path) + [
+            listing
+            for listing in self._uses.listings_above(path)
+            if self._uses.mentions(stem, set().union(*self._uses.numbers_of(listing.by)))
+        ]
+        is_store = not (self._uses.is_by_user() or path.endswith("/__pycache__"))
+        return self._admits(path, looks, is_store)
+
+    def _admits(self, path: str, looks: list[Use], is_noticed: bool) -> bool:
+        if not (looks or is_noticed) or self._uses.is_called_by("tempfile"):
+            return False
+        if not self._recent.issuperset(use.by for use in looks):
+            self._give_up()
+        if not self._keeps_progress:
+            self._may_be_markers |= bool(looks)
+            self._paths.add(path)
+        return not self._keeps_progress
+
+    def _give_up(self) -> None:
+        self._keeps_progress = True
+        while self._paths:
+            self._rewrites.let_stand(self._paths.pop())

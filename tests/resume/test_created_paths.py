@@ -1,0 +1,148 @@
+"""A resumed script does not meet the paths that it made itself, wherever it could tell."""
+
+import pytest
+
+from tests.files.test_second_runs import BEFORE, Study
+from tests.support.scripts import write_files
+
+TASK = "@task\ndef half(number):\n    return number / 2\n"
+SERIES = "import xarray as xr\ndata = xr.Dataset({'t': ('time', [float(half(1))])})\n"
+CASES = {
+    "netcdf": (
+        """
+import netCDF4
+with netCDF4.Dataset("series.nc", "a") as data:
+    if "t" not in data.variables:
+        data.createDimension("time", None)
+        data.createVariable("t", "f8", ("time",))
+    data["t"][len(data["t"])] = float(half(1))
+    print(*data["t"][:])
+""",
+        "0.5",
+    ),
+    "zip": (
+        """
+import zipfile
+with zipfile.ZipFile("all.zip", "a") as archive:
+    archive.writestr("mean", str(half(1)))
+    print(*archive.namelist())
+""",
+        "mean",
+    ),
+    "zarr": (SERIES + 'data.to_zarr("s.zarr", consolidated=False); print("saved")', "saved"),
+    "zarr-appended": (
+        SERIES
+        + """
+for year in range(2):
+    if os.path.exists("s.zarr"):
+        data.to_zarr("s.zarr", append_dim="time", consolidated=False)
+    else:
+        data.to_zarr("s.zarr", consolidated=False)
+print(*xr.open_zarr("s.zarr", consolidated=False, chunks=None).t.values)
+""",
+        "0.5 0.5",
+    ),
+    "exclusive": ('print(open("out", "x").write(str(half(1))))', "3"),
+    "refusal": (
+        """
+if os.path.exists("out"):
+    raise SystemExit("out is there already")
+print(Path("out").write_text(str(half(1))))
+""",
+        "3",
+    ),
+    "listing": (
+        """
+names = sorted(glob.glob("bal*"))
+Path("balances").write_text(str(half(1)))
+print(*names)
+""",
+        "balance",
+    ),
+    "newest": (
+        """
+start = int(max(["r_0", *glob.glob("r_*")])[2:])
+for year in range(start + 1, start + 3):
+    Path(f"r_{year}").write_text(str(half(year)))
+    if year == start + 2:
+        print(year)
+""",
+        "2",
+    ),
+    "first-free": (
+        """
+number = 0
+while os.path.exists(f"run_{number}"):
+    number += 1
+os.makedirs(f"run_{number}", exist_ok=True)
+write(f"run_{number}/history")
+print(read(f"run_{number}/history"), number)
+""",
+        "written 0",
+    ),
+    "counted": (
+        """
+name = f"run_{len(glob.glob('run_*'))}"
+os.makedirs(name, exist_ok=True)
+print(name, half(1))
+""",
+        "run_0 0.5",
+    ),
+    "hidden": (
+        """
+year = Path(".state/year")
+year.write_text(str(half(float(year.read_text()))))
+print(year.read_text())
+""",
+        "4.0",
+    ),
+    "imported": ("import settings\nprint(half(1))", "0.5"),
+}
+
+
+@pytest.fixture
+def study(cluster, tmp_path):
+    return Study(cluster.runner, tmp_path)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_each_run_starts_without_them(case, study):
+    lines, printed = CASES[case]
+    write_files(study.work, {".state/year": "8", "settings.py": "import os; os.makedirs('out')"})
+    study.fail(TASK + lines)
+    study.crash(TASK + lines)
+    assert study.run(TASK + lines).stdout == printed + "\n"
+
+
+@pytest.mark.parametrize("stop", ["fail", "crash"])
+def test_a_half_written_table_is_not_taken_for_done(stop, study):
+    lines = """
+for member in range(2):
+    if os.path.exists(f"table{member}"):
+        continue
+    print(member)
+    with open(f"table{member}", "w") as table:
+        for year in range(2):
+            print(half(year), file=table, flush=True)
+            if member:
+                %s
+"""
+    getattr(study, stop)(TASK + lines % {"fail": "raise NameError", "crash": "pause()"}[stop])
+    assert study.run(TASK + lines % "pass").stdout == "1\n"
+    assert study.files() == BEFORE | {f"table{member}": "0.0\n0.5\n" for member in range(2)}
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_files_that_count_programs_stay(order, study):
+    steps = ['os.system(f"printf {member} >> ../ran")', 'Path(f"done{member}").write_text("")']
+    lines = """
+state = {}
+state.setdefault("next", len(glob.glob("done*")))  # Its reach is not known.
+for member in range(state["next"], %d):
+    %s
+half(1)
+"""
+    body = "; ".join(steps[::order])
+    study.fail(TASK + lines % (2, body))
+    study.run(TASK + lines % (3, body))
+    assert (study.work.parent / "ran").read_text() == "012"
