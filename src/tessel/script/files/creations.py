@@ -54,7 +54,9 @@ class Creations:
         return self._admits(path, looks, is_store)
 
     def _admits(self, path: str, looks: list[Use], is_noticed: bool) -> bool:
-        if not (looks or is_noticed) or self._uses.is_called_by("tempfile"):
+        if not (looks or is_noticed) or not self._uses.numbers():
+            return False
+        if self._uses.is_called_by("tempfile", "tessel.wire.durable", "tessel.launch.embedded"):
             return False
         if not self._recent.issuperset(use.by for use in looks):
             self._give_up()

@@ -151,8 +151,8 @@ class Uses:
         """Whether a resumed run will come to the present line too, whatever it finds."""
         return not self.is_in_own_module() and self.branches.always_reaches(self.numbers())
 
-    def is_called_by(self, module: str) -> bool:
-        return any(frame.f_globals.get("__name__") == module for frame, _ in walk_stack(None))
+    def is_called_by(self, *modules: str) -> bool:
+        return any(frame.f_globals.get("__name__") in modules for frame, _ in walk_stack(None))
 
     def catches(self, error: str) -> bool:
         """Whether the script's present function deals with such an error from its present line."""
