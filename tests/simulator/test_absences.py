@@ -22,3 +22,24 @@ def test_values_that_are_synced_one_by_one_share_one_wait_for_their_nodes(tmp_pa
         world.checker.data_destroyed = True
         assert world.clock.run_until(lambda: world.run.finished, 1000), world.run.error
         assert ABSENCE_SECONDS < world.clock.now < 2 * ABSENCE_SECONDS
+
+
+def test_a_value_is_remade_if_its_last_holder_is_cut_from_the_other_nodes(tmp_path):
+    with scaled_down():
+        world = World(0, tmp_path, nodes=4)
+        world.store_bytes = 10**9
+        for name in "23":
+            world.nodes[name].kill()
+        calls = [Call(0, b"", (), (50_000,), 0.01), Call(1, b"", (2,), (1,), 0.01)]
+        calls += [Call(1, b"long", (), (1,), 30.0), Call(1, b"", (2, 6), (1,), 0.01)]
+        steps = [("call", calls[0]), ("call", calls[1]), ("sync", [4])]
+        steps += [("call", calls[2]), ("call", calls[3]), ("sync", [8])]
+        world.program = Program(steps, 10**9, varies=False)
+        world.start_run()
+        assert world.clock.run_until(lambda: 4 in world.run.synced, 10)
+        world.nodes["1"].kill()
+        for name in "23":
+            world.cuts["0", name] = world.cuts[name, "0"] = 1
+            world.start_node(name)
+        world.checker.data_destroyed = True
+        assert world.clock.run_until(lambda: world.run.finished, 1000), world.run.error

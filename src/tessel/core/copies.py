@@ -175,6 +175,13 @@ class Copies:
         pack = self.packs.get(self._extents.pack[extent])
         return pack.holders(self._extents.offset[extent]) if pack else []
 
+    def reachable_by_nodes(self, extent: int) -> bool:
+        """Leave out the holders that only we can reach."""
+        return self.reachable(extent) and not any(
+            (holders := self.holders(each)) and all(host.cut_off for host in holders)
+            for each in self._extents.with_bases(extent)
+        )
+
     def reachable(self, extent: int) -> bool:
         """Blobs, whose pack isn't one of ours, always are. A recipe needs its bases too."""
         if extent in self._extents.bases and not all(

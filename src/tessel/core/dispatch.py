@@ -3,7 +3,7 @@
 from array import array
 from collections import Counter, defaultdict
 from functools import partial
-from itertools import chain, filterfalse
+from itertools import chain, filterfalse, filterfalse
 
 import msgspec
 
@@ -294,7 +294,7 @@ class Dispatcher:
     def _locate(self, plan: Plan) -> bool:
         self._forwarding.prepare(plan, self._lineage.revived)
         self._planner.locate(plan)
-        return all(map(self._copies.reachable, plan.fetched))
+        return all(map(self._copies.reachable_by_nodes, plan.fetched))
 
     def _send_crew(self, plans: list[Plan], now: float, urgent: bool) -> None:
         if not all(map(self._locate, plans)):
@@ -388,7 +388,7 @@ class Dispatcher:
     def _park(self, plan: Plan, now: float) -> None:
         graph = self._graph
         extent = graph.versions.extent
-        absent = {number for number in plan.fetched if not self._copies.reachable(number)}
+        absent = set(filterfalse(self._copies.reachable_by_nodes, plan.fetched))
         for task in plan.tasks:
             lost = [v for v in graph.inputs(task) if v in plan.body.places and v > 0]
             lost = [version for version in lost if extent[version] in absent]

@@ -74,7 +74,8 @@ class Lineage:
         graph = self._graph
         for extent, absence in list(self.absences.items()):
             lost = [v for v in absence.versions if graph.versions.extent[v] == extent]
-            if lost and not self._copies.reachable(extent):
+            is_there = self._copies.reachable_by_nodes if absence.parked else self._copies.reachable
+            if lost and not is_there(extent):
                 if self._may_return(extent, absence, now, all_connected):
                     continue
                 for version in lost:
@@ -187,6 +188,8 @@ class Lineage:
         waited = now - absence.since
         if pack.asked or pack.unchecked:
             return True
+        if self._copies.reachable(extent):  # Its holders are cut from the other nodes.
+            return waited < ABSENCE_SECONDS
         if any(now - since < ABSENCE_SECONDS for since in pack.unreadable.values()):
             return True
         away = pack.away | self._copies.unseen if pack.inherited else pack.away

@@ -10,10 +10,11 @@ from tessel.wire.connection import Connection, Credentials
 from tessel.wire.dials import Dials
 from tessel.wire.framing import Address, Message, ProtocolError
 from tessel.wire.heads import Member
-from tessel.wire.nodes import Attach, Attached, Discard, FromNode, NoRoom, Stop
+from tessel.wire.nodes import Attach, Attached, Discard, FromNode, NoRoom, Run, Stop
 
 _REDIAL_SECONDS = 0.5
 _LEAVE_SECONDS = 0.2  # The job has finished, and a script that is killed now cannot say so.
+_MANY_INPUTS, _INPUTS_A_BEAT = 100_000, 20_000
 _MAX_REFUSALS = 3  # One may be a network's damage.
 _DIALS_AT_ONCE, _DIAL_SECONDS = 16, 0.04  # Or the first task would wait for every handshake.
 
@@ -57,6 +58,8 @@ class Dialer:
 
     def send(self, host: Host, message: Message) -> None:
         if connection := self._lines.get(host):
+            if isinstance(message, Run) and len(message.inputs) >= _MANY_INPUTS:
+                connection.brace(len(message.inputs) // _INPUTS_A_BEAT)
             connection.send(message)
 
     def favour(self, names: Collection[str]) -> None:

@@ -44,6 +44,7 @@ _HANDSHAKE_BYTES = _GREETING_BYTES + 32
 # TLS copies each write several times, and all that waits for a slow peer again whenever it grows.
 # Slices of this size, written only while the peer keeps up, stay in the processor's cache.
 _SLICE_BYTES = 256 * 1024
+_BRACE_OVER_GRACE = 10
 _LOG_SECONDS = 60  # A refused member keeps trying.
 
 log = logging.getLogger(__name__)
@@ -65,7 +66,8 @@ class Credentials:
 
 
 class KeepAlive(Message):
-    pass
+    grace: int = 0  #: The sender may be silent for so many more beats. See `Connection.brace`.
+    is_shared: bool = False  #: So may the receiver.
 
 
 class Refusal(Message):
@@ -96,7 +98,7 @@ class Connection(asyncio.Protocol):
         self._slices: deque[memoryview] = deque()
         self._writable = asyncio.Event()
         self._writable.set()
-        self._silent_beats = 0
+        self._silent_beats = self._grace = 0
         self._loop = asyncio.get_running_loop()
 
     @property
@@ -118,6 +120,14 @@ class Connection(asyncio.Protocol):
         append_frame(self._outgoing, message)
         if len(self._outgoing) >= _SLICE_BYTES:
             self.flush()
+
+    def brace(self, beats: int) -> None:
+        """For a while, have all peers of both ends allow them so many more beats of silence.
+
+        Decoding millions of objects, or collecting garbage among them, leaves no chance to `pulse`.
+        """
+        _brace(beats)
+        self.send(KeepAlive(beats, is_shared=True))
 
     def flush(self) -> None:
         """Write what is queued now, or as soon as the peer takes it."""
@@ -166,7 +176,11 @@ class Connection(asyncio.Protocol):
             for message in self._reader.feed(data):
                 if type(message) is Refusal:
                     self.abort(ProtocolError(f"the peer refused what we sent: {message.reason}"))
-                elif not self.closed and type(message) is not KeepAlive:
+                elif type(message) is KeepAlive:
+                    self._grace = message.grace
+                    if message.is_shared:
+                        _brace(message.grace)
+                elif not self.closed:
                     self.on_message(message)
         except ProtocolError as error:
             self._refuse(error)
@@ -244,17 +258,29 @@ class Connection(asyncio.Protocol):
         # Beats are counted, not timed, so that our own pause isn't taken for the peer's silence.
         self._silent_beats += 1
         _Pulse.due = time.monotonic() + KEEP_ALIVE_SECONDS  # The loop is keeping up by itself.
-        if self._silent_beats > SILENCE_LIMIT_BEATS:
+        if self._silent_beats > SILENCE_LIMIT_BEATS + self._grace:
             self.abort(TimeoutError(f"{self.peer} has gone silent"))
             return
         if self._handshake is None:
-            self.send(KeepAlive())
+            self.send(_keep_alive())
         self._loop.call_later(KEEP_ALIVE_SECONDS, self._beat)
 
 
 class _Pulse:
     connections: ClassVar[weakref.WeakSet[Connection]] = weakref.WeakSet()
-    due = 0.0
+    due = braced_until = 0.0
+    grace = 0
+
+
+def _keep_alive() -> KeepAlive:
+    return KeepAlive(_Pulse.grace if time.monotonic() < _Pulse.braced_until else 0)
+
+
+def _brace(beats: int) -> None:
+    _Pulse.grace, _Pulse.due = max(beats, _keep_alive().grace), 0.0
+    end = time.monotonic() + _BRACE_OVER_GRACE * beats * KEEP_ALIVE_SECONDS
+    _Pulse.braced_until = max(end, _Pulse.braced_until)
+    pulse()
 
 
 def pulse() -> None:
@@ -262,7 +288,7 @@ def pulse() -> None:
     if time.monotonic() >= _Pulse.due:
         _Pulse.due = time.monotonic() + KEEP_ALIVE_SECONDS
         for connection in _Pulse.connections:
-            connection.send(KeepAlive())
+            connection.send(_keep_alive())
             connection.flush()
 
 
