@@ -59,6 +59,29 @@ async def main():
 run_and_exit(main())
 """
 
+BRACED_MEMBER = """
+import asyncio
+from tessel.wire.connection import SILENCE_LIMIT_BEATS, Credentials, connect, listen
+from tessel.wire.nodes import Ping
+
+async def main():
+    key, peers, heard = Credentials(bytes(32)), asyncio.Queue(), asyncio.Event()
+    _, port = await listen(("127.0.0.1", 0), key, Ping, peers.put_nowait)
+    other, master = [await connect(("127.0.0.1", port), key, Ping, id) for _ in range(2)]
+    other.on_message = lambda _: heard.set()
+    master.brace(20)
+    (await peers.get()).send(Ping())
+    await heard.wait()
+    for _ in range(SILENCE_LIMIT_BEATS + 10):
+        other._beat()
+    assert not other.closed
+    for _ in range(20):
+        other._beat()
+    assert other.closed
+
+asyncio.run(main())
+"""
+
 
 def test_a_member_is_heard_from_while_one_event_takes_it_long():
     with Command([sys.executable, "-c", BUSY_MEMBER]) as member:
@@ -153,3 +176,8 @@ def test_the_pages_of_a_task_and_its_program_are_walked_only_if_they_may_be_too_
         for limit, walks in (10**9, 0), (10**6, 2):
             assert 50_000_000 < memory.private_bytes(task.pid, limit) < 100_000_000
             assert walk.call_count == walks
+
+
+def test_a_braced_member_may_be_silent_for_longer_to_all_of_its_peers():
+    with Command([sys.executable, "-c", BRACED_MEMBER]) as member:
+        assert member.wait() == 0, str(member)

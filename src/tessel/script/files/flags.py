@@ -176,6 +176,7 @@ class LostJob:
                     flag.forget_run(notice)  # This run is about to use that journal up.
                     return None
         elif journals.keys() - Superseded(flag.directory).names():
+            _refuse_older_job(link, home)
             return None
         paths = {os.fsdecode(os.path.join(notice.directory, n)): was for n, was in notice.witnesses}
         back = [path for path in paths if checksum_all(packed(path)) == paths[path]]
@@ -231,3 +232,14 @@ class LostJob:
                     " TESSEL_HOME and its cluster. To go on from the files as they are now, add"
                     " --fresh"
                 )
+
+
+def _refuse_older_job(link: Link, home: str) -> None:
+    """Another job has a journal here. If ours had too, and they are gone, that job is the later."""
+    own = [run.file for run in Trail(link, "").earlier()]
+    if home in map(os.path.dirname, own) and not any(map(os.path.exists, own)):
+        raise JobStopped(
+            "the heads offer a job that has ended: a later one of this command has updated files"
+            " here, and this run would undo that. The heads' records may be from a backup. Restore"
+            " their latest records, or add --fresh to go on from the files as they are now"
+        )
