@@ -36,7 +36,8 @@ def test_a_value_is_remade_if_its_last_holder_is_cut_from_the_other_nodes(tmp_pa
         steps += [("call", calls[2]), ("call", calls[3]), ("sync", [8])]
         world.program = Program(steps, 10**9, varies=False)
         world.start_run()
-        assert world.clock.run_until(lambda: 4 in world.run.synced, 10)
+        assert world.clock.run_until(lambda: world.run.synced, 10)
+        assert world.clock.run_until(lambda: world.run.master.commits.executed == 2, 10)
         world.nodes["1"].kill()
         for name in "23":
             world.cuts["0", name] = world.cuts[name, "0"] = 1
