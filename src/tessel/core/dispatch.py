@@ -3,7 +3,7 @@
 from array import array
 from collections import Counter, defaultdict
 from functools import partial
-from itertools import chain, filterfalse, filterfalse
+from itertools import chain, filterfalse
 
 import msgspec
 
