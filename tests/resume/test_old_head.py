@@ -1,4 +1,4 @@
-"""The only head comes back from a backup that was made during an earlier job of the same command."""
+"""The only head comes back from a backup made during an earlier job of the same command."""
 
 import shutil
 
