@@ -46,6 +46,12 @@ def test_at_a_prompt(cluster, tmp_path):
     assert "KeyError: 'from the task'" in outcome.stderr
 
 
+def test_a_lone_call_at_a_prompt_gives_its_value(cluster, tmp_path):
+    lines = TASKS + "result = bump(np.zeros(2))\nprint(result is None)\n"
+    outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=lines)
+    assert (outcome.status, outcome.stdout) == (0, "True\n"), str(outcome)
+
+
 def test_failure_that_no_sync_saw_sets_the_status_of_a_command(cluster, tmp_path):
     outcome = python(cluster, "-c").run(tmp_path, TASKS + "fail()")
     assert outcome.status == 1, str(outcome)

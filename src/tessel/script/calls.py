@@ -410,6 +410,9 @@ class Caller:
             if loader.has_script or ipython():
                 site.is_direct = site.may_wait = True
                 advice = "its calls wait. Import tessel at the script's top, or use `tessel run`."
+            elif loader.is_lone_line(caller):
+                site.is_direct = site.may_wait = True
+                return site
             else:
                 advice = "call tessel.sync on a result before `is`, `type` or a library sees it."
             if not self._has_noticed:

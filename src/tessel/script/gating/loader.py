@@ -1,6 +1,7 @@
 """Loads the user's code with the gate in it."""
 
 import ast
+import dis
 import functools
 import gc
 import importlib.machinery
@@ -250,6 +251,13 @@ def is_ungated(frame: FrameType) -> bool:
     is_plain_text = code.co_filename == "<string>" and not originals.has_hooks(code)
     lacks_gate = is_plain_text or NAME not in frame.f_globals or code in _ungated
     return lacks_gate and sources.is_users(code.co_filename)
+
+
+def is_lone_line(frame: FrameType) -> bool:
+    """Whether this is a statement at a plain prompt, with no loop that a wait would make serial."""
+    is_typed = hasattr(sys, "ps1") and frame.f_code.co_name == "<module>"
+    steps = dis.get_instructions(frame.f_code) if is_typed else ()
+    return is_typed and not any("BACKWARD" in step.opname for step in steps)
 
 
 hooks.survey = lambda: _survey(len(sys.modules))
