@@ -8,7 +8,7 @@
   get a read that is always stale, and it runs again with the real file. Its ticket keeps up to 64 MiB of that, in case it is made again.
 - **Test.** `tests/files/cases/older-files.txt`.
 - **Cost.** Such a task runs twice. If the old file is an earlier task's, that one may run again too, and the job stops, resumably, if it is
-  not repeatable. A job that meets an old file records one note, with its time of starting: a resume takes a later file for its own.
+  not repeatable. The resume then keeps each replaced file until its replacer has settled. A job that meets an old file records one note, with its time of starting: a resume takes a later file for its own.
 - **Rejected.** `ReadWriteFile` for every task that starts a program: that changes fingerprints, and orders every loop that reuses a name.
   Running again after any look: `cp`, HDF5 and Fortran look first. An empty stand-in: `test -s` would overwrite.
 - **Tried and failed.** Counting every read: netCDF reads a signature in the file that it is about to create, so each such task ran twice.

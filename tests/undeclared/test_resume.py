@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 from tests.resume.jobs import Job
-from tests.support.scripts import SCRIPT
+from tests.support.scripts import SCRIPT, write_files
 
 STUDY = """
     import os, subprocess
@@ -171,3 +171,26 @@ def test_a_result_that_was_never_stored_is_not_remade_from_a_changed_file(cluste
         assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
         outcome, _ = job.run()
     assert (outcome.status, outcome.stdout) == (0, "1.0\n"), str(outcome)
+
+
+KEEPS_A_RANDOM_OUTPUT = """
+import subprocess
+from tessel import WriteFile, task
+
+@task
+def run(out: WriteFile):
+    subprocess.run(["perl", "model.pl", out], check=True)
+
+for _ in range(4):
+    run("out")
+print(open("out").read().count("first"))
+"""
+
+
+def test_a_resume_keeps_the_random_output_that_a_program_would_not_replace(cluster, tmp_path):
+    model = 'exit if -e $ARGV[0]; open F, ">", $ARGV[0]; print F "first", rand'
+    write_files(tmp_path, {SCRIPT: KEEPS_A_RANDOM_OUTPUT, "model.pl": model})
+    if (outcome := cluster.runner.run(tmp_path)).status:
+        assert "Run the same command again" in outcome.stderr, str(outcome)
+        outcome = cluster.runner.run(tmp_path)
+    assert outcome.stdout == "1\n", str(outcome)

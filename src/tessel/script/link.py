@@ -173,7 +173,10 @@ class Link(Batch):
     @property
     def began_by_position(self) -> bool:
         """Whether calls must be encoded as before 0.3, to match the job's records."""
-        return self._may_resume and BY_POSITION in self.ready().notes
+        return self.has_earlier_note(BY_POSITION)
+
+    def has_earlier_note(self, key: str) -> bool:
+        return self._may_resume and key in self.ready().notes
 
     def await_older_reports(self, versions: list[int], is_over: Callable[[], object]) -> None:
         """A report from before 0.3 may stop the job, and the script must not use its task's result.

@@ -257,7 +257,7 @@ class Files:
 
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
-        self._history.failed += failed
+        self._history.progress(settled, failed)
         for ticket, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "named":

@@ -11,8 +11,10 @@ import sys
 import threading
 from array import array
 from bisect import bisect_left
+from collections import deque
 from collections.abc import Container, Iterator
 from contextlib import suppress
+from functools import cached_property
 from itertools import chain
 
 from tessel.script.files.disk import Disk
@@ -28,6 +30,9 @@ from tessel.wire.script import Distrust, Report
 
 _TRIM_STEP = 65536
 _NOTICE_SECONDS = 3.0
+#: The key of a note: a task has needed the output that it only replaces. If that could not be made
+#: again, the job has stopped, so later runs keep each such version until its replacer has settled.
+NEEDS_REPLACED = "needs-replaced"
 
 
 class History:
@@ -40,10 +45,13 @@ class History:
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
         self._trim_at = _TRIM_STEP
+        self._kept: deque[tuple[int, int]] = deque()  # Versions, each after its replacer's ticket.
 
     def add(self, ticket: int, path: str, version: int) -> None:
         """The task `ticket` replaces this version of a path, which the script gives up."""
-        if ticket - version == 1:  # No task came between.
+        if self._keeps_replaced:
+            self._kept.append((ticket, version))
+        elif ticket - version == 1:  # No task came between.
             self._link.drop(version)
         else:
             for site in self._hints.new_readers(path):
@@ -57,6 +65,15 @@ class History:
             with self._disk.lock:
                 del self._tickets[:count], self._versions[:count], self._paths[:count]
             self._trim_at = len(self._paths) + _TRIM_STEP
+
+    def progress(self, settled: int, failed: list[int]) -> None:
+        self.failed += failed
+        while self._kept and self._kept[0][0] < settled:
+            self._link.drop(self._kept.popleft()[1])
+
+    @cached_property
+    def _keeps_replaced(self) -> bool:
+        return self._link.has_earlier_note(NEEDS_REPLACED)
 
     def replaced_after(self, ticket: int, paths: Container[str]) -> list[tuple[int, str]]:
         """Return the versions of these paths that later tasks replaced. Hold the disk's lock."""

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from tessel.script.files.history import NEEDS_REPLACED
 from tessel.script.files.names import shown
 from tessel.script.files.undeclared.checks import Cause, Checker, Settled, Stale
 from tessel.script.files.undeclared.past import Held, Past
@@ -59,7 +60,7 @@ class Gifts:
         self._needs: dict[int, _Needs] = {}
         self._blobs: dict[tuple[str, Sight, bool], int] = {}  # Of one `plan`.
         self._told: set[tuple[int, Cause | None]] = set()
-        self._redo = Redo(0, {}, {}, [], [])
+        self._redo, self._needs_replaced = Redo(0, {}, {}, [], []), False
         # By kind, the paths that its nodes lack: each with the first task to find that, or 0 once
         # a second has, for then every task will.
         self._lacking: defaultdict[int, dict[str, int]] = defaultdict(dict)
@@ -121,8 +122,12 @@ class Gifts:
                 self._redo.ordered_sites.append(report.site)
                 continue
             if each.old:
-                if not (is_oldest or self._past.is_first_write(each.path, report.ticket)):
-                    raise _CannotGive(each.path, "an earlier task may yet change it")
+                if not self._past.is_first_write(each.path, report.ticket):
+                    if not is_oldest:
+                        raise _CannotGive(each.path, "an earlier task may yet change it")
+                    if not self._needs_replaced:
+                        self._needs_replaced = True
+                        self._link.note(NEEDS_REPLACED, b"1")
                 needs.stale[each.path, False] = each
                 continue
             earlier = needs.stale.get(key := (each.path, each.is_listed))
