@@ -9,3 +9,4 @@
 - **Cost:** That wait.
 - **Left:** An address that only compiled code keeps. Waiting for every array that was ever passed to a routine would
   make serial each ensemble whose members the script initialises that way.
+- **Also:** On Python 3.14, `array.resize` was refused before a script's first task. The gate now sees to it from the start.

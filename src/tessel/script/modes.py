@@ -239,9 +239,15 @@ def _parts(annotation: object, scope: dict[str, Any]) -> list[Any]:
     for part in parts:  # The list grows as it is read.
         origin, arguments = _take_apart(part, scope)
         inner = [] if origin is typing.Literal else [origin, *arguments]
-        inner += [part.__value__] if type(part).__name__ == "TypeAliasType" else []
+        inner += [_aliased(part)] if type(part).__name__ == "TypeAliasType" else []
         parts += [each for each in inner if not any(each is known for known in parts)]
     return parts
+
+
+def _aliased(alias: Any) -> object:
+    with contextlib.suppress(NameError):  # It may name what exists only for type checkers.
+        return alias.__value__
+    return object
 
 
 def _wrappers_annotations(function: Any) -> dict[str, Any]:
@@ -284,7 +290,7 @@ def _leaves(
     if isinstance(annotation, Mode):
         yield Declaration(annotation, depth)
     elif type(annotation).__name__ == "TypeAliasType":
-        yield from inner(annotation.__value__, depth=depth)
+        yield from inner(_aliased(annotation), depth=depth)
     elif origin is Annotated:
         yield from (Declaration(item, depth) for item in arguments if isinstance(item, Mode))
         yield from inner(arguments[0], depth=depth)

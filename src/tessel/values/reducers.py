@@ -16,6 +16,7 @@ import operator
 import pathlib
 import sys
 import types
+import typing
 import uuid
 import weakref
 from collections.abc import Callable
@@ -168,6 +169,8 @@ def _reducer(cls: type) -> Callable[[Any], Any]:
         return _reduce_property
     if is_compiled_function(cls):
         return _reduce_compiled
+    if cls is getattr(typing, "TypeAliasType", None):
+        return _reduce_alias
     if cls is TypeVar:
         return _reduce_type_variable
     if cls in cloudpickle.Pickler.dispatch_table:  # It includes `copyreg`'s.
@@ -186,6 +189,30 @@ def _reduce_type_variable(value: Any) -> Any:
     """Leave out the random id that cloudpickle gives one of the script's."""
     maker, arguments = cloudpickle.Pickler.dispatch_table[TypeVar](value)
     return maker, arguments if maker is getattr else (*arguments[:-1], None)
+
+
+def _reduce_alias(alias: Any) -> Any:
+    """The value of a `type` statement may name the alias itself, or something undefined."""
+    if find_import(alias, alias.__name__):
+        return alias.__name__
+    try:
+        values = [alias.__value__]
+    except NameError:
+        values = []
+    stars = {"TypeVarTuple": "*", "ParamSpec": "**"}
+    names = [stars.get(type(each).__name__, "") + each.__name__ for each in alias.__type_params__]
+    head = alias.__name__ + (f"[{', '.join(names)}]" if names else "")
+    scope = {"__name__": alias.__module__}
+    return _new_alias, (head, scope), (scope, values), None, None, _fill_alias
+
+
+def _new_alias(head: str, scope: dict[str, Any]) -> Any:
+    exec(f"type {head} = __value__", scope)
+    return scope[head.partition("[")[0]]
+
+
+def _fill_alias(_: Any, state: tuple[dict[str, Any], list[Any]]) -> None:
+    state[0].update(("__value__", value) for value in state[1])
 
 
 @by_class

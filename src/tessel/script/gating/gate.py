@@ -211,7 +211,7 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
     if id(function) in kinds.TEMPORARY and _files is not None:
         return _same, (_files.temporaries.make_lasting(function, args, kwargs),), {}
     if kinds.is_builtin(function) and function.__name__ == "resize":
-        addresses.forget(function.__self__)
+        _before_resize(function, kwargs)
     if function is setattr and len(args) > 1:
         notices.patching(args[0], args[1])
     elif function is contextlib.redirect_stdout:
@@ -219,6 +219,18 @@ def prepare(function: Any, values: tuple[Any, ...], names: tuple[str, ...] | Non
     elif _waiter is not None:
         _provide_for(function, args, kwargs, caller)
     return function, args, kwargs
+
+
+def _before_resize(function: Any, kwargs: dict[str, Any]) -> None:
+    """NumPy refuses an array that anything else refers to."""
+    if kinds.package_of(function) != "numpy":
+        return
+    addresses.forget(owner := function.__self__)
+    if _waiter is not None:
+        _waiter.aliases.forget(owner)
+    # From 3.14 it counts the bound method too. The others are `owner` and the user's name.
+    if sys.version_info >= (3, 14) and sys.getrefcount(owner) <= 3:
+        kwargs.setdefault("refcheck", False)
 
 
 def _remove_temporary(path: str, **options: Any) -> None:
@@ -284,11 +296,6 @@ def _provide_for(
         owner = function.__self__
         if function.__name__ == "sort" and isinstance(owner, list):
             deep(owner)  # A key function gets the items.
-        elif function.__name__ == "resize" and package == "numpy":
-            _waiter.aliases.forget(owner)  # NumPy refuses an array that anything else refers to.
-            # From 3.14 it counts the bound method too. The others are `owner` and the user's name.
-            if sys.version_info >= (3, 14) and sys.getrefcount(owner) <= 3:
-                kwargs.setdefault("refcheck", False)
     elif package == "runpy":  # Its code has no gate, and may import the user's modules.
         for names in map(vars, loader.users_modules()):
             deep([item for name, item in names.items() if not name.startswith("__")])
