@@ -11,3 +11,4 @@
   `tests/script/cases/written.txt`.
 - **Cost:** Each call sends those keys and results. An audit hook sees each `open` in a worker.
 - **Left:** Entries with such keys that only tasks fill, and rows that compiled code or a program adds.
+- **Tried:** With no limit on size, a model-run review showed a large object going with every call. It is now 128 KiB.

@@ -32,3 +32,7 @@ A private dict is no memo if its class stores `len` of it, or adds to entries th
 refused. No right answer is in reach, since the object lives in a worker's cache, which no call names.
 
 **Tests.** The cases `cached-property-*` and `cached-object-*` in `tests/script/cases/written.txt`.
+
+A model-run review found that memos which complete a new entry in place were refused, and that `+=` on a cached number
+made calls serial. Now only an update that every call of the method makes counts, and `+=` does not count for a value
+that the text shows to be constant.

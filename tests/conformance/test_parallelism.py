@@ -60,7 +60,7 @@ SCRIPTS = {
         @task
         def mean(groups, rates, n):
             meet(n)
-            return np.mean(groups[n]) * rates[n]
+            return np.mean(groups[n]) * rates[n], [groups[each][0] for each in (n, 0)]
         groups = collections.defaultdict(list, {0: [1], 1: [2]})
         rates = collections.defaultdict(float)
         means = [mean(groups, rates, n) for n in groups]
@@ -71,8 +71,13 @@ SCRIPTS = {
             @functools.cached_property
             def weights(self):
                 return np.ones(3)
+            @functools.cached_property
+            def start(self):
+                return 10.0
         @task
         def weigh(grid, n):
+            now = grid.start
+            now += n
             meet(n)
             weights = grid.weights / 3
             weights[0] = n
@@ -239,6 +244,33 @@ def test_parties_run_at_the_same_time(name, cluster, tmp_path):
     outcome = cluster.runner.run(tmp_path)
     assert outcome.status == 0, str(outcome)
     assert {"arrived-0", "arrived-1"} <= outcome.files.keys()
+
+
+def test_a_large_key_of_a_cache_does_not_go_with_other_calls(cluster, tmp_path):
+    source = """
+        class Grid:
+            def __init__(self, size):
+                self.heights = np.ones(size)
+            @functools.cache
+            def total(self):
+                return float(self.heights.sum())
+        @task
+        def total(grid):
+            os.write(2, b"<ran>")
+            return grid.total()
+        large = Grid(1_000_000)
+        large.total()
+        large.heights[0] = time.time()
+        print(sync(total(Grid(10))))
+        barrier()
+        raise NameError
+    """
+    write_files(tmp_path, {SCRIPT: with_imports(textwrap.dedent(source))})
+    runs = [cluster.runner.run(tmp_path) for _ in range(2)]
+    assert [(run.stdout, run.stderr.count("<ran>")) for run in runs] == [
+        ("10.0\n", 1),
+        ("10.0\n", 0),
+    ]
 
 
 def test_large_read_argument_is_stored_about_once(cluster, tmp_path):

@@ -40,6 +40,7 @@ _FIRST_ENTRIES = 256
 _MAX_FILLS_TOLD = 32  #: Of one cache, unless its function has one of these words.
 _PRINTING = frozenset({"print", "write", "debug", "info", "warning", "error"})
 _MAX_OWN_KEYS = 8  #: Of the newest entries whose keys hold an object of the user's.
+_MAX_OWN_BYTES = 2**17  #: Of one of those, which even calls that never use it carry.
 _INNER = "__tessel_inner__"
 _CONSTANTS = (PurePath, enum.Enum, datetime.date, datetime.timedelta, range, type)
 
@@ -372,10 +373,14 @@ def _can_be_found_again(entry: Entry) -> bool:
         if not (_is_constant(item) or (is_user_class(cls) and cls.__hash__ is object.__hash__)):
             return False
     try:
-        members.mutable_objects([entry], members.stop_at_pending)
+        inside = members.mutable_objects([entry], members.stop_at_pending)
     except CannotTravel:
         return False
-    return not hooks.is_older_job()
+    array = sys.modules["numpy"].ndarray
+    sizes = (
+        each.nbytes if issubclass(type(each), array) else sys.getsizeof(each) for each in inside
+    )
+    return sum(sizes) <= _MAX_OWN_BYTES and not hooks.is_older_job()
 
 
 def _starts_with(items: list[Any], start: list[Any]) -> bool:

@@ -40,7 +40,10 @@ class _Uses:
         self._name, self._stored = name, list[ast.expr]()
         self._variables: dict[str, ast.expr] = {}
         self.updates: list[ast.AST] = []  #: Those that build on an entry's own old value.
-        for node in ast.walk(method):
+        # A loop may make a whole table, in the same way wherever it runs.
+        loops = (node for node in ast.walk(method) if isinstance(node, ast.For | ast.While))
+        in_loops = {part for loop in loops for part in ast.walk(loop)}
+        for node in (node for node in ast.walk(method) if node not in in_loops):
             match node:
                 case ast.Assign(targets, value):
                     self._note_assignment(node, targets, value)
@@ -51,6 +54,8 @@ class _Uses:
                 case ast.Call(ast.Attribute(table, "setdefault"), [_, value]) if self._is_it(table):
                     self._stored.append(value)
         inside = {part for update in self.updates for part in ast.walk(update)}
+        always = self._run_at_each_call(method)
+        self.updates = [update for update in self.updates if update in always]
         self.is_read = any(
             isinstance(node, ast.Attribute) and node.attr == name and type(node.ctx) is ast.Load
             for node in ast.walk(method)
@@ -67,6 +72,17 @@ class _Uses:
             getattr(call.func, "id", "") in _COUNTING and self._is_all(call.args[0])
             for call in calls
         )
+
+    def _run_at_each_call(self, method: ast.FunctionDef) -> set[ast.AST]:
+        """Leave out what only completes an entry that the method is making."""
+        found: set[ast.AST] = set()
+        for statement in method.body:
+            is_new = isinstance(statement, ast.Assign) and any(map(self._key_of, statement.targets))
+            may_return = any(isinstance(node, ast.Return) for node in ast.walk(statement))
+            if may_return or (is_new and statement not in self.updates):
+                break
+            found.add(statement.value if isinstance(statement, ast.Expr) else statement)
+        return found
 
     def _note_assignment(self, node: ast.AST, targets: list[ast.expr], value: ast.expr) -> None:
         for target in targets:

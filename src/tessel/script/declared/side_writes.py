@@ -16,11 +16,13 @@ from tessel.script.declared.reads import root_of
 from tessel.script.gating import path_flow, sources, syntax
 from tessel.script.gating.path_flow import verb, words
 
-#: ("constant", a value) or ("parameter", a name). None if the text does not show which key it is.
+#: ("constant", a value), or ("parameter" or "items", a name). None if the text does not show it.
 Key = tuple[str, Any] | None
 _CHANGING = words("""append appendleft extend insert add update setdefault pop popleft popitem
     remove discard clear sort reverse fill put""")
 _CHANGING_THEIR_FIRST = words("copyto put place putmask fill_diagonal at shuffle heappush heappop")
+_CONSTANTS = words("""int float complex str bytes tuple len Decimal Fraction Path date datetime
+    timedelta Timestamp Timedelta datetime64 timedelta64 strptime fromisoformat""")
 _MAKES_GENERATOR = re.compile(r"(default_rng|Random|RandomState|Generator|SeedSequence)$")
 
 
@@ -89,6 +91,8 @@ def _changes(function: ast.FunctionDef, names: set[str], helpers: path_flow.Help
         match node:
             case ast.Assign([ast.Name(name)], value):
                 aliases[name] = makers(value) if not isinstance(value, ast.Subscript) else []
+            case ast.AugAssign(ast.Name() as target):
+                changed = [each for each in makers(target) if not _makes_constant(each)]
             case ast.AugAssign(target):
                 changed = makers(target)
             case ast.Subscript(owner, _, ast.Store() | ast.Del()):
@@ -119,6 +123,23 @@ def _is_memo(function: ast.FunctionDef) -> bool:
     return function.name.startswith("_") and [*map(ast.unparse, _results(function))] == ["{}"]
 
 
+def _makes_constant(function: ast.FunctionDef) -> bool:
+    """Say whether a function gives something that `+=` replaces, and does not change."""
+
+    def is_constant(node: ast.expr) -> bool:
+        match node:
+            case ast.BinOp(left, _, right):
+                return is_constant(left) and is_constant(right)
+            case ast.UnaryOp(operand=operand):
+                return is_constant(operand)
+            case ast.Call(callee):
+                return verb(callee) in _CONSTANTS or ast.unparse(callee).startswith("math.")
+        return isinstance(node, ast.Constant | ast.JoinedStr | ast.Tuple)
+
+    is_declared = function.returns is not None and verb(function.returns) in _CONSTANTS
+    return is_declared or all(map(is_constant, _results(function)))
+
+
 def _makes_generator(function: ast.FunctionDef) -> bool:
     calls = (each for each in _results(function) if isinstance(each, ast.Call))
     return any(_MAKES_GENERATOR.search(verb(call.func)) for call in calls)
@@ -143,9 +164,26 @@ def look_ups(code: CodeType, parameter: str) -> tuple[list[Key], bool]:
         for node in nodes:
             match node:
                 case ast.Subscript(ast.Name(table), key, ast.Load()) if table in names:
-                    keys.append(_key(key, fixed))
+                    keys += _keys(key, table, nodes, fixed)
         does_more |= any(_listings(nodes, names))
     return keys, does_more
+
+
+def _keys(node: ast.expr, table: str, nodes: list[ast.AST], parameters: set[str]) -> list[Key]:
+    """Return what an index may be, which for a loop's variable is each of the items."""
+    name = getattr(node, "id", None)
+    bound = [
+        n for n in nodes if isinstance(n, ast.Name) and n.id == name and type(n.ctx) is ast.Store
+    ]
+    loops = [n for n in nodes if isinstance(n, ast.For | ast.comprehension) and [n.target] == bound]
+    match loops[0].iter if loops else None:
+        case ast.Tuple(items) | ast.List(items):
+            return [_key(item, parameters) for item in items]
+        case ast.Name(whole) if whole == table:
+            return []
+        case ast.Name(whole) if whole in parameters:
+            return [("items", whole)]
+    return [_key(node, parameters)]
 
 
 def _key(node: ast.expr, parameters: set[str]) -> Key:

@@ -54,11 +54,14 @@ class Widening:
         if key is None or type(table) in native.real_types:
             return False
         kind, value = key
-        if kind == "parameter":
+        if kind != "constant":
             if type(place := self._shape.keys.get(value)) not in (int, str):
                 return False
             value = unwrap(given[place])
-        return _is_plain(value) and dict.__contains__(table, value)
+        if kind == "items" and type(value) not in (list, tuple, set, range, dict):
+            return False
+        keys = value if kind == "items" else [value]
+        return all(_is_plain(each) and dict.__contains__(table, each) for each in keys)
 
 
 def _makes_entries(value: object) -> bool:
