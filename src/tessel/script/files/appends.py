@@ -53,7 +53,7 @@ class Appends:
         journal, path = self._journal, use.path
         if is_untracked(path):
             return
-        if path in self._earlier:
+        if path in self._earlier and path in journal.ends:
             self._follow(use) if self._stays_whole(path) else self._replay(use)
         is_first = path not in journal.ends or (
             use.kind == uses.APPEND and path in self._unused and self._is_other(path)
@@ -123,10 +123,7 @@ class Appends:
 
     def _is_other(self, path: str) -> bool:
         """Whether the file no longer begins with what the job found there."""
-        end = self._journal.ends[path]
-        return not end.is_passed(path) and (
-            size_of(path) != end.size or End.of(path, end.size) != end
-        )
+        return not self._journal.ends[path].is_start_of(path)
 
     def _cut(self, path: str, *, may_remove: bool) -> None:
         journal, end = self._journal, self._journal.ends[path]

@@ -104,6 +104,8 @@ class Guards:
         self._half_written: dict[str, list[tuple[_Guard, str]]] = {}
         self._read: set[int] = set()  # Hashes of the paths that the script has opened to read.
         self._removed: set[int] = set()
+        self._given: dict[int, _Stack] = {}  # The same for those that it has given to programs.
+        self._carried: set[str] = set()  # Where moves that go back have put files.
         self._only_copies: set[str] = set()  # Where moves that stand have put the job's inputs.
         self._has_logs = False  # A library holds a file open to append, so any line may add to it.
         self._last_output = 0  # The ticket of the last call that writes a declared file.
@@ -122,6 +124,11 @@ class Guards:
 
     def saw_read(self, path: str) -> None:
         self._read.add(hash(path))
+
+    def saw_given(self, paths: Iterable[str]) -> None:
+        """A program's command names these. A final slash stands for a pattern in that folder."""
+        self.rewrites.refuse_program()
+        self._given |= dict.fromkeys(map(hash, paths), self._stack())
 
     def saw_lasting_work(self) -> None:
         self._creations.saw_lasting_work()
@@ -191,13 +198,16 @@ class Guards:
             is_exclusive = is_exclusive and not self._uses.catches("FileExistsError")
             self._saw_new_file(path, in_place or is_exclusive or hash(path) in self._read)
         elif hash(path) not in self._read:
-            self._mark(path, self._guards_of(path, is_new=False), is_new=False)
+            self._mark(path, guards := self._guards_of(path, is_new=False), is_new=False)
+            if not guards and hash(path) in self._given and self._uses.is_always_reached():
+                self._undo(path, is_new=False)  # It may be the program's output for this input.
         else:
             # The file is its own marker if it says which lines to skip, as a checkpoint does.
             guards = self._guards_of(path, is_new=False, is_update=True)
             if any(map(self._is_lasting, guards)):
                 self._mark(path, guards, is_new=False)
             else:
+                rewrites.saw_rewrite(path)
                 self._undo(path, is_new=False, in_place=in_place)
 
     def saw_removal(self, path: str) -> None:
@@ -207,12 +217,25 @@ class Guards:
             is_input = is_input or self._may_be_read_unheard(path)
             if is_input and path not in self.rewrites.unmade and self.rewrites.is_first(path):
                 self._take_away(path, leaving=True)
+            elif program := self._program_that_needs(path):
+                self._take_away(path, leaving=True, program=program)
             else:
                 guards = self._guards_of(path, is_new=False)
                 if guards and self._is_listed_input(path) and not self._has_own_marker(path):
                     guards = [guard for guard in guards if not self._would_lose_results(guard)]
                 self._mark(path, guards, is_new=False, leaving=True)
         self._removed.add(hash(path))
+
+    def _program_that_needs(self, path: str) -> _Stack:
+        """Return the lines of a program that was given what the job began with at a path."""
+        given, rewrites = self._given, self.rewrites
+        names = (path, path + "/", os.path.dirname(path) + "/", *parents(path)) if given else ()
+        stack = next(filter(None, map(given.get, map(hash, names))), ())
+        if not stack or path in rewrites.unmade or not rewrites.kept.isdisjoint(parents(path)):
+            return ()
+        is_first = rewrites.holds_first if is_folder(path) else rewrites.is_first
+        is_unheard = not self._originals.firsts.is_task_input(path)
+        return stack if is_unheard and is_first(path) else ()
 
     def _may_be_read_unheard(self, path: str) -> bool:
         """Whether a task has listed a file, which an unsettled one may then read undeclared."""
@@ -250,7 +273,9 @@ class Guards:
         if not exists(source) or os.path.islink(source) or source in rewrites.unmade:
             return
         is_back = False
-        if is_input:
+        if source in self._carried and originals.is_kept(source):
+            is_back = True
+        elif is_input:
             is_back = originals.has_journal and source in originals.journal.originals
         elif rewrites.holds_first(source) if is_folder(source) else rewrites.is_first(source):
             if originals.created_around(target):
@@ -263,6 +288,7 @@ class Guards:
         elif source in self._only_copies:
             self._only_copies.add(target)
         if is_back and not exists(target):
+            self._carried.add(target)
             self._undo(target, is_new=True)
 
     def saw_unlink(self, link: str) -> None:
@@ -284,7 +310,7 @@ class Guards:
         self.saw_look(by := self._uses.lines())
         return self._guard(by, self._reach(by, True).lines.union(self._uses.numbers()[:1]))
 
-    def _take_away(self, path: str, *, leaving: bool) -> None:
+    def _take_away(self, path: str, *, leaving: bool, program: _Stack = ()) -> None:
         """The script moves or removes what the job began with."""
         guards = self._guards_of(path, is_new=False)
         if self._uses.catches("FileNotFoundError"):
@@ -294,8 +320,10 @@ class Guards:
         if lasting := [guard for guard in guards if guard.is_lasting]:
             self._wait_for_files()
             self._mark(path, lasting, is_new=False)
-        elif not self.rewrites.affords(path, at_any_size=not is_folder(path)):
+        elif not self.rewrites.affords(path, at_any_size=bool(program) or not is_folder(path)):
             self._wait_for_files()
+            if program:
+                self.rewrites.forbid_program(path, program)
             self.rewrites.update(path)
         else:
             self._undo(path, is_new=False, leaving=leaving)

@@ -48,7 +48,7 @@ from tessel.script.files.stashes import (
     sync_tree,
     sync_trees,
 )
-from tessel.script.files.tails import Appenders, drop_repeat, move_past_rerun
+from tessel.script.files.tails import ABSENT, Appenders, drop_repeat, move_past_rerun
 from tessel.values import tree
 from tessel.wire.durable import sync_path
 from tessel.wire.renames import new_places
@@ -61,6 +61,9 @@ class Journal(Log):
         super().__init__(file, written_as)
         self._hosts: dict[str, list[str]] = {}  # By folder: where its files' stash may go.
         self.on_stash: Callable[[str], None] = lambda stash: None  #: Before its first use.
+        #: Files that had no rows of an earlier run when the script began to add to them.
+        self.appended_anew: set[str] = set()
+        self.unappended: set[str] = set()  #: Those whose originals are kept, without its rows.
 
     def temporary(self, folder: str) -> str:
         """Return a free path in `folder`, which is removed if the run dies."""
@@ -132,13 +135,38 @@ class Journal(Log):
     def keep(self, path: str, *, leaving: bool = False) -> None:
         """Keep the original at `path`, which is about to be changed, or to be removed."""
         item = self.aside.get(path, "")
-        if not item and exists(path):
+        if not item and self.can_unappend(path):
+            item = self._keep_unappended(path)
+        elif not item and exists(path):
             item = next(self._places(path))
             if not leaving and has_links(path):
                 self.record("linked", path)
             copy_tree(path, item, link_or_copy if leaving else shutil.copy2)
             sync_tree(item)
         self.record("original", path, item)
+        if path in self.unappended and path in self.ends:
+            self.record("no-end", path)  # No later run is to cut it.
+            Appenders(path, self.file).leave()
+
+    def can_unappend(self, path: str) -> bool:
+        """Whether a file is as the job found it, but for rows that a resumed run adds again."""
+        if path not in self.appended_anew or self.has_own_progress or self.has_original(path):
+            return False
+        is_whole = exists(path) and self.ends[path].is_start_of(path)
+        return is_whole and not Appenders(path, self.file).are_mixed()
+
+    def _keep_unappended(self, path: str) -> str:
+        self.give_tails_back(self.tails.keys() & {path}, last=True)
+        self.appended_anew.remove(path)
+        self.unappended.add(path)
+        if (size := self.ends[path].size) == ABSENT:
+            return ""
+        if has_links(path):
+            self.record("linked", path)
+        shutil.copy2(path, item := next(self._places(path)))
+        os.truncate(item, size)
+        sync_tree(item)
+        return item
 
     def expect_leftover(self, path: str, *, is_doubtful: bool, near: str = "") -> str:
         """Return where a path's leftover is to go, once this is synced: in the stash of `near`."""

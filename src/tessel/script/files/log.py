@@ -284,6 +284,9 @@ class Log:
                 self.uses.setdefault(path, set()).update(Use(*use) for use in detail)
             case "end":
                 self.ends[path] = End(*detail)
+            case "no-end":
+                for ended in self.ends, self.append_uses, self.spans, self.marked:
+                    ended.pop(path, None)
             case "append-uses":
                 self.append_uses.setdefault(path, set()).update(Use(*use) for use in detail)
             case "tail":

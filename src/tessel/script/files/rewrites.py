@@ -8,6 +8,7 @@ without it. `tessel.script.files.guards` decides which changes are to stand inst
 import os
 import shutil
 import time
+from collections.abc import Iterable
 from contextlib import suppress
 from itertools import islice
 from os import lstat  # By name, because the one in `os` gets wrapped.
@@ -26,6 +27,7 @@ from tessel.values import clocks, tree
 _FREELY_COPIED_BYTES = 2**28  # The script may only look things up in a larger database.
 _MOST_NOTED_BYTES = 2**18  # Of a file whose versions are told from edits.
 _MOST_MARKED = 64  # Files. A table for all members is among the first that a script appends to.
+_PROGRAM = "program "  # Before the lines of one that may not run again.
 _SHARE_OF_ROOM = 4  # An original may take a quarter of what its disk has free.
 _SYNCED_SINGLY, _SYNCED_TOGETHER = 16, 256  # Folders. A line that is lost costs no wrong answer.
 
@@ -47,7 +49,8 @@ class Rewrites:
         self._applied = {path: set(lines) for path, lines in earlier.items()}
         self._uncopied: set[str] = set()
         self._touched: dict[str, int | None] = {}  # Their sizes then, if they were first.
-        self._first_databases: set[str] = set()
+        self._stamped: set[int] = set()  # Hashes of all such paths.
+        self._touched_firsts: set[str] = set()
         self._folders = 0
 
     def create(self, paths: list[str], *, is_marker: bool) -> None:
@@ -65,20 +68,29 @@ class Rewrites:
         """That makes a file look new. `shelve` does it just before it opens its database."""
         is_first = not exists(path) or self.is_first(path)
         self._touched = {path: size_of(path)} if is_first else {}
+        if is_first:
+            self._stamped.add(hash(path))
+
+    def saw_rewrite(self, path: str) -> None:
+        """The script has read a file, and writes it. To have touched it before changed nothing."""
+        if hash(path) in self._stamped and not self._originals.is_kept(path):
+            self._touched_firsts.add(path)
+        self._stamped.discard(hash(path))
 
     def saw_database(self, path: str) -> None:
         self.databases.add(path)
         if (size := self._touched.pop(path, None)) is not None and size_of(path) == max(0, size):
-            (self.unmade if size == ABSENT else self._first_databases).add(path)
+            (self.unmade if size == ABSENT else self._touched_firsts).add(path)
 
     def is_first(self, path: str) -> bool:
         """Whether a file holds what a resumed run would find there, and not make again."""
         if (
             path in self.kept
-            or path in self._first_databases
+            or path in self._touched_firsts
             or path in self.unmade
             or path in self.stood
             or self._has_earlier(path)
+            or (self._originals.has_journal and self._originals.journal.can_unappend(path))
         ):
             return True
         with suppress(OSError):
@@ -152,6 +164,9 @@ class Rewrites:
         if not (journal := self._originals.journal).has_own_progress:
             journal.record("own-progress")
             journal.sync()
+        while journal.unappended:  # Their rows would go, and not be added again.
+            self.let_stand(path := journal.unappended.pop())
+            self.stood.discard(path)
 
     def note_marker(self) -> None:
         """A marker that stands is written, so a resumed run will skip what has been appended."""
@@ -171,6 +186,19 @@ class Rewrites:
         for by in lines - journal.applied.get(path, set()):
             journal.record("applied", path, by)
         journal.sync()
+
+    def refuse_program(self) -> None:
+        """Stop a program that an earlier run gave files which have gone for good."""
+        here = self._applied and _PROGRAM + self._uses.exactly(self._uses.numbers())
+        for path in (path for path, lines in self._applied.items() if here in lines):
+            raise JobStopped(
+                f"{self._uses.place()} would run its program without all of {path}: an earlier run"
+                " of this job removed that afterwards, and had no room to keep it. Add --fresh to"
+                " go on from the files as they are now"
+            )
+
+    def forbid_program(self, path: str, stack: Iterable[int]) -> None:
+        self.forbid_repeat(path, {_PROGRAM + self._uses.exactly(stack)})
 
     def check_repeats(self) -> None:
         """A line may run again if that leaves its file the same, as setting a key does."""

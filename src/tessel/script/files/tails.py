@@ -42,8 +42,12 @@ class End(NamedTuple):
 
     def is_passed(self, path: str) -> bool:
         """Whether the path holds what it did, and more."""
+        return size_of(path) != self.size and self.is_start_of(path)
+
+    def is_start_of(self, path: str) -> bool:
+        """Whether the path holds what it did, and perhaps more."""
         size = size_of(path)
-        return size is not None and size > self.size and End.of(path, self.size) == self
+        return size is not None and size >= self.size and End.of(path, self.size) == self
 
     def has_additions(self, path: str) -> bool:
         return size_of(path) not in (ABSENT, 0, self.size)

@@ -80,6 +80,8 @@ class Usage:
         if kind == uses.UPDATE:
             self.firsts.updated.add(path)
             self._note_if_overtaken(path)
+            if path in self.firsts.only_appended:
+                originals.journal.appended_anew.discard(path)
             self.firsts.only_appended.discard(path)
             for folder in originals.created_around(path):
                 originals.journal.add_uses(folder, [use])
@@ -98,6 +100,7 @@ class Usage:
     def saw_append(self, path: str) -> None:
         """The script opens a file to add to it. That is reported as a read and a write too."""
         originals = self._originals
+        is_first = hash(path) not in self._appended
         self._appended.add(hash(path))
         self.firsts.note_pending(path)
         # A file whose original is kept goes back with that.
@@ -110,6 +113,10 @@ class Usage:
                     originals.journal, self._uses, originals.changing
                 )
                 self._appends.before_use(use)
+                end, tail = originals.journal.ends.get(path), originals.journal.tails.get(path)
+                is_anew = is_first and end and not end.has_additions(path)
+                if is_anew and (not tail or tail.is_repeated):
+                    originals.journal.appended_anew.add(path)
 
     def saw_passed(self, path: str, *, is_use: bool = True) -> None:
         """The script gives compiled code a text that may be this path. Most are no path at all."""
@@ -235,15 +242,19 @@ class Usage:
         for each in affected - journal.touched:
             journal.record("touched", each)
 
-    def keep_from_script(self, path: str, *, leaving: bool) -> None:
+    def keep_from_script(self, path: str, *, leaving: bool, is_append: bool) -> None:
         """Keep a file that tasks have read, and that running the script again would not remake."""
         if not self.firsts.is_task_input(path) or self._originals.is_kept(path):
             return
         started = self._started_ns + clocks.lead(os.path.dirname(path))
         # With no program to make it, a newer file has come from outside.
         is_foreign = leaving and not self.firsts.has_run_programs and os.path.isfile(path)
-        if is_foreign or any(0 < item[4] < started for item in tree.signature(path)):
+        journal = self._originals.journal
+        is_old = not is_append and journal.can_unappend(path)
+        if is_old or is_foreign or any(0 < item[4] < started for item in tree.signature(path)):
             with self._originals.changing():
+                if is_append:
+                    journal.appended_anew.discard(path)
                 self._originals.keep([path], leaving=leaving)
         self.firsts.note_replaced(path)
 

@@ -33,6 +33,7 @@ TASK_READ, UPDATE, UPDATE_AGAIN = "task-read", "update", "update-again"
 READS = READ, TASK_READ, UPDATE, PASS
 _BY_SCRIPT = ASK, LIST, READ, PASS
 _MAKERS = "os", "pathlib", "shutil"  # These modules make folders for their callers.
+_ATTACHED = rb"""(?i)\battach\s+(?:database\s+)?\\?["']([\w./ -]+)\\?["']\s+as\b"""
 _AGENTS = "tessel", "subprocess", *_MAKERS  # These do no more than their callers ask.
 _WRITES_SQL = rb"(?i)insert\s+(into|or)|update\s+\S+\s+set|delete\s+from|to_sql|commit\("
 _LIBRARIES = {"tessel", *sys.stdlib_module_names}
@@ -187,6 +188,16 @@ class Uses:
 
     def writes_sql(self) -> bool:
         return self.mentions(_WRITES_SQL)
+
+    def truncates(self) -> bool:
+        """Whether the script may cut short the file that it is opening, which no hook would see."""
+        if b".truncate(" not in self._source:
+            return False
+        return self.mentions(rb"\.truncate\(", self.branches.users([[n] for n in self.numbers()]))
+
+    def attached_databases(self) -> list[str]:
+        """Return those that the script's SQL names. SQLite opens them unseen."""
+        return [os.fsdecode(name) for name in re.findall(_ATTACHED, self._source)]
 
     def numbers(self) -> list[int]:
         """Return the script's lines on the stack, innermost first."""

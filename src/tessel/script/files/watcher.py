@@ -237,8 +237,10 @@ class Watcher:
         if re.search("mode=(ro|memory)|immutable=", str(database)):
             self._open(name.real, os.O_RDONLY)
         else:
-            self._guards.rewrites.saw_database(name.real)
-            self._open(name.real, os.O_RDWR)
+            attached = map(self._name, self._disk.originals.uses.attached_databases())
+            for each in name, *filter(None, attached):
+                self._guards.rewrites.saw_database(each.real)
+                self._open(each.real, os.O_RDWR)
 
     def _reach_out(self) -> None:
         if not uses.is_importing():
@@ -254,6 +256,8 @@ class Watcher:
             is_above_pending = bool(flags & os.O_CREAT and folder) and folder in self._table.below
             if is_above_pending and not self._hidden.exists(folder):
                 self._look(ITSELF, folder)  # Tasks are making it.
+            if flags & os.O_APPEND and flags & os.O_RDWR and self._disk.originals.uses.truncates():
+                flags &= ~(os.O_APPEND | os.O_CREAT * exists(name.real))  # So it is as "r+".
             if flags & os.O_APPEND and not name.real.startswith(self._scratch.root):
                 self._usage.saw_append(name.real)
                 if self._is_own(name.real):
@@ -276,7 +280,7 @@ class Watcher:
                 if name.real in self._guards.rewrites.stood:
                     self._usage.firsts.created.discard(name.real)
                 self._publisher.dates.saw_write(name.real)
-                self._changing(name.real, leaving=False)
+                self._changing(name.real, leaving=False, is_append=bool(flags & os.O_APPEND))
                 if flags & os.O_TRUNC and os.path.isfile(name.real) and self._is_own(name.real):
                     self._disk.originals.before_emptying(name.real)
 
@@ -419,14 +423,14 @@ class Watcher:
                 self._adding(name.real)
         self._names.forget()
 
-    def _changing(self, path: str, *, leaving: bool) -> None:
+    def _changing(self, path: str, *, leaving: bool, is_append: bool = False) -> None:
         if self._disk.loans.has(path):
             with self._lock:
                 self._snapshots.reclaim(path)
         if self._usage.firsts.is_task_input(path) or path in self._snapshots.known:
             with self._lock:
                 if not path.startswith(self._scratch.root):
-                    self._usage.keep_from_script(path, leaving=leaving)
+                    self._usage.keep_from_script(path, leaving=leaving, is_append=is_append)
                 if leaving:
                     self._snapshots.forget(path)
         self._usage.firsts.note_write(path)
@@ -442,10 +446,17 @@ class Watcher:
         """A program is likely to look for the paths in its command."""
         is_popen = len(arguments) == 4 and isinstance(arguments[2], str | bytes | PurePath)
         folder = os.fsdecode(arguments[2]) if is_popen else ""
+        given = []
         for word in set(_words(arguments[:2])[:_MAX_PASSED]):
             name = self._name(_plain_part(os.path.join(folder, word)))
             if name and self._is_own(name.real):
                 self._usage.firsts.note_look(name.real + "/" * ("*" in word))
+                if exists(name.real):
+                    given.append(name.real + "/" * ("*" in word))
+                elif "*" in word or "?" in word:
+                    given.append(os.path.dirname(name.real) + "/")
+        # One that adds to its output would add those files a second time.
+        self._guards.saw_given(() if re.search(r"(?<!2)>>", repr(arguments[:2])) else given)
         for word in edited_by(arguments[:2][-1]) if arguments else ():
             if name := self._name(os.path.join(folder, word)):
                 self._editing(name.real)
