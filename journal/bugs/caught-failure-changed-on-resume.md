@@ -11,6 +11,9 @@ again, took the other branch, and printed other values.
 takes that record as it takes any other, with the error, the printed text and what the task left. It is not taken if the task's
 limits have changed, or by a run after the job has finished. A run that ends with an error of its own revokes all such records.
 
+If every copy of the error has been lost, the task is tried again, with a notice. At first the script got `TaskCrashed` there, which
+`test_the_only_disks_left_are_old` caught.
+
 **What remains, and why.** After an error of the script's own, a caught failure is still tried again. These two scripts do the
 same calls and syncs, and end alike:
 

@@ -1,8 +1,11 @@
 """A failure that the script has seen stands on a resume, unless the run ended with an error."""
 
+import shutil
+
 import pytest
 
 from tests.resume.jobs import Job
+from tests.support.clusters import running_cluster
 from tests.support.scripts import SCRIPT, Runner
 
 PRELUDE = """
@@ -156,3 +159,17 @@ def test_a_finished_jobs_failure_is_tried_again_under_reuse(cluster, tmp_path):
     job.runner = Runner((*cluster.runner.words, "--reuse"))
     assert job.run()[0].status == 0
     assert resume(job) == {"download": 1, "member": 1}
+
+
+@pytest.mark.parametrize("catch", ["at the call", "at a sync of a reader"])
+def test_a_failure_whose_copies_are_all_lost_is_tried_again(catch, tmp_path):
+    source = CATCHES[catch].replace("grid(9000)", "0") + "\n    pause()"
+    with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
+        job = job_with(source, cluster, tmp_path)
+        job.stop_part_way()
+        cluster.down()
+        for node in "node0", "node1":
+            shutil.rmtree(cluster.folder / "data" / node)
+        cluster.up()
+        outcome, ran = job.run()
+    assert outcome.status == 0 and ran["download"] == outcome.stdout.count("asking"), str(outcome)

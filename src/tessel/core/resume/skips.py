@@ -48,6 +48,7 @@ class Resume:
         self._first_by_content = 1  # Earlier records are of releases before 0.3.
         self._shed = 1  # Records that had a place before this one, and were not met, are freed.
         self._standing: set[int] = set()  # Failed tasks that the next run would not try again.
+        self._stored_errors: set[int] = set()  # Those whose errors an earlier run left on nodes.
 
     def load(self, batch: Batch) -> None:
         for key, value in batch.notes.items():
@@ -106,6 +107,7 @@ class Resume:
         graph = self._graph
         tasks = [one for one in tasks if graph.tasks.state[one] == DONE or one in self._standing]
         self._standing.difference_update(tasks)
+        self._stored_errors.difference_update(tasks)
         graph.skipped -= sum(map(bool, gather(graph.tasks.record, tasks)))
         scatter(graph.tasks.record, tasks, repeat(0, len(tasks)))
         for task in tasks if graph.remade else ():
@@ -123,6 +125,12 @@ class Resume:
             fingerprint, crash = graph.tasks.fingerprint[task], graph.crashes.get(task, "")
             self._ledger.batch.seen.append(Seen(task, fingerprint, crash, self._limits(task)))
         return bool(new)
+
+    def take_lost_failures(self) -> list[int]:
+        """Return those that were to stand, but have been lost before the script heard of them."""
+        lost = self._graph.crashes.keys() & self._stored_errors
+        self._stored_errors -= lost
+        return sorted(lost.intersection(self._graph.reporting)) if lost else []
 
     def retry_failures(self) -> bool:
         """Have the next run try them all again. Return whether the ledger has to say so."""
@@ -188,6 +196,8 @@ class Resume:
                 self._standing.add(task)
                 if seen.crash:
                     graph.crashes[task] = seen.crash
+                else:
+                    self._stored_errors.add(task)
                 return FAILS
         elif not reason:
             return True
