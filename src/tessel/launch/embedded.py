@@ -19,6 +19,7 @@ from tessel.wire import kept
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan, NodePlan, Settings
 from tessel.wire.durable import write_durably
 from tessel.wire.job_names import Folder, Known, title_of
+from tessel.wire.removal import discard_folder
 from tessel.wire.sizes import parse_size
 
 HEAD = "head0"
@@ -216,9 +217,9 @@ def _lock_folder(path: Path, job: str) -> int:
 def _remove(path: Path) -> None:
     # Moved first, so that being killed part-way leaves no half of a job to resume.
     rubbish = path.with_name(f".{path.name}")
-    shutil.rmtree(rubbish, ignore_errors=True)
+    discard_folder(rubbish)
     path.rename(rubbish)
-    shutil.rmtree(rubbish, ignore_errors=True)
+    discard_folder(rubbish)
 
 
 def _plan_nodes() -> list[NodePlan]:

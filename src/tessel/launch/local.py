@@ -12,6 +12,7 @@ import psutil
 
 from tessel.wire.cluster import ClusterError, NodePlan, Settings
 from tessel.wire.locks import lock_if_supported
+from tessel.wire.removal import discard_folder
 
 _LEAST_FREE_BYTES = 16 * 2**30
 _IN_MEMORY = "tmpfs", "ramfs", "rootfs"
@@ -30,7 +31,7 @@ def make_local_folder(settings: Settings, plan: NodePlan) -> Path | None:
         for old in Path(root).glob(f"{prefix}*"):
             with contextlib.suppress(OSError):  # A node of a copy of the cluster is using it.
                 descriptor = _hold(old)
-                shutil.rmtree(old, ignore_errors=True)
+                discard_folder(old)
                 os.close(descriptor)
         folder = Path(tempfile.mkdtemp(prefix=prefix, dir=root))
         _hold(folder)  # For as long as this process lives.

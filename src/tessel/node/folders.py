@@ -4,10 +4,11 @@ import contextlib
 import fcntl
 import os
 import re
-import shutil
 import struct
 import tempfile
 from pathlib import Path
+
+from tessel.wire.removal import discard_folder
 
 # From linux/fs.h.
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
@@ -34,7 +35,7 @@ def clear_work(work: Path, *, was_a_nodes: bool) -> None:
                 " --data-dir of its own, or move that away"
             )
     for name in names:
-        shutil.rmtree(work / name, ignore_errors=True)
+        discard_folder(work / name)
 
 
 def make_pool_folder(root: Path, job: str) -> Path:

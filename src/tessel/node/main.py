@@ -33,6 +33,7 @@ from tessel.wire.locks import lock_if_supported, no_locks
 from tessel.wire.loop import run_and_exit
 from tessel.wire.nodes import ToNode
 from tessel.wire.peeks import Tail
+from tessel.wire.removal import discard_folder
 
 STORE_FORMAT = 1
 _TICK_SECONDS = 0.1
@@ -115,7 +116,7 @@ def run_node(
             asyncio.get_running_loop().add_signal_handler(number, stop.set)
         await serve_node(cluster, member, directory, stop)
         if local:
-            shutil.rmtree(local, ignore_errors=True)
+            discard_folder(local)
 
     run_and_exit(serve())
 

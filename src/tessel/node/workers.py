@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import os
-import shutil
 import signal
 import socket
 import subprocess
@@ -30,6 +29,7 @@ from tessel.wire.background import spawn
 from tessel.wire.connection import Connection, adopt
 from tessel.wire.framing import Message
 from tessel.wire.nodes import Cause, Returned, Unfit
+from tessel.wire.removal import discard_folder
 from tessel.wire.work import Corrupt, Define, Feed, Finished, Full, Kind, Spent, Work
 
 _IDLE_SECONDS = 60.0
@@ -243,7 +243,7 @@ class WorkerPool:
         assert process.stderr is not None
         process.stderr.close()
         self._loop.run_in_executor(None, process.wait)
-        self._loop.run_in_executor(None, partial(shutil.rmtree, folder, ignore_errors=True))
+        self._loop.run_in_executor(None, discard_folder, folder)
 
     def _on_template(self, control: socket.socket) -> None:
         try:

@@ -21,6 +21,7 @@ from stat import S_IMODE, S_ISDIR, S_ISGID, S_ISLNK, S_ISREG, S_ISUID
 from typing import Any, NamedTuple
 
 from tessel.wire import reading
+from tessel.wire.removal import remove as remove
 
 #: How a task uses a path. A mode is a sum of these.
 READ, WRITE, DIRECTORY = 1, 2, 4
@@ -99,20 +100,6 @@ def item_of(name: str, s: stat_result) -> Item:
 def signature(path: str, skip: Container[str] = ()) -> Signature:
     """Return something that changes when the tree does, without reading any file."""
     return [item_of(name, status) for name, status in walk(path, skip)]
-
-
-def remove(path: str) -> None:
-    """Remove whatever is at `path`, read-only folders included."""
-    try:
-        os.unlink(path)
-    except (FileNotFoundError, NotADirectoryError):
-        pass
-    except IsADirectoryError:
-        if not os.access(path, os.R_OK | os.W_OK | os.X_OK):
-            os.chmod(path, 0o700)
-        for child in os.listdir(path):
-            remove(f"{path}/{child}")
-        os.rmdir(path)
 
 
 def move(source: str, target: str) -> None:

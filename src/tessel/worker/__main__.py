@@ -8,7 +8,6 @@ import contextlib
 import gc
 import os
 import select
-import shutil
 import signal
 import socket
 import sys
@@ -22,6 +21,7 @@ import msgspec
 from tessel.launch.lifetime import adopt_orphans, die_with
 from tessel.wire import template as wire
 from tessel.wire.gauge import Gauge
+from tessel.wire.removal import discard_folder
 from tessel.wire.work import Setup
 from tessel.worker.executor import prepare
 from tessel.worker.files.faults import is_full
@@ -81,7 +81,7 @@ class Template:
                 code = os.waitstatus_to_exitcode(status)
                 news = wire.Exited(worker, code, code == -signal.SIGBUS and self._is_disk_full())
                 self._node.send(wire.encode(news))
-                shutil.rmtree(self._folder / str(worker), ignore_errors=True)
+                discard_folder(self._folder / str(worker))
 
     def _is_disk_full(self) -> bool:
         with contextlib.suppress(OSError):
@@ -133,7 +133,7 @@ def main() -> None:
     else:
         gc.freeze()  # Or each worker's collector would touch, and so copy, every inherited page.
         Template(node, folder).serve()
-    shutil.rmtree(folder, ignore_errors=True)
+    discard_folder(folder)
     os._exit(0)
 
 

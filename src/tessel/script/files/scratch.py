@@ -12,7 +12,6 @@ folder's versions can be freed, unless its text has got out:
 
 import atexit
 import os
-import shutil
 import tempfile
 from collections import deque
 from collections.abc import Callable
@@ -24,6 +23,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.table import Entry, Table
 from tessel.script.link import Link
 from tessel.values import tree
+from tessel.wire.removal import discard_folder
 from tessel.wire.work import FIRST_SCRATCH_NUMBER, SCRATCH_MARK
 
 _DERIVING = {"joinpath", "with_name", "with_stem", "with_suffix"}
@@ -198,7 +198,7 @@ class Scratch:
 @cache
 def _sequential_root(process: int) -> str:
     root = tempfile.mkdtemp(prefix="tessel-")
-    atexit.register(shutil.rmtree, root, ignore_errors=True)
+    atexit.register(discard_folder, root)
     return root
 
 
