@@ -12,17 +12,20 @@ such outputs must be the same both times.
 If an output comes out differently, the job stops. Where copies were lost, their nodes may return.
 Where none were, the old output is gone for good, so the group's records are revoked first. Later
 runs also do anew any other call of its functions that has an output gone, or each would stop one.
+The same goes if the nodes are back without their copies, and the group used undeclared files: those
+may have changed since, and only a new run goes through their earlier states again.
 """
 
 from dataclasses import dataclass, field
 
 from tessel.core.columns import gather
-from tessel.core.copies import Copies
+from tessel.core.copies import Copies, Pack
 from tessel.core.graph import Graph
 from tessel.core.hosts import Halt
 from tessel.core.ledger import Batch, Ledger
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, FAILED
+from tessel.wire.tags import tag_of
 
 ABSENCE_SECONDS = 60.0  #: How long a node that may have the only copy is waited for.
 _NOTICE_SECONDS = 5.0
@@ -34,6 +37,7 @@ class _Group:
     unchecked: set[int]  # The members that have yet to run.
     vouched: bool = False
     is_in_doubt: bool = False  # A member's report has come out differently.
+    has_files: bool = False  # A member used undeclared files.
 
 
 @dataclass
@@ -123,7 +127,7 @@ class Lineage:
         )
         if not self.may_revoke:
             raise Halt(trouble)
-        if self._has_lost:
+        if self._has_lost and not (self.has_given_up or self._is_beyond_hope(task)):
             raise Halt(
                 f"{trouble} If nodes are down, start them and run the same command again."
                 " Otherwise start the job afresh, with --fresh."
@@ -133,6 +137,8 @@ class Lineage:
             graph, batch, group = self._graph, self._ledger.batch, self.revived[task].members
             kinds = [graph.kinds[kind] for kind in gather(graph.tasks.kind, group)]
             batch.revoked += gather(graph.tasks.fingerprint, group)
+            if self._has_lost:
+                batch.revoked += gather(graph.tasks.fingerprint, self._lost_alike(group))
             own = graph.kinds[graph.tasks.kind[task]]
             batch.varying += sorted(
                 {kind.name for kind in kinds if kind is own or not kind.is_pure}
@@ -192,7 +198,7 @@ class Lineage:
             return waited < ABSENCE_SECONDS
         if any(now - since < ABSENCE_SECONDS for since in pack.unreadable.values()):
             return True
-        away = pack.away | self._copies.unseen if pack.inherited else pack.away
+        away = self._away(pack)
         if away and waited > _NOTICE_SECONDS and not absence.announced:
             for other in self.absences.values():
                 other.announced = True
@@ -203,6 +209,38 @@ class Lineage:
         starts = [self._copies.awaited.setdefault(name, now) for name in away]
         starts += [] if all_connected else [absence.since]
         return waited < ABSENCE_SECONDS and any(now - start < ABSENCE_SECONDS for start in starts)
+
+    def _away(self, pack: Pack) -> set[str]:
+        return pack.away | self._copies.unseen if pack.inherited else pack.away
+
+    def _is_gone(self, extent: int) -> bool:
+        """Whether every node that may have had it has said that it does not."""
+        extents, copies = self._graph.extents, self._copies
+        absent = (each for each in extents.with_bases(extent) if not copies.holders(each))
+        packs = filter(None, (copies.packs.get(extents.pack[each]) for each in absent))
+        return any(not (self._away(p) or p.asked or p.unchecked or p.unreadable) for p in packs)
+
+    def _is_beyond_hope(self, task: int) -> bool:
+        """Whether its group used undeclared files, and no node can bring back what was lost."""
+        return self.revived[task].has_files and all(
+            self._copies.reachable_by_nodes(extent) or self._is_gone(extent)
+            for extent in self._replaced.values()
+        )
+
+    def _lost_alike(self, group: list[int]) -> list[int]:
+        """Return the done calls of a group's functions that have lost an output for good."""
+        graph, tasks, extent = self._graph, self._graph.tasks, self._graph.versions.extent
+        kinds = set(gather(tasks.kind, group))
+        return [
+            task
+            for task in range(1, graph.count)
+            if tasks.kind[task] in kinds and (tasks.state[task] == DONE or task in self.revived)
+            if any(
+                self._is_gone(number)
+                for version in graph.outputs(task)
+                if (number := self._replaced.get(version, extent[version]))
+            )
+        ]
 
     def _lose(self, version: int) -> None:
         graph = self._graph
@@ -239,6 +277,7 @@ class Lineage:
         """Return the tasks to revive next, each with the task whose group it must join, or 0."""
         graph, versions, state = self._graph, self._graph.versions, self._graph.tasks.state
         self.revived[task] = _Group([task], {task})
+        self.revived[task].has_files = bool(tag_of(versions.size[graph.tasks.ticket[task]]))
         if not versions.extent[graph.tasks.ticket[task]]:
             versions.size[graph.tasks.ticket[task]] = 0  # What it prints this time will stand.
         more, missing = [], 0
@@ -278,5 +317,6 @@ class Lineage:
             large.members += small.members
             large.vouched = False
             large.is_in_doubt |= small.is_in_doubt
+            large.has_files |= small.has_files
             large.unchecked |= small.unchecked
             self.revived.update({m: large for m in small.members if self.revived.get(m) is small})
