@@ -9,3 +9,5 @@
 - **Rejected:** The index for every script. One that gets its member as an argument may be submitted again under another index.
 - **Test:** `tests/resume/test_arrays.py`.
 - **Left:** Runs that differ by any other variable, or whose index only a program reads, still share a job, and need `--job`.
+- **Since:** A model-run review showed that an array which chains restarts of one job then updated its files twice. An index that is only
+  printed no longer counts, and a task stops before it updates a file that an unfinished sibling in its `TESSEL_HOME` has.

@@ -11,8 +11,10 @@
   no room to keep it, a resume stops before the program, which would overwrite the only copy. (3) A touch is no change. (4) Both are
   found in the script's text.
 - **Test:** `tests/resume/test_script_files.py`.
-- **Cost:** Files that a program was given, and the script removed, take their room until the job ends. A program that adds
-  them to something else, other than by `>>`, gets them again on a resume.
+- **Cost:** Files that a program was given, and the script removed, take their room until the job ends.
+- **Taken back:** Restoring removed files for any program. A model-run review showed that `tar r` then added them twice, and that `df .`
+  blocked a resume. So only commands that are known to make their output anew count, and other programs' inputs can still be lost.
+- **Since:** `if exists("out"): rename("out", "out.bak")` stood if it took 2 s, so a resume overwrote the backup. Time no longer counts there.
 - **Tried and failed:** Keeping (1) where markers stand. A skipped member's row then went with the original.
 - **Still open:** (1) where markers stand or another job appends. Files that the program itself removes, or finds by itself. A database
   whose name is not written in the `ATTACH`. A `RotatingFileHandler`'s renames, since handlers run on any thread, with the hooks off.

@@ -47,3 +47,12 @@ def test_a_job_resumes_if_only_one_run_has_an_index(first, second, run):
     assert run(first, "stop") == (3, "+", "")
     assert run(second) == (0, "+", "")
     assert run(first) == (0, "++", "")
+
+
+@pytest.mark.parametrize(("use", "status"), [("print", 0), ("str", 1)])
+def test_a_chain_of_restarts_repeats_no_update(use, status, run, tmp_path):
+    index = 'os.environ.get("SLURM_ARRAY_TASK_ID", "1")'
+    source = SOURCE.replace(f'step("state" + {index})', f'{use}({index})\n    step("state1")')
+    write_files(tmp_path / "work", {SCRIPT: source})
+    assert run(1, "stop") == (3, "+", "")
+    assert run(2) == (status, "+", "")

@@ -96,3 +96,20 @@ base.execute("insert into other.t values (1)"); base.commit()
 print(base.execute("select * from other.t").fetchall()); base.close()"""
     study.fail(lines)
     assert study.run(lines).stdout == "[(1,)]\n"
+
+
+def test_a_program_that_adds_to_an_archive_gets_each_file_once(study):
+    lines = 'os.system("tar rf ../all tab*")\nfor part in glob.glob("tab*"): os.remove(part)\n'
+    study.fail(lines)
+    assert study.run(lines + 'os.system("tar tf ../all")').stdout == "table\n"
+
+
+def test_a_slow_backup_of_the_old_folder_is_not_overwritten(study):
+    lines = """if os.path.exists("m"):
+    shutil.rmtree("backup", ignore_errors=True)
+    time.sleep(2.1)
+    os.rename("m", "backup")
+os.mkdir("m"); write("m/restart")"""
+    study.fail(lines)
+    study.run(lines)
+    assert study.files()["backup/restart"] == "0"

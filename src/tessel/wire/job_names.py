@@ -81,6 +81,10 @@ def with_index(variable: str, index: str) -> str:
     return f" [{variable}={index}]"
 
 
+def without_index(title: str) -> str:
+    return _INDEX.sub("", title)
+
+
 def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) -> str:
     """Return the name of the user's job to resume or to reuse, or of a new one."""
     here = wanted.folder
@@ -153,7 +157,7 @@ def _but_for_index(wanted: Wanted, jobs: list[Known]) -> dict[str, Folder | None
         job
         for job in jobs
         if job.folder and job.folder.path == wanted.folder.path and job.title != wanted.title
-        if job.title == _INDEX.sub("", wanted.title) or wanted.title == _INDEX.sub("", job.title)
+        if job.title == without_index(wanted.title) or wanted.title == without_index(job.title)
     ]
     if len(found) > 1:
         raise ClusterError(

@@ -30,6 +30,12 @@ _PLAIN_TEXT = re.compile(r"""[\w./=+:,@% '"-]+""")
 #: These keep no record of their own, and change only the files that their commands name.
 _TEXT_TOOLS = {"cat", "cut", "date", "echo", "grep", "head", "printf", "sed", "sort", "tail", "tee"}
 _IN_PLACE = re.compile(r"-[Enrsz]*i|--in-place")
+#: Commands that make their output anew from the files that they name, unless they are told to add.
+_PACKS = re.compile(
+    r"\btar( \w*c|\b.* -\w*c|\b.* --create)|\b(cat|sort|paste) [^|;&]*[^2>]>[^>]"
+    r"|\bnc(rcat|ecat|ra|ea|es) |\bcdo\b.* -?(merge\w*|copy|ens\w+) "
+)
+_ADDS = re.compile(r"(?<!2)>>| -A | --(apn|append|rec_apn)")
 _SHELLS = "/bin/sh", "/bin/bash", "sh", "bash"
 
 
@@ -90,6 +96,13 @@ def edited_by(command: Any) -> list[str]:
             edited += words[1:]
         edited += (word for before, word in pairwise(words) if before in (">", ">>"))
     return edited
+
+
+def packs(command: Any) -> bool:
+    """Whether a command would lose what it had put in its output, if run again with fewer files."""
+    words = command if isinstance(command, list | tuple) else [command]
+    text = " ".join(os.fsdecode(word) for word in words if isinstance(word, str | bytes))
+    return bool(_PACKS.search(text)) and not _ADDS.search(text)
 
 
 def _split(line: str) -> list[list[str]]:

@@ -63,6 +63,7 @@ class _Guard:
     is_lasting: bool = False
     has_overwritten: bool = False  # One of its markers replaced or removed what cannot come back.
     seconds: float = 0.0
+    is_untimed: bool = False  # It moves a folder away, and would do so to the job's own next time.
 
     @property
     def stack(self) -> _Stack:
@@ -104,7 +105,8 @@ class Guards:
         self._half_written: dict[str, list[tuple[_Guard, str]]] = {}
         self._read: set[int] = set()  # Hashes of the paths that the script has opened to read.
         self._removed: set[int] = set()
-        self._given: dict[int, _Stack] = {}  # The same for those that it has given to programs.
+        self._given: set[int] = set()  # The same for those that it has given to programs.
+        self._packed: dict[int, _Stack] = {}  # Those that a program has packed, and its lines.
         self._carried: set[str] = set()  # Where moves that go back have put files.
         self._only_copies: set[str] = set()  # Where moves that stand have put the job's inputs.
         self._has_logs = False  # A library holds a file open to append, so any line may add to it.
@@ -125,10 +127,12 @@ class Guards:
     def saw_read(self, path: str) -> None:
         self._read.add(hash(path))
 
-    def saw_given(self, paths: Iterable[str]) -> None:
+    def saw_given(self, paths: list[str], *, are_packed: bool) -> None:
         """A program's command names these. A final slash stands for a pattern in that folder."""
         self.rewrites.refuse_program()
-        self._given |= dict.fromkeys(map(hash, paths), self._stack())
+        self._given.update(map(hash, paths))
+        if are_packed:
+            self._packed |= dict.fromkeys(map(hash, paths), self._stack())
 
     def saw_lasting_work(self) -> None:
         self._creations.saw_lasting_work()
@@ -227,8 +231,8 @@ class Guards:
         self._removed.add(hash(path))
 
     def _program_that_needs(self, path: str) -> _Stack:
-        """Return the lines of a program that was given what the job began with at a path."""
-        given, rewrites = self._given, self.rewrites
+        """Return the lines of a program that has packed what the job began with at a path."""
+        given, rewrites = self._packed, self.rewrites
         names = (path, path + "/", os.path.dirname(path) + "/", *parents(path)) if given else ()
         stack = next(filter(None, map(given.get, map(hash, names))), ())
         if not stack or path in rewrites.unmade or not rewrites.kept.isdisjoint(parents(path)):
@@ -316,6 +320,7 @@ class Guards:
         if self._uses.catches("FileNotFoundError"):
             guards.append(self._attempt())
         for guard in guards:
+            guard.is_untimed |= guard.is_cache and not leaving and is_folder(path)
             guard.is_lasting = self._is_lasting(guard)
         if lasting := [guard for guard in guards if guard.is_lasting]:
             self._wait_for_files()
@@ -498,7 +503,7 @@ class Guards:
         if spent >= _LEAST_COUNTED_S and not self._is_unfinished(guard):
             guard.seconds += spent
         self._passes[guard.by] = now._replace(ticket=then.ticket)
-        return guard.seconds >= _LASTING_S
+        return guard.seconds >= _LASTING_S and not guard.is_untimed
 
     def _is_unfinished(self, guard: _Guard) -> bool:
         """Whether a call of this pass may have files that are not on disk."""

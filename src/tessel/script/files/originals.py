@@ -18,6 +18,7 @@ from tessel.script.files.loans import Loans
 from tessel.script.files.names import parents
 from tessel.script.files.receipts import Receipts
 from tessel.script.files.replay import Replay
+from tessel.script.files.siblings import Siblings
 from tessel.script.files.tails import Appenders
 from tessel.script.files.trail import Trail
 from tessel.script.files.uses import Uses
@@ -44,6 +45,7 @@ class Originals:
         self.strays = strays(self.home, place)
         self._place = "" if name == new_name(link.title, os.getcwdb()) else place
         self.flag = Flag(self.receipts.directory, link.title)
+        self.siblings = Siblings(self.home, self.receipts.directory, "" if is_fresh else link.title)
         if is_fresh:
             self.flag.lower()
         self.lost = None if is_fresh else LostJob.find(self.flag, link, self.home, self.strays)
@@ -111,6 +113,8 @@ class Originals:
             if self.lost:
                 self.lost.before_overwriting(paths)
             for path in paths:
+                if not self.is_recovering:
+                    self.siblings.before_update(path)
                 if path in self.firsts.created or path in missing:
                     self.journal.record("original", path, "")
                 else:

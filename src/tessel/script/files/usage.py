@@ -78,6 +78,7 @@ class Usage:
         self._uses.add(use)
         self.firsts.has_run_programs |= kind == uses.RUN
         if kind == uses.UPDATE:
+            originals.siblings.before_update(path)
             self.firsts.updated.add(path)
             self._note_if_overtaken(path)
             if path in self.firsts.only_appended:

@@ -15,7 +15,7 @@ from urllib.parse import unquote
 
 from tessel.ambient import workdir
 from tessel.script.files import uses
-from tessel.script.files.commands import edited_by
+from tessel.script.files.commands import edited_by, packs
 from tessel.script.files.databases import SIDES
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
@@ -455,8 +455,7 @@ class Watcher:
                     given.append(name.real + "/" * ("*" in word))
                 elif "*" in word or "?" in word:
                     given.append(os.path.dirname(name.real) + "/")
-        # One that adds to its output would add those files a second time.
-        self._guards.saw_given(() if re.search(r"(?<!2)>>", repr(arguments[:2])) else given)
+        self._guards.saw_given(given, are_packed=bool(arguments) and packs(arguments[:2][-1]))
         for word in edited_by(arguments[:2][-1]) if arguments else ():
             if name := self._name(os.path.join(folder, word)):
                 self._editing(name.real)

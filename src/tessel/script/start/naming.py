@@ -76,7 +76,7 @@ def _array_index(options: RunOptions) -> str:
     from tessel.script.start.software import variables_read
 
     ignored = os.environ.get("TESSEL_IGNORE_ENV", "").replace(",", " ").split()
-    for name in filter(variables_read(options.script).__contains__, indices):
+    for name in filter(variables_read(options.script, but_printed=True).__contains__, indices):
         is_in_name = (index := os.environ[name]) in re.findall(r"0*(\d+)", options.job or "")
         if index.isdecimal() and not (
             is_in_name or any(fnmatchcase(name, each) for each in ignored)

@@ -16,6 +16,7 @@ from tessel.values.setup import installed
 
 _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv")
 _VARIABLE = re.compile(r"""(?:environ\[|environ\.get\(|getenv\()\s*["'](\w+)""")
+_PRINTING = re.compile(r"^\s*(print|log\w*\.\w+)\(.*", re.MULTILINE)
 #: A line of a package's RECORD for a file that is the same in every installation of one build.
 _RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
 
@@ -41,12 +42,12 @@ def _texts(script: Path) -> dict[Path, str]:
     return texts
 
 
-def variables_read(script: Path) -> set[str]:
+def variables_read(script: Path, *, but_printed: bool = False) -> set[str]:
     """Return those that the script reads by name, or the files beside it that it leads to."""
     texts, used, found = _texts(script).copy(), [script], set[str]()
     for file in used:  # It grows by the files that these name, and so may import or run.
         names = set(re.findall(r"\w+", text := texts.pop(file, "")))
-        found.update(_VARIABLE.findall(text))
+        found.update(_VARIABLE.findall(_PRINTING.sub("", text) if but_printed else text))
         used += [each for each in texts if names.issuperset(re.findall(r"\w+", each.stem))]
     return found
 
