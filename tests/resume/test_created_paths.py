@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.files.test_second_runs import BEFORE, Study
+from tests.files.test_second_runs import BEFORE, FAIL, Study
 from tests.support.scripts import write_files
 
 TASK = "@task\ndef half(number):\n    return number / 2\n"
@@ -146,3 +146,64 @@ half(1)
     study.fail(TASK + lines % (2, body))
     study.run(TASK + lines % (3, body))
     assert (study.work.parent / "ran").read_text() == "012"
+
+
+DRAW = 'os.system("printf + >> ../ran")'
+KEPT = {
+    "seeds": """
+if not os.path.exists("seeds"):
+    with open("seeds", "w") as file:
+        for _ in range(3):
+            print(os.urandom(8).hex(), file=file)
+print(open("seeds").read())
+""",
+    "listed": """
+if "seeds" not in os.listdir():
+    Path("seeds").write_text(os.urandom(8).hex())
+print(open("seeds").read())
+""",
+    "cache": """
+import joblib
+def draw():
+    return os.urandom(8).hex()
+print(joblib.Memory("kept", verbose=0).cache(draw)())
+""",
+    "log": f"""
+if not os.path.exists("log"):
+    with open("log", "w") as log:
+        print(half(1), file=log)
+        {DRAW}
+print(open(untracked("../ran")).read())
+""",
+    "progress": f"""
+import h5py
+with h5py.File("done.h5", "a") as done:
+    if "member" not in done:
+        {DRAW}
+        done["member"] = 1
+print(open(untracked("../ran")).read())
+""",
+}
+
+
+@pytest.mark.parametrize("case", KEPT)
+def test_caches_and_records_of_programs_stay(case, study):
+    lines = TASK + KEPT[case] + "half(2)\n"
+    assert study.run(lines + FAIL, status=1).stdout == study.run(lines).stdout
+
+
+@pytest.mark.parametrize(
+    "asking",
+    [
+        'if not os.path.exists("in"):\n    os.mkdir("in"); raise SystemExit("fill it")',
+        'if not os.path.exists("in/co2"):\n    os.makedirs("in", exist_ok=True)\n'
+        '    Path("in/co2").write_text("0"); raise SystemExit("edit it")',
+        'is_new = not os.path.exists("in")\nos.makedirs("in", exist_ok=True)\n'
+        'if is_new:\n    raise SystemExit("fill it")',
+    ],
+)
+def test_what_the_user_is_asked_to_fill_stays(asking, study):
+    lines = asking + '\nprint(read("in/co2"))'
+    study.run(lines, status=1)
+    write_files(study.work, {"in/co2": "560"})
+    assert study.run(lines).stdout == "560\n"

@@ -94,11 +94,21 @@ class Branches:
             self._catching[line, error] = self._catches(line, _CAUGHT | {error})
         return self._catching[line, error]
 
-    def ends_script(self, line: int) -> bool:
-        """Whether a test on this line guards against a second run, by exiting or raising."""
-        tests = [each for each in self._at([line]) if isinstance(each, ast.If | ast.Assert)]
+    def ends_script(self, line: int, here: Collection[int]) -> bool:
+        """Whether a test on this line exits or raises, in a branch that none of `here` is in."""
+        tests = [
+            each
+            for each in self._at([line])
+            if isinstance(each, ast.If | ast.Assert)
+            if not any(each.lineno <= n < each.lineno + _height(each) for n in here)
+        ]
         lasts = [each.body[-1] if isinstance(each, ast.If) else each for each in tests]
         return any(_is_exit(node) for last in lasts for node in (last, *self._heads[last]))
+
+    def calls_task(self, lines: Collection[int]) -> bool:
+        """Whether these lines name one of the script's tasks, or `sync`."""
+        tasks = {name for name, function in self._functions.items() if function.decorator_list}
+        return any(_words(self._heads[each]) & {"sync", *tasks} for each in self._at(lines))
 
     def gathers(self, lines: frozenset[int]) -> bool:
         """Whether a pass over these lines seems to leave something that a new process would lack.

@@ -1,17 +1,19 @@
 """New paths that no guard covers, and that a resumed run would notice if it found them.
 
 They go back, like any other change. But a script may skip its programs by a look whose reach is
-not known, such as a count of the files in a folder. If it may, none of these paths goes back.
+not known, such as a count of the files in a folder. So a program or a connection lets them stand.
 """
 
 import os
 import re
 from string import digits
 
-from tessel.script.files import uses
 from tessel.script.files.names import parents
 from tessel.script.files.rewrites import Rewrites
 from tessel.script.files.uses import Use, Uses
+
+#: These add to what they find. Most libraries that look before they write keep a cache.
+_STORES = "zarr", "tarfile"
 
 
 class Creations:
@@ -26,19 +28,18 @@ class Creations:
 
     def saw_lasting_work(self) -> None:
         self._recent.clear()
-        if self._may_be_markers:
-            self._give_up()
+        self._keeps_progress |= self._may_be_markers
+        self._release()
 
     def saw_standing(self, path: str) -> None:
         """What is to stay must not go with a folder around it."""
         for folder in self._paths.intersection(parents(path)):
             self._paths.remove(folder)
-            self._rewrites.let_stand(folder)
+            self._rewrites.forget(folder)
 
     def admits_file(self, path: str, *, is_noticed: bool) -> bool:
         """`is_noticed` says that the opening itself goes by what it finds."""
-        own = self._uses.of(path)
-        is_noticed = is_noticed or any(use.kind == uses.ASK for use in own)
+        is_noticed = is_noticed or bool(self._uses.of(path) and self._uses.is_called_by(*_STORES))
         looks = self._uses.looks_at(path) + self._uses.listings_above(path)
         return self._admits(path, looks, is_noticed)
 
@@ -50,22 +51,25 @@ class Creations:
             for listing in self._uses.listings_above(path)
             if self._uses.mentions(stem, set().union(*self._uses.numbers_of(listing.by)))
         ]
-        is_store = not (self._uses.is_by_user() or path.endswith("/__pycache__"))
-        return self._admits(path, looks, is_store)
+        return self._admits(path, looks, self._uses.is_called_by(*_STORES))
+
+    def is_only_listed(self, path: str) -> bool:
+        """There may be thousands of those, too many to sync one by one."""
+        return path in self._paths and not self._uses.of(path)
 
     def _admits(self, path: str, looks: list[Use], is_noticed: bool) -> bool:
         if not (looks or is_noticed) or not self._uses.numbers():
             return False
-        if self._uses.is_called_by("tempfile", "tessel.wire.durable", "tessel.launch.embedded"):
+        if self._uses.is_called_by("tempfile", "tessel.wire", "tessel.launch"):
             return False
         if not self._recent.issuperset(use.by for use in looks):
-            self._give_up()
+            self._keeps_progress = True
+            self._release()
         if not self._keeps_progress:
             self._may_be_markers |= bool(looks)
             self._paths.add(path)
         return not self._keeps_progress
 
-    def _give_up(self) -> None:
-        self._keeps_progress = True
+    def _release(self) -> None:
         while self._paths:
-            self._rewrites.let_stand(self._paths.pop())
+            self._rewrites.forget(self._paths.pop())

@@ -118,9 +118,7 @@ class Guards:
         self._passes[by] = self._now()
         self._marked.pop(by, None)
         self._creations.saw_look(by)
-        for guard, path in self._half_written.pop(by, ()):
-            if not guard.goes_back:
-                self.rewrites.let_stand(path)
+        self._take_for_whole(by)
         if asked:
             self._sought[by] = asked
 
@@ -136,6 +134,8 @@ class Guards:
 
     def saw_lasting_work(self) -> None:
         self._creations.saw_lasting_work()
+        for by in list(self._half_written):
+            self._take_for_whole(by)
         self._lasting.update(here := self._uses.numbers())
         self._settle(self._marked_over(here))
         for by, path in list(self._sought.items()):
@@ -182,9 +182,12 @@ class Guards:
             else:
                 self.rewrites.create([path], is_marker=False)
                 self._changes[self._stack()].add(path)
-        elif not guards and self._is_open_to_undo(path) and self._creations.admits_folder(path):
-            self.rewrites.create([path], is_marker=True)
-            self._changes[self._stack()].add(path)
+        elif not guards and self._is_open_to_undo(path):
+            # A script may make a folder, and exit for the user to fill it.
+            reaches = (self._reach(use.by, True).lines for use in self._uses.looks_at(path))
+            if not any(map(self._ends_script, reaches)) and self._creations.admits_folder(path):
+                self.rewrites.create([path], is_marker=True)
+                self._changes[self._stack()].add(path)
         self._mark(path, guards, is_new=True)
 
     def saw_folder_placed(self, source: str, target: str) -> None:
@@ -200,7 +203,7 @@ class Guards:
         self._spare_only_copy(path)
         if not exists(path) and path not in rewrites.databases:
             is_exclusive = is_exclusive and not self._uses.catches("FileExistsError")
-            self._saw_new_file(path, in_place or is_exclusive or hash(path) in self._read)
+            self._saw_new_file(path, in_place or is_exclusive)
         elif hash(path) not in self._read:
             self._mark(path, guards := self._guards_of(path, is_new=False), is_new=False)
             if not guards and hash(path) in self._given and self._uses.is_always_reached():
@@ -363,13 +366,16 @@ class Guards:
             self._undo(path, is_new=True)
 
     def _is_kept_open(self) -> bool:
-        """Whether the script goes on writing, after the next line, to the file that it opens."""
-        here = self._uses.numbers()
-        return (
-            bool(here)
-            and self._uses.is_by_user()
-            and max(self._handle_users(), default=0) > here[0] + 1
-        )
+        """Whether the script calls tasks while it writes the file that it opens."""
+        if not ((here := self._uses.numbers()) and self._uses.is_by_user()):
+            return False
+        last = max(self._handle_users(), default=0)
+        return self._uses.branches.calls_task(range(here[0] + 1, last + 1))
+
+    def _take_for_whole(self, by: str) -> None:
+        for guard, path in self._half_written.pop(by, ()):
+            if not guard.goes_back:
+                self.rewrites.let_stand(path)
 
     def _is_open_to_undo(self, path: str) -> bool:
         """Whether a new path has yet to be judged, with a folder or a marker above it."""
@@ -398,7 +404,7 @@ class Guards:
         for folder in self._cached.keys() & parents(path):  # It is no cache, if it changes.
             self._send_back(self._cached.pop(folder))
         if is_new:
-            self.rewrites.create([path], is_marker=True)
+            self.rewrites.create([path], is_marker=not self._creations.is_only_listed(path))
         elif self.rewrites.is_first(path) or is_folder(path):
             self.rewrites.update(path, leaving=leaving)
         self._updating.update(here := self._uses.numbers())
@@ -544,9 +550,13 @@ class Guards:
         if (by, lines) not in self._guards:
             self._passes.setdefault(by, self._now())
             is_bare = len(lines) == 2 and self._uses.numbers()[:1] == [max(lines)]
-            is_cache = not (is_listing or self._uses.branches.ends_script(min(lines, default=0)))
+            may_count = is_listing and self._uses.branches.calls_task(lines)
+            is_cache = not (may_count or self._ends_script(lines))
             self._guards[by, lines] = _Guard(by, lines, is_bare, is_cache)
         return self._guards[by, lines]
+
+    def _ends_script(self, lines: frozenset[int]) -> bool:
+        return self._uses.branches.ends_script(min(lines, default=0), self._uses.numbers())
 
     def _reach(self, by: str, missed: bool) -> Reach:
         """Return the reach of a look, as far as it explains what the script is doing now."""

@@ -159,6 +159,11 @@ class Rewrites:
         if journal and (path in journal.originals or path in journal.created):
             originals.release(path, is_outdated=False)
 
+    def forget(self, path: str) -> None:
+        """A new path is to be as if the journal had never had it."""
+        self.let_stand(path)
+        self.stood.discard(path)
+
     def keep_appends(self) -> None:
         """A resumed run may skip lines that appended. See `tessel.script.files.appends`."""
         if not (journal := self._originals.journal).has_own_progress:

@@ -153,7 +153,9 @@ class Uses:
         return not self.is_in_own_module() and self.branches.always_reaches(self.numbers())
 
     def is_called_by(self, *modules: str) -> bool:
-        return any(frame.f_globals.get("__name__") in modules for frame, _ in walk_stack(None))
+        """Whether one of these modules, or one inside them, is on the stack."""
+        names = (f"{frame.f_globals.get('__name__')}." for frame, _ in walk_stack(None))
+        return any(name.startswith(f"{module}.") for name in names for module in modules)
 
     def catches(self, error: str) -> bool:
         """Whether the script's present function deals with such an error from its present line."""

@@ -92,7 +92,8 @@ class Logs:
         cls: Any = type(handler)
 
         def set_format(fmt: logging.Formatter | None) -> None:
-            self._output.in_turn(functools.partial(cls.setFormatter, handler, fmt))
+            self._output.before_use()
+            cls.setFormatter(handler, fmt)
 
         def set_stream(stream: Any) -> Any:
             self._output.before_use()
