@@ -125,6 +125,14 @@ def test_it_stands_after_an_exit_from_a_signals_handler(cluster, tmp_path):
     assert not resume(job)
 
 
+def test_it_does_not_if_the_script_calls_that_handler_itself(cluster, tmp_path):
+    handler = "\n    signal.signal(signal.SIGTERM, give_up := lambda *_: sys.exit(3))"
+    stop = "    if forcing != 1.5:\n        give_up(signal.SIGTERM, None)"
+    job = job_with(handler + CATCHES["at the call"] + REST + stop, cluster, tmp_path)
+    assert job.run()[0].status == 3
+    assert resume(job)["download"] == 1
+
+
 @pytest.mark.parametrize("end", ["sys.exit(2)", "os._exit(2)", "raise ValueError", "grid('x')"])
 @pytest.mark.parametrize("kills", [0, 1])
 def test_a_run_that_ends_with_an_error_has_it_tried_again(end, kills, cluster, tmp_path):

@@ -40,7 +40,13 @@ def is_own_error(error: BaseException | None) -> bool:
     stopping = signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGUSR2
     handlers = [getattr(signal.getsignal(number), "__code__", None) for number in stopping]
     frames = [*traceback.walk_tb(error.__traceback__), *traceback.walk_stack(sys._getframe())]
-    return not any(frame.f_code in handlers for frame, _ in frames)
+    return not any(frame.f_code in handlers and _was_signalled(frame) for frame, _ in frames)
+
+
+def _was_signalled(handler: FrameType) -> bool:
+    """The script may call the same function itself, but only a signal passes it a frame."""
+    given = (one if type(one) is tuple else (one,) for one in handler.f_locals.values())
+    return any(type(value) is FrameType for values in given for value in values)
 
 
 @contextmanager
