@@ -213,6 +213,25 @@ def test_a_restarted_kernel_resumes(tmp_path):
     assert (tmp_path / "tally").read_text() == ".."
 
 
+@pytest.mark.parametrize("last", ["path.write_text(str(state))", "add_six(path)"])
+def test_a_restarted_kernel_puts_back_what_it_read_before_its_first_call(tmp_path, last):
+    (tmp_path / "restart").write_text("3")
+    for _ in range(2):
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+            notebook.run(SETUP)
+            notebook.run("""
+                @task
+                def add_six(path: tessel.ReadWriteFile):
+                    path.write_text(str(int(path.read_text()) + 6))
+                path = pathlib.Path("restart")
+                start = int(path.read_text())
+            """)
+            assert notebook.run("state = square(start); state").result == "9"
+            notebook.run(f"{last}; tessel.barrier()")
+        wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+        assert (tmp_path / "restart").read_text() == "9"
+
+
 def test_the_cell_that_imports_tessel_sees_values(tmp_path, monkeypatch):
     monkeypatch.setenv("TESSEL_PROGRESS", "off")  # On a busy machine the cell would show some.
     with kernel(tmp_path) as notebook:

@@ -3,6 +3,7 @@
 import atexit
 import functools
 import traceback
+from collections.abc import Callable
 from typing import Any
 
 from tessel.ambient import signals
@@ -12,6 +13,7 @@ from tessel.script.ambient.fills import Fills
 from tessel.script.ambient.foresight import foresee, is_any_setter_in
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.leftovers import Leftovers
+from tessel.script.ambient.log_filters import changing_variable
 from tessel.script.ambient.uses import Uses
 from tessel.script.modes import Mode, Shape
 from tessel.script.printing.logs import Logs
@@ -39,6 +41,10 @@ class Follower:
         if sight.changes:
             site.after_call = functools.partial(self._leftovers.after_call, site, function)
             site.may_wait = True
+        if name := changing_variable(site.file):
+            first = site.after_call if sight.changes else None
+            site.after_call = functools.partial(self._wait_for_log, site, name, first)
+            site.may_wait = True
         if sight.seeds:
             self._output.watch_prints()
         if sight.times:
@@ -47,6 +53,15 @@ class Follower:
             atexit.register(self._exit_in_turn)
         paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))
         return Homebound(site, sight, has_writes=bool(shape.objects or list(paths)))
+
+    def _wait_for_log(self, site: Site, name: str, first: Callable[[], None] | None) -> None:
+        if first is not None:
+            first()
+        self._output.drain()
+        site.advise_if_repeated(
+            f"each call of {site.name} waits, since a log's filter or format reads `{name}`, which"
+            " the script changes. To run them in parallel, log its value with `extra=`."
+        )
 
     def run_exit_handlers(self) -> None:
         """Do as Python would at the script's end, with those that tasks have registered."""

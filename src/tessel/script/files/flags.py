@@ -137,6 +137,14 @@ class Flag:
         self._own = own
         self._label.write(own)
 
+    def may_concern(self, path: str) -> bool:
+        """Whether it is up, for a job that may have overwritten this path."""
+        names = (
+            [os.fsdecode(name) for name, _ in notice.witnesses] if (notice := self.read()) else []
+        )
+        paths = (os.path.join(self.directory, name) for name in names)
+        return len(names) == _WITNESSES or any(uses.is_within(path, each) for each in paths)
+
     def forget_run(self, notice: _Notice) -> None:
         self._label.write(msgspec.structs.replace(notice, run=""))
 

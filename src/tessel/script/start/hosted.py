@@ -42,17 +42,27 @@ def start_hosted() -> engine.Engine:
     if main and is_user_file(main) and _is_run_as_script():
         options = startup.options_from_environment(main, sys.argv[1:])
     else:
-        options = startup.options_from_environment("", [], os.environ.get("JPY_SESSION_NAME"))
+        options = startup.notebook_options()
     keep = bool(options.job or options.script.name)
     if not keep:
         options = options._replace(job=f"interactive {os.getpid()} {time.time_ns()}")
+    if shell := ipython():
+        from tessel.script.start import early_reads
+
+        early_reads.stop()
     session = startup.start_session(options)
     session.is_resumable = keep
-    if shell := ipython():
+    is_for_read = False
+    if shell:
         from tessel.script.start.notebook import Cells
 
+        is_for_read = early_reads.report()
         Cells(shell, session)
-    finish_at_exit(session, _watch_exits() if keep else lambda: None)
+    exited = _watch_exits() if keep else lambda: None
+    # A kernel that has only looked at a job's files leaves that job to be resumed.
+    finish_at_exit(
+        session, lambda: KeyboardInterrupt() if is_for_read and not session.has_calls else exited()
+    )
     return session
 
 
@@ -72,6 +82,10 @@ def gate_notebook() -> None:
         loader.gate_imports()
         loader.note_running_cell()
         shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
+        if startup.notebook_options().job:
+            from tessel.script.start import early_reads
+
+            early_reads.watch(shell.user_global_ns)
 
 
 def _show_traceback(show: Callable[..., None], *arguments: Any, **options: Any) -> None:

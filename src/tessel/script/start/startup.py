@@ -75,3 +75,7 @@ def options_from_environment(
     cluster = os.environ.get("TESSEL_CLUSTER")
     job = os.environ.get("TESSEL_JOB") or job
     return RunOptions(Path(script), arguments, Path(cluster) if cluster else None, job)
+
+
+def notebook_options() -> RunOptions:
+    return options_from_environment("", [], os.environ.get("JPY_SESSION_NAME"))

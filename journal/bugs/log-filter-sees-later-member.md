@@ -1,0 +1,18 @@
+# A handler's filter gave tasks' records a later member's name
+
+**Found by** a model-run test of the clients.
+
+**How it showed.** A filter added the loop's `member` to each record. All tasks' records had the last one.
+
+**Cause.** A handler's filter runs when the record's turn comes, and the script has gone on by then.
+
+**Fix.** `script/ambient/log_filters.py` looks, at a line's first call, for a handler's filter or format that names a
+variable which the user's text changes. That line's calls then wait, with advice.
+
+**Left.** A `ContextVar` or a thread's local, since records are replayed on any thread: waiting was tried, and the filter
+still did not find the value. Also a variable that the filter reaches through a helper, and a handler added after the
+line's first call.
+
+**Test.** `tests/script/test_log_filters.py`.
+
+**Cost.** Such scripts' calls run one at a time, even if they log nothing.

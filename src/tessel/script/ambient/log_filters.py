@@ -1,0 +1,58 @@
+"""Log handlers whose filter or format reads a variable that the script goes on to change.
+
+A handler gets a record in its turn, when the script may be further on. So calls wait while there
+is such a handler. That is told from the user's text.
+"""
+
+import ast
+import dis
+import logging
+from collections import Counter
+from collections.abc import Iterator
+from types import CodeType
+from typing import Any
+
+from tessel.script.ambient.names import text_with
+from tessel.script.gating import sources, syntax
+
+
+def changing_variable(file: str) -> str | None:
+    """Return the name of one, for calls from this file."""
+    for code, names in _readers():
+        if found := names & _changing(code, text_with(code.co_filename, file).nodes):
+            return min(found)
+    return None
+
+
+def _readers() -> Iterator[tuple[CodeType, set[str]]]:
+    for logger in logging.root, *logging.root.manager.loggerDict.values():
+        for handler in getattr(logger, "handlers", ()):
+            parts: list[tuple[Any, str]] = [(each, "filter") for each in handler.filters]
+            for owner, method in (*parts, (handler.formatter, "format")):
+                code = getattr(getattr(owner, method, owner), "__code__", None)
+                if code and sources.is_users(code.co_filename):
+                    steps = dis.get_instructions(code)
+                    outer = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
+                    own = set(code.co_names).intersection(getattr(owner, "__dict__", ()))
+                    yield code, outer | own | set(code.co_freevars)
+
+
+def _changing(reader: CodeType, nodes: list[ast.AST]) -> set[str]:
+    """What the reader itself changes is in turn already, and a constructor only begins."""
+    functions = (node for node in nodes if isinstance(node, ast.FunctionDef))
+    spared = (each for each in functions if each.name in (reader.co_name, "__init__"))
+    skipped = {node for function in spared for node in syntax.walk(function)}
+    loops = (node for node in nodes if isinstance(node, ast.For | ast.While))
+    repeated = {node for loop in loops for node in syntax.walk(loop)}
+    stores = Counter[str]()
+    for node in nodes:
+        match None if node in skipped else node:
+            case ast.Name(name, ast.Store()):
+                stores[name] += 1 + (node in repeated)
+            case ast.Attribute(owner, name, ast.Store()):
+                stores.update([name, syntax.root_name(owner) or name] * 2)
+            case ast.Subscript(ast.Name(name), _, ast.Store()) | ast.Attribute(
+                ast.Name(name), "update"
+            ):
+                stores[name] += 2
+    return {name for name, count in stores.items() if count > 1}
