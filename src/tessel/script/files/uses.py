@@ -21,7 +21,6 @@ import xxhash
 
 from tessel.script.files.branches import Branches
 from tessel.values import origin
-from tessel.values.modules import is_tessel_file
 
 #: The script asks about a path, lists it, reads it, or passes it to compiled code.
 ASK, LIST, READ, PASS = "ask", "list", "read", "pass"
@@ -287,13 +286,11 @@ def _has_lines(use: Use) -> bool:
 
 
 def _waiting_frame() -> FrameType | None:
-    """Return the main thread's frame, if it is waiting for a library's thread, as for Zarr's."""
+    """Return the main thread's frame if it is in Zarr, which does its work on other threads."""
     frame = sys._current_frames().get(threading.main_thread().ident or 0)
-    if not frame or frame.f_globals is not vars(threading):
-        return None
-    while frame and frame.f_globals is vars(threading):
+    while frame and frame.f_globals.get("__name__", "").partition(".")[0] != "zarr":
         frame = frame.f_back
-    return frame if frame and not is_tessel_file(frame.f_code.co_filename) else None
+    return frame
 
 
 def is_importing() -> bool:
