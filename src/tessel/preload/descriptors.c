@@ -139,7 +139,8 @@ int fcntl(int file, int command, ...) {
     va_end(rest);
     if (command == F_GETFL)
         return open_flags(file);
-    if ((command == F_SETLKW || command == F_OFD_SETLKW) && check_lock(file) < 0)
+    bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
+    if ((waits || command == F_SETLK || command == F_OFD_SETLK) && check_lock(file, waits) < 0)
         return -1;
     int result = KERNEL(fcntl, file, command, argument); /* A lock for writing may be refused. */
     return result < 0 && errno == EBADF && reclaim(file) ? KERNEL(fcntl, file, command, argument)

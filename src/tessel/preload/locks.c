@@ -2,7 +2,8 @@
  *
  * Such a file is private, so its lock excludes nobody. What it guards is safe if that is private too,
  * or checked. An untracked path is neither, so a task that has taken a lock may use one only *in
- * turn*: when all earlier tasks have retired. Otherwise it is denied them, and its attempt is void.
+ * turn*: when all earlier tasks have retired. Otherwise its attempt is void, and may change none of
+ * them. But an attempt that has changed one before its lock goes on, since that cannot be undone.
  */
 #include "view.h"
 
@@ -15,8 +16,7 @@ static bool starts_with_word(const char *text, const char *word) {
 }
 
 static bool is_named_as_lock(const char *path) {
-    static const char *const words[] = {"lock",   "locks", "lockfile", "lockdir",
-                                        "locked", "lck",   "mutex",    NULL};
+    static const char *const words[] = {"lock", "lockfile", "lockdir", "lck", "mutex", NULL};
     for (const char *at = strrchr(path, '/') + 1; *at; at++)
         for (const char *const *word = words; *word && !isalpha(at[-1]); word++)
             if (starts_with_word(at, *word))
@@ -25,39 +25,54 @@ static bool is_named_as_lock(const char *path) {
 }
 
 static int take_lock(const char *name) {
+    if (add_state(0) & CHANGED_UNTRACKED)
+        return 0;
     add_flags(name, LOCKED, NULL);
     return add_state(HAS_LOCK) & HAS_UNTRACKED_OPEN ? need_turn() : 0;
 }
 
-/* Before a path is made, or opened to write. Only its name can say that it is meant as a lock. */
+/* Before a path is made where nothing may be. Only its name can say that it is meant as a lock. */
 int check_lock_file(const Place *place) {
-    bool is_undeclared = place->side != OUTSIDE && !(place->flags & DECLARED);
-    return is_undeclared && is_named_as_lock(place->name) ? take_lock(place->name) : 0;
+    return !(place->flags & DECLARED) && is_named_as_lock(place->name) ? take_lock(place->name) : 0;
 }
 
-/* Before a task waits for a lock. HDF5 and SQLite, which lock all their files, never wait. */
-int check_lock(int descriptor) {
+/* Before a task locks a file. HDF5 and SQLite, which lock all their files, never wait. */
+int check_lock(int descriptor, bool waits) {
     char path[PATH_MAX];
     Place place;
     if (!is_viewing() || descriptor_path(descriptor, path) < 0 || without_root(path) == path)
         return 0;
     if (resolve(&place, AT_FDCWD, without_root(path), NO_FOLLOW) < 0 || place.side != PRIVATE)
         return 0;
-    return place.flags & DECLARED ? 0 : take_lock(place.name);
+    return waits && !(place.flags & DECLARED) ? take_lock(place.name) : check_lock_file(&place);
 }
 
 static bool is_untracked(const Place *place) {
     return place->side == OUTSIDE && place->flags & UNTRACKED;
 }
 
-int check_untracked(const Place *place) {
-    return is_untracked(place) && add_state(0) & HAS_LOCK ? need_turn() : 0;
+/* A look is never denied: the task may be waiting for the path to appear. */
+void note_untracked(const Place *place) {
+    if (is_untracked(place) && add_state(0) & HAS_LOCK)
+        need_turn();
+}
+
+/* `state` says what a lock that is taken afterwards has to know. */
+int check_untracked_change(const Place *place, unsigned state) {
+    if (!is_untracked(place))
+        return 0;
+    if (add_state(0) & HAS_LOCK)
+        return need_turn();
+    add_state(state);
+    return 0;
 }
 
 /* A file may be opened first, and then read and changed under a lock. */
-void note_untracked_open(const Place *place, int flags) {
-    if (is_untracked(place) && (flags & O_ACCMODE) == O_RDWR)
-        add_state(HAS_UNTRACKED_OPEN);
+int check_untracked_open(const Place *place, int flags) {
+    if (!(flags & (O_ACCMODE | O_TRUNC | O_CREAT)))
+        return 0;
+    bool is_update = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR;
+    return check_untracked_change(place, is_update ? HAS_UNTRACKED_OPEN : CHANGED_UNTRACKED);
 }
 
 static bool is_read_in_place(int descriptor) {
@@ -74,12 +89,14 @@ int flock(int file, int operation) {
         return KERNEL(flock, file, operation) < 0 ? -1 : KERNEL(flock, file, LOCK_UN);
     if (operation & LOCK_EX && is_lent(file)) /* Other tasks may have the same file open. */
         prepare_descriptor(file);
-    if (!(operation & (LOCK_NB | LOCK_UN)) && check_lock(file) < 0)
+    if (!(operation & LOCK_UN) && check_lock(file, !(operation & LOCK_NB)) < 0)
         return -1;
     return KERNEL(flock, file, operation);
 }
 
 int lockf(int file, int command, off_t size) {
-    return command == F_LOCK && check_lock(file) < 0 ? -1 : NEXT(lockf)(file, command, size);
+    if ((command == F_LOCK || command == F_TLOCK) && check_lock(file, command == F_LOCK) < 0)
+        return -1;
+    return NEXT(lockf)(file, command, size);
 }
 ALIAS(lockf64, lockf);

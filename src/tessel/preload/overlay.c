@@ -113,7 +113,7 @@ int copy_up(Place *place, unsigned use) {
 
 /* For a call that changes a file's attributes. Those of the disk's folders are changed in place. */
 int prepare_change(Place *place, int at, const char *path, int following) {
-    if (look(place, at, path, following, LOOKED) < 0)
+    if (look(place, at, path, following, LOOKED) < 0 || check_untracked_change(place, 0) < 0)
         return -1;
     if (is_folder(place) && place->side == PRIVATE && !(place->flags & DECLARED))
         add_flags(place->name, COPIED, NULL);
@@ -122,7 +122,7 @@ int prepare_change(Place *place, int at, const char *path, int following) {
 
 static int claim(Place *place, unsigned flags) {
     if (place->side == OUTSIDE)
-        return 0;
+        return check_untracked_change(place, 0);
     if (check_lock_file(place) < 0)
         return -1;
     show_stand_in(place);
@@ -164,14 +164,12 @@ static int prepare_overwrite(Place *place) {
 /* If the caller can `lend` a descriptor, `is_lent` says whether to open the file only to read. */
 int prepare_open(Place *place, int at, const char *path, int flags, bool *is_lent) {
     if (flags & O_CREAT && flags & O_EXCL)
-        return prepare_new(place, at, path);
+        return prepare_new(place, at, path) < 0 ? -1
+                                                : check_untracked_change(place, CHANGED_UNTRACKED);
     if (resolve(place, at, path, flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW) < 0)
         return -1;
-    note_untracked_open(place, flags);
     if (place->side == OUTSIDE)
-        return 0;
-    if (flags & (O_ACCMODE | O_CREAT) && check_lock_file(place) < 0)
-        return -1;
+        return check_untracked_open(place, flags);
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;
     count_open();
@@ -221,7 +219,8 @@ int unlinkat(int at, const char *path, int flags) {
     Place place;
     if (is_dots(basename(path))) /* Never allowed, which resolving it would hide. */
         return fail(!(flags & AT_REMOVEDIR) ? EISDIR : basename(path)[1] ? ENOTEMPTY : EINVAL);
-    if (look(&place, at, path, NO_FOLLOW, LOOKED) < 0)
+    if (look(&place, at, path, NO_FOLLOW, LOOKED) < 0 ||
+        check_untracked_change(&place, CHANGED_UNTRACKED) < 0)
         return -1;
     if (place.side == DISK) {
         if (!place.status.st_mode)
@@ -317,7 +316,9 @@ static void stay_inside(const Place *from, const Place *to) {
 int renameat2(int from_at, const char *from_path, int to_at, const char *to_path, unsigned flags) {
     Place from, to;
     if (look(&from, from_at, from_path, NO_FOLLOW, LOOKED) < 0 ||
-        resolve(&to, to_at, to_path, NO_FOLLOW) < 0)
+        resolve(&to, to_at, to_path, NO_FOLLOW) < 0 ||
+        check_untracked_change(&from, CHANGED_UNTRACKED) < 0 ||
+        check_untracked_change(&to, CHANGED_UNTRACKED) < 0)
         return -1;
     if (!from.name || !to.name || (from.side == OUTSIDE && to.side == OUTSIDE))
         return KERNEL(renameat2, from_at, from.path, to_at, to.path, flags);

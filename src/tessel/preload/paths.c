@@ -218,8 +218,7 @@ int resolve(Place *place, int at, const char *path, int following) {
     place->flags = place->status.st_mode = place->wants_folder = 0;
     if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
         return -1;
-    if (check_untracked(place) < 0)
-        return -1;
+    note_untracked(place);
     if (place->flags & SHARED && minds_links() && copy_up(place, 0) == 0)
         status_of(place->private, &place->status);
     errno = error;

@@ -76,6 +76,7 @@ enum {
 /* The table's state. `table.py` has the same numbers. */
 enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
+enum { CHANGED_UNTRACKED = 4096 };                                                /* `locks.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* At or under a declared path. */
 
@@ -197,9 +198,10 @@ void open_old_file(Place *place, int flags);
 
 /* locks.c. These fail if the task is out of turn. */
 int check_lock_file(const Place *place);
-int check_lock(int descriptor);
-int check_untracked(const Place *place);
-void note_untracked_open(const Place *place, int flags);
+int check_lock(int descriptor, bool waits);
+int check_untracked_change(const Place *place, unsigned state);
+int check_untracked_open(const Place *place, int flags);
+void note_untracked(const Place *place);
 
 /* descriptors.c */
 void lend(int descriptor);

@@ -152,7 +152,8 @@ class Gifts:
                     and each.cause is Cause.NODE
                 )
                 wanted[path] = held, hides or wanted.get(path, (held, False))[1]
-        if sum(held.sight.size for held, _ in wanted.values()) > _MAX_GIVEN_BYTES:
+        olds = {each.path for each in needs.stale.values() if each.old}
+        if sum(wanted[path][0].sight.size for path in wanted.keys() - olds) > _MAX_GIVEN_BYTES:
             raise _CannotGive(stale[0].path, "it is out of date there, and too large to send")
         blobs = [self._blob(path, *wanted[path]) for path in sorted(wanted)]
         self._redo.given[report.ticket] = [*blobs, *(() if is_oldest else sorted(needs.writers))]
@@ -176,7 +177,8 @@ class Gifts:
         folder, is_elsewhere = stale.path, stale.cause is Cause.NODE
         held, paths = self._past.at(folder, ticket), {folder}
         if stale.old:
-            is_at_hand = held.sight.size <= _MAX_GIVEN_BYTES and held.sight.shape in _PLAIN
+            is_at_hand = stale.old is Old.NEEDED or held.sight.size <= _MAX_GIVEN_BYTES
+            is_at_hand &= held.sight.shape in _PLAIN
             is_at_hand &= held.content is not None or held.place is not None
             may_lack = stale.old is Old.REPLACED or held.sight == FOLDER
             yield folder, Held(MISSING) if may_lack and not is_at_hand else held
