@@ -20,3 +20,7 @@ reuses a removed one's, and a second link would make `gzip` refuse the file.
 
 **Left.** The guess remains where a descriptor cannot follow: the file is mapped, locked or a database, a program of the script's is running,
 it is not among those 256, or an older release ran the task.
+
+**Since.** A model-run review found that a resume left a new log under both names: the rows that it had cut off were put back, as the file seemed
+not to have been written again. They now go to `rolled-back` if the run has appended there and the file has gone. They still return if the task
+leaves an empty file in its place.

@@ -5,12 +5,14 @@
   task had write-protected stayed writable. A folder lost its date, and an output its owner.
 - **Causes.** A write did not see the version before it. Folders were made writable, to be filled. Versions held neither owners nor
   folders' times.
-- **Fix.** A file that a task with programs has made is given to later writers from other functions. A folder is protected after its batch
+- **Fix.** A folder is protected after its batch
   of writes, and opened for later ones; a later task's `chmod` of it is passed on. Stamps can hold an owner, and a folder's time until
   a name in it changes. The worker looks for those only if a hook has seen them set.
 - **Tests.** `tests/files/cases/attributes.txt`, `older-files.txt` and `tests/files/test_protection.py`.
 - **Cost.** Those later writers wait, and have other fingerprints than in 0.3.0, so a resume after the upgrade runs them again. A stamp with
   an owner has a fifth field.
 - **Rejected.** Making every writer after a program wait: each loop that reuses a name would run in order.
-- **Still lost.** Permissions that differ between calls of one function, or that a library sets. Owners and folders' times on undeclared
+- **Tried and undone.** Making only writers from other functions wait. Two tasks that took turns at one name then ran in order, and so did all
+  its later writers, and a resume of an older job ran them again.
+- **Still lost.** Permissions that a program or a library sets, when a later task only writes the path. Owners and folders' times on undeclared
   paths, or set by a static program. The protection of a folder that is made only to hold a declared output.

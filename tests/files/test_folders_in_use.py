@@ -230,3 +230,25 @@ print(*sqlite3.connect("run/db").execute("select sum(x) from t").fetchone())
 """
     outcome = run(cluster, work, lines, {"run/log": ""})
     assert outcome.stdout == "6\n", str(outcome)
+
+
+@pytest.mark.parametrize("stops", [1, 2])
+def test_a_resume_does_not_bring_back_a_new_log_that_a_task_renamed(cluster, work, stops):
+    lines = """
+@task
+def archive(run: ReadWriteDir):
+    os.rename(f"{run}/log", f"{run}/log.1990")
+log = open("run/log", "a")
+print("a", file=log, flush=True)
+archive("run")
+print("b", file=log, flush=True)
+open("run/log.1990").close()
+if os.path.exists("../stop"):
+    raise RuntimeError("stop here")
+"""
+    write_files(work, {SCRIPT: PRELUDE + lines, "run/input": "", "../stop": ""})
+    for _ in range(stops):
+        assert "stop here" in cluster.runner.run(work).stderr
+    (work.parent / "stop").unlink()
+    assert (outcome := cluster.runner.run(work)).status == 0, str(outcome)
+    assert contents(work / "run") == {"input": b"", "log.1990": b"a\nb\n"}

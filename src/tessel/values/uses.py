@@ -30,6 +30,7 @@ class Old(IntEnum):
     NONE = 0
     NEEDED = 1  #: It left that in place.
     REPLACED = 2  #: It used that, and then replaced it.
+    ASSUMED = 3  #: It saw that one was there, which holds if the last writer did leave one.
 
 
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

@@ -29,11 +29,11 @@ from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names, parents
 from tessel.script.files.operands import (
+    BY_PROGRAM,
     BY_SCRIPT,
     GONE,
     KNOWN,
     LINK,
-    MAKER,
     MAY_REMOVE,
     NEW,
     OCCUPIED,
@@ -51,6 +51,7 @@ from tessel.script.files.updates import Base
 from tessel.script.files.uses import TASK_READ, UPDATE, is_within
 from tessel.script.files.vigils import Vigils
 from tessel.script.link import Link
+from tessel.values import hooks
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS
 from tessel.values.tree import (
@@ -117,16 +118,14 @@ def _after(entry: Entry, mode: int) -> int:
     """Return the mode of a write at or under a pending path."""
     mode |= REPLACES | entry.mode & (PROTECTED | SETS_PERMISSIONS)
     is_unsure = entry.mode & SETS_PERMISSIONS or (mode & DIRECTORY and entry.mode & MAY_REMOVE)
-    if (maker := entry.mode & MAKER) and mode & READ:
-        mode = mode & ~MAKER | maker
-    elif maker and maker != mode & MAKER and not mode & BY_SCRIPT:
-        mode, is_unsure = mode | SETS_PERMISSIONS, True
     return mode | READ if is_unsure else mode
 
 
 def _digit(mode: int, is_open: bool) -> bytes:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
+    if is_occupied and mode & REPLACES and hooks.is_older_job():  # Its tasks note no removals.
+        is_occupied = False
     return b"%d" % (bool(mode & REPLACES) + 2 * is_occupied + 4 * is_open)
 
 
@@ -332,7 +331,7 @@ class Describer:
             if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
             self._writes.append((Name(text, None), mode))  # The first use of its folder.
-            return mode & ~(SETS_PERMISSIONS | MAKER), PATH, text, None, ()
+            return mode & ~(SETS_PERMISSIONS | BY_PROGRAM), PATH, text, None, ()
         if value is None:
             return None
         if kind is Operand:
@@ -402,7 +401,7 @@ class Describer:
     def _note_write(self, name: Name, mode: int) -> int:
         """Return the mode to describe. A task that writes all of a file can't tell REPLACES."""
         self._writes.append((name, mode))
-        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED | MAKER)
+        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED | BY_PROGRAM)
         is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
         return mode & ~REPLACES if is_plain and self._spares_replaces else mode
 
@@ -509,7 +508,7 @@ class Describer:
         if self._link.is_reusable and declared & (READ | WRITE | BY_SCRIPT) == WRITE:  # noqa: SIM102
             if top is None and path not in self._below and not path.startswith(self._scratch.root):
                 self._grounds.add(
-                    declared & ~(SETS_PERMISSIONS | MAKER), path, described, len(self._inputs)
+                    declared & ~(SETS_PERMISSIONS | BY_PROGRAM), path, described, len(self._inputs)
                 )
         return described
 

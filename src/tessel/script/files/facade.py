@@ -16,7 +16,7 @@ from tessel.script.files.guards import Guards
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import Name, Names, parents
-from tessel.script.files.operands import GONE
+from tessel.script.files.operands import BY_PROGRAM, GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.repeats import Describe, Repeats
 from tessel.script.files.run import Run
@@ -172,7 +172,8 @@ class Files:
                     if mode & tree.LINKED:
                         self._linked.append(path)
                 else:
-                    self._history.add(ticket, path, old := entry.version)
+                    may_need = mode & (BY_PROGRAM | tree.READ) == BY_PROGRAM
+                    self._history.add(ticket, path, old := entry.version, may_need=may_need)
                     entry.version, entry.ticket, entry.mode = end - back, ticket, mode
                     if entry.is_noticed:
                         with unwatched:
@@ -262,6 +263,9 @@ class Files:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
                     self._scratch.name(subject)
+                    continue
+                if kind == "absent":
+                    self._history.absent[subject[0]] = ticket + subject[1]
                     continue
                 if kind == "moves":
                     self._disk.followers.note(ticket, subject)

@@ -10,7 +10,7 @@ That delays the error, so the user is told, and may skip it.
 import sys
 import threading
 from array import array
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Container, Iterator
 from contextlib import suppress
@@ -42,21 +42,25 @@ class History:
         self._link, self._table, self._disk, self._hints = link, table, disk, hints
         self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
         self.failed: list[int] = []
+        self.absent: dict[str, int] = {}  #: By path, the last settled version that is no file.
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
         self._trim_at = _TRIM_STEP
         self._kept: deque[tuple[int, int]] = deque()  # Versions, each after its replacer's ticket.
 
-    def add(self, ticket: int, path: str, version: int) -> None:
-        """The task `ticket` replaces this version of a path, which the script gives up."""
+    def add(self, ticket: int, path: str, version: int, *, may_need: bool = False) -> None:
+        """The task `ticket` replaces this version of a path, which the script gives up.
+
+        `may_need` says that the task is not given that version, but may turn out to want it.
+        """
         if self._keeps_replaced:
             self._kept.append((ticket, version))
-        elif ticket - version == 1:  # No task came between.
+        elif ticket - version == 1 and not may_need:  # No task came between.
             self._link.drop(version)
         else:
             for site in self._hints.new_readers(path):
                 self._link.tell(Distrust(site))
-            self._link.replace((version, ticket))
+            self._link.replace((version, ticket + may_need))
         self._tickets.append(ticket)
         self._versions.append(version)
         self._paths.append(path)
@@ -80,6 +84,12 @@ class History:
         start = bisect_left(self._tickets, ticket)
         pairs = zip(self._versions[start:], self._paths[start:], strict=False)
         return [pair for pair in pairs if pair[1] in paths]
+
+    def replaced_by(self, ticket: int, path: str) -> int:
+        """Return the version of a path that a task replaces, or 0. Hold the disk's lock."""
+        rows = slice(bisect_left(self._tickets, ticket), bisect_right(self._tickets, ticket))
+        pairs = zip(self._versions[rows], self._paths[rows], strict=False)
+        return next((version for version, each in pairs if each == path), 0)
 
     def safe_until(self) -> int:
         """Return a ticket before which no failure can end the script."""

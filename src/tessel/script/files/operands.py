@@ -19,10 +19,8 @@ KNOWN = GONE | FILE | LINK | FOLDER | NEW | LEAVES_FOLDER
 SETS_PERMISSIONS, MAY_REMOVE = LEAVES_FOLDER << 1, LEAVES_FOLDER << 2
 #: Line by line, a file would be at the path. A worker is told apart from the mode.
 OCCUPIED = 1 << 30
-#: Above this, a mode stands for the task that made the file, if that starts programs. Those may
-#: give it any permissions. Another call of that task is taken to give it the same.
-MAKER_SHIFT = 32
-MAKER = -1 << MAKER_SHIFT
+#: The task only writes the file, but starts programs, which may turn out to want the older one.
+BY_PROGRAM = 1 << 32
 
 
 @dataclass(frozen=True, slots=True)

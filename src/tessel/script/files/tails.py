@@ -66,6 +66,7 @@ class Tail(NamedTuple):
             return
         if not _starts_with(path, item):
             is_replaced = last and self.is_repeated and end.has_additions(path)
+            is_replaced |= self.is_repeated and not exists(path)  # The run has moved or removed it.
             if _starts_with(item, path) and not is_replaced:
                 _insert(item, path, max(0, size_of(path) or 0))
             elif not self.is_repeated and end.is_passed(path):

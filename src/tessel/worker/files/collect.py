@@ -197,6 +197,8 @@ class Collector:
             _make_packable(path)  # The script may catch this, and then gets the other files.
             catalog = use.catalog = Catalog(catalog.time_ns)
             packed, fault = Packed(path), str(error).replace(self._root, "")
+        if not catalog.census.items and not (failed or fault):
+            self._notes.append(("absent", (use.real, version - self._ticket)))
         if failed or fault:
             self._unstored.discard(version)
         needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open

@@ -97,7 +97,7 @@ class Given:
     def changed_input(self, uses: Uses, outputs: range) -> str:
         """Return a file that a done call now finds otherwise, if no checksum would show that."""
         for read in self._found_before:
-            if read.old and read.sight != MISSING and not read.content:
+            if read.was_given and read.old and read.sight != MISSING and not read.content:
                 return read.path
         if not self._found_before or not any(map(self._is_used_unchecked, outputs)):
             return ""

@@ -240,7 +240,10 @@ class Sandbox:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
         if entries or self._old_reads:
             locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
-            misled = stand_ins.misled(entries, has_wants=self._table.has_wants, failed=failed)
+            uses = layout.uses if layout else ()
+            rewritten = {use.real for use in uses if use.mode & tree.REPLACES}
+            has_wants = self._table.has_wants
+            misled = stand_ins.misled(entries, rewritten, has_wants=has_wants, failed=failed)
             reads = [*self._old_reads, *misled]
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))

@@ -1,6 +1,6 @@
 """Older files at the paths that a call only writes. See `preload/stand_ins.c`."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from stat import S_IFREG
 
 from tessel.values.sights import MISSING, UNSTEADY, in_tree
@@ -35,10 +35,17 @@ def lay(view: View, occupied: set[str], given: OldFiles, *, is_remade: bool) -> 
     return reads
 
 
-def misled(entries: dict[str, Entry], *, has_wants: bool, failed: bool) -> Iterator[Read]:
-    """Yield a read that is sure to be stale for each stand-in that would not do."""
+def misled(
+    entries: dict[str, Entry], rewritten: Container[str], *, has_wants: bool, failed: bool
+) -> Iterator[Read]:
+    """Yield a read that is sure to be stale for each stand-in that would not do.
+
+    One for an earlier task's output, at a `rewritten` path, is stale if that task left none.
+    """
     for path, (flags, _) in entries.items():
         if flags & STOOD_IN and not flags & CLEARED:
             yield Read(name_of(path), UNSTEADY, old=Old.NEEDED)
         elif (has_wants and flags & WANTED) or (failed and flags & REOPENED):
             yield Read(name_of(path), UNSTEADY, old=Old.REPLACED)
+        elif flags & STOOD_IN and path in rewritten:
+            yield Read(name_of(path), UNSTEADY, old=Old.ASSUMED)

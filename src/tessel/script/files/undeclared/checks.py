@@ -136,8 +136,13 @@ class Checker:
         return path in self._ahead or bool(self._last_removal(path))
 
     def can_tell(self, task: Settled) -> bool:
-        """What earlier appends leave is not known until they are on disk."""
-        reads = task.uses.reads if task.uses and self._ahead else ()
+        """What earlier appends leave is not known until they are on disk, nor writers' removals."""
+        reads, ticket = task.uses.reads if task.uses else (), task.report.ticket
+        assumed = (read.path for read in reads if read.old is Old.ASSUMED)
+        if not all(self._past.knows_replaced(path, ticket) for path in assumed):
+            return False
+        if not self._ahead:
+            return True
         paths = (read.path for read in reads if read.sight.shape is not Shape.ANYTHING)
         return not any(self._ahead.get(path, (0, None))[1] is Deed.APPEND for path in paths)
 
@@ -166,6 +171,8 @@ class Checker:
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
+        if read.old is Old.ASSUMED and not self._past.replaces_nothing(path, ticket):
+            return None
         if read.old or read.is_lock:
             cause = Cause.OLD if read.old else Cause.LOCK
             return None if read.was_given else Stale(path, False, cause, [], old=read.old)

@@ -112,7 +112,8 @@ class Gifts:
                 self._redo.ordered_sites.append(report.site)
                 self._tell(report, None, f"now runs in order, since it uses {shown(each.path)}")
         cause, path = stale[0].cause, shown(stale[0].path)
-        self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
+        if not (stale[0].old and self._past.replaces_nothing(stale[0].path, report.ticket)):
+            self._tell(report, cause, f"runs again: it used {path}, {_REASONS[cause]}")
 
     def _give(self, report: Report, stale: list[Stale], *, is_oldest: bool) -> None:
         needs = self._needs.setdefault(report.ticket, _Needs())
@@ -122,7 +123,8 @@ class Gifts:
                 self._redo.ordered_sites.append(report.site)
                 continue
             if each.old:
-                if not self._past.is_first_write(each.path, report.ticket):
+                is_known = is_oldest and self._past.replaces_nothing(each.path, report.ticket)
+                if not (is_known or self._past.is_first_write(each.path, report.ticket)):
                     if not is_oldest:
                         raise _CannotGive(each.path, "an earlier task may yet change it")
                     if not self._needs_replaced:
@@ -175,6 +177,9 @@ class Gifts:
     def _wanted(self, stale: Stale, ticket: int) -> Iterable[tuple[str, Held]]:
         """Yield what the task would not find on its node's disk."""
         folder, is_elsewhere = stale.path, stale.cause is Cause.NODE
+        if stale.old and self._past.replaces_nothing(folder, ticket):
+            yield folder, Held(MISSING)
+            return
         held, paths = self._past.at(folder, ticket), {folder}
         if stale.old:
             is_at_hand = stale.old is Old.NEEDED or held.sight.size <= _MAX_GIVEN_BYTES

@@ -153,6 +153,14 @@ class Past:
         """Whether a task's declared write replaces what is on disk, and not another task's."""
         return self._table.above(path) == [path] and self._table.entries[path].first == ticket
 
+    def knows_replaced(self, path: str, ticket: int) -> bool:
+        """Whether `replaces_nothing` can tell yet."""
+        return self._history.replaced_by(ticket, path) < self._link.settled
+
+    def replaces_nothing(self, path: str, ticket: int) -> bool:
+        """Whether the last task to declare a write before this one left no file."""
+        return self._history.replaced_by(ticket, path) == self._history.absent.get(path)
+
     def is_settled(self, path: str) -> bool:
         """Whether `at` gives the same for every task."""
         steps = path, *parents(path)

@@ -24,7 +24,7 @@ from tessel.script.sites import Sites
 from tessel.values import sights, tree
 from tessel.values.sights import FOLDER, MISSING
 from tessel.values.tree import Packed, Tree
-from tessel.values.uses import Deed, Write, path_of
+from tessel.values.uses import Deed, Old, Write, path_of
 from tessel.wire import reading
 from tessel.wire.script import Report
 
@@ -69,6 +69,7 @@ class Writes:
             (read.name, read.is_listing)
             for read in uses.reads
             if read.sight != FOLDER and not (read.or_folder and read.sight == MISSING)
+            if read.old is not Old.ASSUMED
         ]
         reads += [(w.name, False) for w in uses.writes if w.deed in (Deed.APPEND, Deed.REMOVE)]
         for name, is_listed in reads:
