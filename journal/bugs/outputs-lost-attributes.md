@@ -8,9 +8,8 @@
 - **Fix.** A folder is protected after its batch
   of writes, and opened for later ones; a later task's `chmod` of it is passed on. Stamps can hold an owner, and a folder's time until
   a name in it changes. The worker looks for those only if a hook has seen them set.
-- **Tests.** `tests/files/cases/attributes.txt`, `older-files.txt` and `tests/files/test_protection.py`.
-- **Cost.** Those later writers wait, and have other fingerprints than in 0.3.0, so a resume after the upgrade runs them again. A stamp with
-  an owner has a fifth field.
+- **Tests.** `tests/files/cases/attributes.txt` and `tests/files/test_protection.py`.
+- **Cost.** A stamp with an owner has a fifth field.
 - **Rejected.** Making every writer after a program wait: each loop that reuses a name would run in order.
 - **Tried and undone.** Making only writers from other functions wait. Two tasks that took turns at one name then ran in order, and so did all
   its later writers, and a resume of an older job ran them again.
