@@ -25,3 +25,5 @@ marker of a listing, or every one written over several lines, drew a file of see
 took away a template that the user had been asked to edit. Letting such paths outlast a program only
 if another line had looked for them repeated the programs that an HDF5 file listed as done.
 Taking the main thread's line whenever it was blocked raced with the start of its wait, and a rehearsal of CI failed once.
+Files by which a script stops only on its first run went back, so it never finished: a look that later stops the script, and an
+exclusive opening whose failure is caught, now leave theirs alone. So does `tarfile` its folders, to which the user may add.

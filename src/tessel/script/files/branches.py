@@ -47,6 +47,7 @@ class Branches:
         self._functions = {node.name: node for node in nodes if isinstance(node, _FUNCTIONS)}
         self._heads = {node: list(_head(node)) for node in nodes if isinstance(node, ast.stmt)}
         self._catching: dict[tuple[int, str], bool] = {}
+        self._stopping: dict[tuple[frozenset[int], int], bool] = {}
         self._gathering: dict[frozenset[int], bool] = {}
         self._locals = {
             (self._scope(node), node.arg if isinstance(node, ast.arg) else node.id)
@@ -104,6 +105,21 @@ class Branches:
         ]
         lasts = [each.body[-1] if isinstance(each, ast.If) else each for each in tests]
         return any(_is_exit(node) for last in lasts for node in (last, *self._heads[last]))
+
+    def stops_by(self, users: frozenset[int], line: int) -> bool:
+        """Whether a finding that flows to `users` is enough to stop the script after this line."""
+        if (users, line) not in self._stopping:
+            self._stopping[users, line] = self._stops_by(users, line)
+        return self._stopping[users, line]
+
+    def _stops_by(self, users: frozenset[int], line: int) -> bool:
+        return any(
+            isinstance(last := test.body[-1], ast.Raise)
+            or not _words(self._heads[last]).isdisjoint({*_EXITS, "kill", "abort"} - {"error"})
+            for test in self._at(users)
+            if isinstance(test, ast.If) and test.lineno > line
+            if not any(isinstance(node, ast.Call) for node in self._heads[test])
+        )
 
     def calls_task(self, lines: Collection[int]) -> bool:
         """Whether these lines name one of the script's tasks, or `sync`."""

@@ -6,6 +6,7 @@ not known, such as a count of the files in a folder. So a program or a connectio
 
 import os
 import re
+from collections.abc import Callable
 from string import digits
 
 from tessel.script.files.names import parents
@@ -17,8 +18,9 @@ _STORES = "zarr", "tarfile"
 
 
 class Creations:
-    def __init__(self, mine: Uses, rewrites: Rewrites) -> None:
-        self._uses, self._rewrites = mine, rewrites
+    def __init__(self, mine: Uses, rewrites: Rewrites, stops: Callable[[str], bool]) -> None:
+        """`stops` says if a look goes on to stop the script, as for the user to fill a folder."""
+        self._uses, self._rewrites, self._stops = mine, rewrites, stops
         self._paths: set[str] = set()
         self._recent: set[str] = set()  # Looks since the last program or connection.
         self._may_be_markers = self._keeps_progress = False
@@ -51,7 +53,7 @@ class Creations:
             for listing in self._uses.listings_above(path)
             if self._uses.mentions(stem, set().union(*self._uses.numbers_of(listing.by)))
         ]
-        return self._admits(path, looks, self._uses.is_called_by(*_STORES))
+        return self._admits(path, looks, self._uses.is_called_by("zarr"))
 
     def is_only_listed(self, path: str) -> bool:
         """There may be thousands of those, too many to sync one by one."""
@@ -61,6 +63,8 @@ class Creations:
         if not (looks or is_noticed) or not self._uses.numbers():
             return False
         if self._uses.is_called_by("tempfile", "tessel.wire", "tessel.launch"):
+            return False
+        if any(self._stops(use.by) for use in looks):
             return False
         if not self._recent.issuperset(use.by for use in looks):
             self._keeps_progress = True

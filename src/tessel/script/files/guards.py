@@ -86,7 +86,7 @@ class Guards:
         self._lock, self._link, self._originals, self._uses = lock, link, originals, originals.uses
         self._table, self._scratch, self._publisher = table, scratch, publisher
         self.rewrites = Rewrites(originals)
-        self._creations = Creations(self._uses, self.rewrites)
+        self._creations = Creations(self._uses, self.rewrites, self._stops_script)
         self._reaches: dict[tuple[str, str, bool], Reach] = {}
         self._users: dict[_Stack, frozenset[int]] = {}  # Of the handles that these lines open.
         self._guards: dict[tuple[str, frozenset[int]], _Guard] = {}
@@ -182,12 +182,9 @@ class Guards:
             else:
                 self.rewrites.create([path], is_marker=False)
                 self._changes[self._stack()].add(path)
-        elif not guards and self._is_open_to_undo(path):
-            # A script may make a folder, and exit for the user to fill it.
-            reaches = (self._reach(use.by, True).lines for use in self._uses.looks_at(path))
-            if not any(map(self._ends_script, reaches)) and self._creations.admits_folder(path):
-                self.rewrites.create([path], is_marker=True)
-                self._changes[self._stack()].add(path)
+        elif not guards and self._is_open_to_undo(path) and self._creations.admits_folder(path):
+            self.rewrites.create([path], is_marker=True)
+            self._changes[self._stack()].add(path)
         self._mark(path, guards, is_new=True)
 
     def saw_folder_placed(self, source: str, target: str) -> None:
@@ -202,8 +199,8 @@ class Guards:
         rewrites = self.rewrites
         self._spare_only_copy(path)
         if not exists(path) and path not in rewrites.databases:
-            is_exclusive = is_exclusive and not self._uses.catches("FileExistsError")
-            self._saw_new_file(path, in_place or is_exclusive)
+            is_claim = is_exclusive and self._uses.catches("FileExistsError")
+            self._saw_new_file(path, is_noticed=in_place or is_exclusive, is_claim=is_claim)
         elif hash(path) not in self._read:
             self._mark(path, guards := self._guards_of(path, is_new=False), is_new=False)
             if not guards and hash(path) in self._given and self._uses.is_always_reached():
@@ -346,7 +343,7 @@ class Guards:
     def finish(self) -> None:
         self.rewrites.check_repeats()
 
-    def _saw_new_file(self, path: str, is_noticed: bool) -> None:
+    def _saw_new_file(self, path: str, *, is_noticed: bool, is_claim: bool) -> None:
         self._read.discard(hash(path))
         is_moved = any(use.kind == uses.MOVE for use in self._uses.of(path))
         if is_moved or not self._originals.firsts.is_untouched(path):
@@ -360,8 +357,10 @@ class Guards:
                 self._half_written.setdefault(guards[0].by, []).append((guards[0], path))
         elif any(self._reach(use.by, True).is_test for use in looks):
             self._undo(path, is_new=True)  # It skips nothing, but the next run would build on it.
-        elif self._is_open_to_undo(path) and self._creations.admits_file(
-            path, is_noticed=is_noticed
+        elif (
+            not is_claim
+            and self._is_open_to_undo(path)
+            and self._creations.admits_file(path, is_noticed=is_noticed)
         ):
             self._undo(path, is_new=True)
 
@@ -551,12 +550,13 @@ class Guards:
             self._passes.setdefault(by, self._now())
             is_bare = len(lines) == 2 and self._uses.numbers()[:1] == [max(lines)]
             may_count = is_listing and self._uses.branches.calls_task(lines)
-            is_cache = not (may_count or self._ends_script(lines))
+            refuses = self._uses.branches.ends_script(min(lines, default=0), self._uses.numbers())
+            is_cache = not (may_count or refuses)
             self._guards[by, lines] = _Guard(by, lines, is_bare, is_cache)
         return self._guards[by, lines]
 
-    def _ends_script(self, lines: frozenset[int]) -> bool:
-        return self._uses.branches.ends_script(min(lines, default=0), self._uses.numbers())
+    def _stops_script(self, by: str) -> bool:
+        return self._uses.branches.stops_by(self._reach(by, True).users, self._uses.numbers()[0])
 
     def _reach(self, by: str, missed: bool) -> Reach:
         """Return the reach of a look, as far as it explains what the script is doing now."""
