@@ -215,7 +215,8 @@ def test_what_the_user_is_asked_to_fill_stays(asking, study):
         'try:\n    open("once", "x")\nexcept FileExistsError:\n    pass\nelse:\n    os._exit(1)',
         'first = not os.path.isdir("once")\nos.makedirs("once", exist_ok=True)\n'
         "if first:\n    os._exit(1)",
-        'n = len(glob.glob("try*"))\nPath(f"try{n}").write_text("")\nif n == 0:\n    raise NameError',
+        'n = len(glob.glob("try*"))\nPath(f"try{n}").write_text("")\n'
+        "if n == 0:\n    raise NameError",
     ],
 )
 def test_a_script_that_stops_once_by_a_file_goes_on(stop, study):
