@@ -12,3 +12,7 @@
 - **Cost:** Each call sends those keys and results. An audit hook sees each `open` in a worker.
 - **Left:** Entries with such keys that only tasks fill, and rows that compiled code or a program adds.
 - **Tried:** With no limit on size, a model-run review showed a large object going with every call. It is now 128 KiB.
+- **Narrowed:** A model-run review found that a cached loader's debugging log in the temporary folder was refused. An
+  untracked file now counts only if the script got it from `mkdtemp` or its like, since any task's effect on the
+  others may repeat. The tests are `cached-function-logs-to-an-untracked-file` and
+  `cached-function-adds-a-row-in-a-temporary-folder`.

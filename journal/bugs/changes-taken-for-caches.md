@@ -36,3 +36,8 @@ refused. No right answer is in reach, since the object lives in a worker's cache
 A model-run review found that memos which complete a new entry in place were refused, and that `+=` on a cached number
 made calls serial. Now only an update that every call of the method makes counts, and `+=` does not count for a value
 that the text shows to be constant.
+
+It also found two more serial scripts. If a property is arithmetic on the object's attributes, each call now looks
+whether those are numbers. An `add` whose result is used does not count if the property's text makes a pandas object.
+The tests are `arithmetic-on-cached-properties` in `tests/conformance/test_parallelism.py`, and the case
+`cached-property-is-a-number-or-an-array`.

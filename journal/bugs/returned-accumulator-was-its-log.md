@@ -10,3 +10,6 @@
 - **Test:** `accumulator-keeps-its-class` and `any-accumulator-is-returned` in `tests/script/cases/written.txt`.
 - **Cost:** Those calls run in order.
 - **Left:** An operand that takes over, and comes from a helper or through two tasks, still gives the array.
+- **Narrowed:** A model-run review found that `total += series.mean()` made every call wait. For a series of numbers,
+  only the line's first call now does. The test is `returned-accumulator-of-means` in
+  `tests/conformance/test_parallelism.py`.

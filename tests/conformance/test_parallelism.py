@@ -85,6 +85,41 @@ SCRIPTS = {
         for n in 0, 1:
             weigh(grid, n)
     """,
+    "arithmetic-on-cached-properties": """
+        import pandas as pd
+        @dataclasses.dataclass
+        class Run:
+            steps: int
+            dt: float
+            @functools.cached_property
+            def start(self):
+                return self.steps * self.dt
+            @functools.cached_property
+            def climate(self):
+                return pd.Series([1.0, 2.0])
+        @task
+        def step(run, n):
+            now = run.start
+            now += n
+            meet(n)
+            return run.climate.add(now).sum()
+        run = Run(3, 2.0)
+        for n in 0, 1:
+            step(run, n)
+    """,
+    "returned-accumulator-of-means": """
+        import pandas as pd
+        @task
+        def add(total: Accumulate[np.ndarray], series, n):
+            if n >= 0:
+                meet(n)
+            total += series.mean()
+            return total
+        total, series = np.zeros(3), pd.Series([1.0, 2.0])
+        for n in -1, 0, 1:
+            total = add(total, series, n)
+        assert total.tolist() == [4.5] * 3
+    """,
     "compiled-code-after-a-whole-write": """
         import ctypes
         @task

@@ -205,8 +205,9 @@ def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[De
     if (code := getattr(inspect.unwrap(function), "__code__", None)) is None:
         return found
     if not found:
-        is_changed = side_writes.changes_cached_property(code, name) and not hooks.is_older_job()
-        return [Declaration(Mode.READ_WRITE, 0)] if is_changed else []
+        is_wrapped = code is not getattr(function, "__code__", None)
+        is_changed = side_writes.changes_cached_property(code, name, is_wrapped=is_wrapped)
+        return [Declaration(Mode.READ_WRITE, 0)] if is_changed and not hooks.is_older_job() else []
     if all(each.mode is Mode.WRITE for each in found) and (
         reads.reads_first(code, name)
         or (reads.lends_first(code, name) and not hooks.is_older_job())

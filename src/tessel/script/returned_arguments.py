@@ -9,6 +9,7 @@ import ast
 import collections
 import itertools
 import re
+import sys
 from collections.abc import Mapping
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
@@ -19,11 +20,12 @@ from tessel.script import native
 from tessel.script.future import Future
 from tessel.script.gating import sources
 from tessel.script.gating.syntax import statements, walk
-from tessel.values import arrays
+from tessel.values import arrays, hooks
 from tessel.values.errors import TaskMisuse
 from tessel.values.nodes import ATOMS
 
 _TAKING_OVER = re.compile(r"(pandas|xarray|pint|scipy\.sparse|astropy\.units)\b")
+_REDUCTIONS = {"mean", "median", "sum", "prod", "min", "max", "std", "var", "count"}
 #: Their operators such as `+=` change them in place, as an array's do.
 CONTAINERS = {list, set, dict, collections.deque, collections.Counter, collections.defaultdict}
 
@@ -38,7 +40,8 @@ class Operands:
         unvisited = [node.value for node in updates if getattr(node.target, "id", 0) == parameter]
         names = (node for node in nodes if isinstance(node, ast.Name))
         assigned = {node.id for node in names if isinstance(node.ctx, ast.Store)} - {parameter}
-        self.names: set[str] = set()  #: Parameters and globals that the operands come from.
+        self._reduced: set[str] = set()  # Those that are used as in `series.mean()`.
+        self._whole: set[str] = set()  # Those that are used in any other way.
         self.parameter, self._has_others = parameter, False
         self.sources = _sources(nodes, unvisited)  #: Also by way of variables; with attributes.
         while unvisited:
@@ -48,7 +51,12 @@ class Operands:
                 case ast.UnaryOp(operand=operand):
                     unvisited.append(operand)
                 case ast.Name(name) if name not in assigned:
-                    self.names.add(name)
+                    self._whole.add(name)
+                case ast.Call(ast.Attribute(ast.Name(name), method), [], []) if (
+                    method in _REDUCTIONS and name not in assigned
+                ):
+                    self._has_others = True
+                    self._reduced.add(name)
                 case ast.Attribute(attr="values" | "to_numpy"):
                     self._has_others = True
                 case ast.Subscript(value=source) | ast.Attribute(value=source):
@@ -59,10 +67,14 @@ class Operands:
                     unvisited += func, *args
                 case other:
                     self._has_others |= not isinstance(other, ast.Constant)
+        #: Parameters and globals that the operands come from.
+        self.names = self._whole | self._reduced
 
     def keep_the_array(self, values: Mapping[str, Any]) -> bool | None:
         """Return True if they surely do, False if they are likely not to, and otherwise None."""
-        classes = {native.real_type(values.get(name, self)) for name in self.names}
+        numbers = {name for name in self._reduced if _reduces_to_number(values.get(name))}
+        names = self.names if hooks.is_older_job() else self._whole | (self._reduced - numbers)
+        classes = {native.real_type(values.get(name, self)) for name in names}
         unusual = [
             cls
             for cls in classes
@@ -71,6 +83,11 @@ class Operands:
         if any(map(_may_take_over, unusual)):
             return False
         return None if unusual or self._has_others else True
+
+
+def _reduces_to_number(value: Any) -> bool:
+    is_series = type(value) is getattr(sys.modules.get("pandas"), "Series", None)
+    return is_series and isinstance(value.dtype, np.dtype) and value.dtype.kind in "biufc"
 
 
 def _sources(nodes: list[ast.AST], operands: list[ast.expr]) -> set[str]:

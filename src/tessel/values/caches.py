@@ -7,7 +7,6 @@ print and checks that they agree (see `script.printing.fills`).
 """
 
 import contextlib
-import ctypes
 import datetime
 import enum
 import functools
@@ -77,11 +76,6 @@ def _may_call_itself(code: CodeType) -> bool:
     return code.co_name in (summary.globals if is_plain else summary.words)
 
 
-def _files_opened() -> int:
-    """Return a count that the library which workers preload keeps."""
-    return int(ctypes.pythonapi.tessel_view_opens()) if hooks.in_worker else 0
-
-
 class _Watched:
     """A cache whose function is a `partial`, which can be aimed elsewhere. That adds no frame."""
 
@@ -110,7 +104,7 @@ class _Watched:
         is_large = not self._tells_all and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
         if key is None or is_large or not _is_constant(arguments):
             return self._function(*args, **kwargs)
-        digests, opens, appended = None, _files_opened(), None
+        digests, opens, appended = None, cached_appends.files_opened(), None
         hooks.tell("filling", key, repr(arguments))
         try:
             with cached_appends.watching() as paths:
@@ -118,7 +112,7 @@ class _Watched:
             appended = paths if hooks.in_worker else None
             made = _digest(result)
             # What a file held is known only by what came of it.
-            self._tells_all |= (has_opened := _files_opened() != opens)
+            self._tells_all |= (has_opened := cached_appends.files_opened() != opens)
             digests = made, made if has_opened else _digest(tuple(self._settings()))
         finally:
             hooks.tell("filled", key, repr(arguments), digests, appended)

@@ -29,6 +29,9 @@ is_left_alone: Callable[[str], bool] = lambda name: False  # noqa: E731
 #: Says whether 0.3.0 or an earlier release began the job, whose calls must stay as they were then.
 is_older_job: Callable[[], bool] = bool
 
+#: Whether a path is, or lies in, one that the script got from `mkdtemp` or its like.
+is_own_temporary: Callable[[str], bool] = lambda path: False  # noqa: E731
+
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
 #: Says whether the last thing printed is an event that ends with this list, which may still grow.

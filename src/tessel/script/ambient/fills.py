@@ -10,10 +10,16 @@ from typing import Any
 
 from tessel.script.printing.output import Output
 from tessel.values import hooks
+from tessel.values.cached_appends import Append
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
 
 _MAX_REMEMBERED = 4096
+
+
+def _matters(path: str, is_tracked: bool) -> bool:
+    """What a task does to any other file may happen more than once, in a cache or not."""
+    return is_tracked or hooks.is_own_temporary(path)
 
 
 class Fills:
@@ -36,13 +42,14 @@ class Fills:
         cache: str,
         arguments: str,
         digests: tuple[Any, Any] | None,
-        appended: list[str] | None = None,
+        appends: list[Append] | None = None,
     ) -> None:
         self._repeated.pop()
         self._output.is_muted = any(self._repeated)
         entries, function = self._entries[cache], catalog.objects.get(cache)
         if digests is None or function is None:
             return
+        appended = None if appends is None else [each[0] for each in appends if _matters(*each)]
         if appended and arguments in self._appended[cache]:
             self._refuse_rows(function.__name__, self._appended[cache][arguments], appended)
         elif arguments not in entries and appended != []:

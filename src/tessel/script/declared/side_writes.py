@@ -8,7 +8,7 @@ import ast
 import functools
 import itertools
 import re
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from types import CodeType, FrameType
 from typing import Any
 
@@ -57,21 +57,75 @@ def _is_within(node: ast.AST, names: set[str]) -> bool:
     return (root := root_of(node)) is not None and root.id in names
 
 
-def changes_cached_property(code: CodeType, parameter: str) -> bool:
+def changes_cached_property(code: CodeType, parameter: str, *, is_wrapped: bool) -> bool:
     """Say whether a function changes in place what a parameter keeps in a `cached_property`."""
     function = sources.definition_of(code)
     if not function or not any("cached_property" in text for text in _texts(code)):
         return False
     helpers = path_flow.helpers_of(code)
-    reached = _reached(function, {parameter}, helpers, set(), with_parts=True)
-    return any(_changes(each, names, helpers) for each, names in reached)
+    reached = [*_reached(function, {parameter}, helpers, set(), with_parts=True)]
+    is_wrapped |= any(each is function for each, _ in reached[1:])  # A recursion has other objects.
+    harmless = {} if is_wrapped else _sums(function, parameter, helpers)
+    return any(_changes(each, names, helpers, harmless) for each, names in reached)
+
+
+@functools.lru_cache(maxsize=1024)
+def summed_properties(code: CodeType, parameter: str) -> list[tuple[str, set[str]]]:
+    """Return those that `+=` changes unless they are numbers, with the attributes that make each.
+
+    `changes_cached_property` leaves them out, since only a call's argument can tell.
+    """
+    function = sources.definition_of(code)
+    sums = _sums(function, parameter, path_flow.helpers_of(code)) if function else {}
+    return [*sums.values()]
+
+
+def _sums(
+    function: ast.FunctionDef, parameter: str, helpers: path_flow.Helpers
+) -> dict[ast.AST, tuple[str, set[str]]]:
+    """Return the updates of variables that begin as arithmetic on a parameter's attributes."""
+    nodes, signature = syntax.walk(function), function.args
+    required = signature.args[: len(signature.args) - len(signature.defaults)]
+    updates = {node.target: node for node in nodes if isinstance(node, ast.AugAssign)}
+    stores = [n for n in nodes if isinstance(n, ast.Name) and type(n.ctx) is ast.Store]
+    bound = [node.id for node in stores if node not in updates]
+    is_given = parameter in (each.arg for each in required)
+    found: dict[ast.AST, tuple[str, set[str]]] = {}
+    for node in nodes if is_given and parameter not in bound else ():
+        match node:
+            case ast.Assign([ast.Name(name)], ast.Attribute(ast.Name(owner), attribute)):
+                makers = [*filter(_is_cached, helpers(attribute))]
+                if owner == parameter and bound.count(name) == len(makers) == 1:
+                    terms = {t for each in _results(makers[0]) for t in _terms(each, makers[0])}
+                    own = [each for at, each in updates.items() if getattr(at, "id", 0) == name]
+                    if terms and "" not in terms and not _makes_constant(makers[0]):
+                        found |= dict.fromkeys(own, (attribute, terms))
+    return found
+
+
+def _terms(node: ast.expr, method: ast.FunctionDef) -> set[str]:
+    """Return the attributes of `self` in some arithmetic, and "" for any other variable part."""
+    match node:
+        case ast.BinOp(left, _, right):
+            return _terms(left, method) | _terms(right, method)
+        case ast.UnaryOp(operand=operand):
+            return _terms(operand, method)
+        case ast.Attribute(ast.Name(owner), name) if owner == method.args.args[0].arg:
+            return {name}
+    return set() if isinstance(node, ast.Constant) else {""}
 
 
 def _texts(code: CodeType) -> list[str]:
     return [sources.text_of(code.co_filename), *sources.texts.values()]
 
 
-def _changes(function: ast.FunctionDef, names: set[str], helpers: path_flow.Helpers) -> bool:
+def _changes(
+    function: ast.FunctionDef,
+    names: set[str],
+    helpers: path_flow.Helpers,
+    harmless: Container[ast.AST],
+) -> bool:
+    statements = {node.value for node in syntax.walk(function) if isinstance(node, ast.Expr)}
     aliases: dict[str, list[ast.FunctionDef]] = {}
 
     def makers(node: ast.AST | None) -> list[ast.FunctionDef]:
@@ -93,6 +147,7 @@ def _changes(function: ast.FunctionDef, names: set[str], helpers: path_flow.Help
                 aliases[name] = makers(value) if not isinstance(value, ast.Subscript) else []
             case ast.AugAssign(ast.Name() as target):
                 changed = [each for each in makers(target) if not _makes_constant(each)]
+                changed = [] if node in harmless else changed
             case ast.AugAssign(target):
                 changed = makers(target)
             case ast.Subscript(owner, _, ast.Store() | ast.Del()):
@@ -103,8 +158,11 @@ def _changes(function: ast.FunctionDef, names: set[str], helpers: path_flow.Help
                 outputs = [each.value for each in keywords if each.arg == "out"]
                 outputs += args[:1] if verb(callee) in _CHANGING_THEIR_FIRST else []
                 changed = [each for output in outputs for each in makers(output)]
-                for each in makers(getattr(callee, "value", None)):
-                    is_change = verb(callee) in _CHANGING and not _is_memo(each)
+                receiver = getattr(callee, "value", None)
+                may_be_sum = node not in statements and not isinstance(receiver, ast.Subscript)
+                for each in makers(receiver):
+                    is_sum = may_be_sum and verb(callee) == "add" and _makes_table(each)
+                    is_change = verb(callee) in _CHANGING and not (is_sum or _is_memo(each))
                     changed += [each] if is_change or _makes_generator(each) else []
         if changed:
             return True
@@ -138,6 +196,12 @@ def _makes_constant(function: ast.FunctionDef) -> bool:
 
     is_declared = function.returns is not None and verb(function.returns) in _CONSTANTS
     return is_declared or all(map(is_constant, _results(function)))
+
+
+def _makes_table(function: ast.FunctionDef) -> bool:
+    """Say whether a function gives something of pandas', whose `add` makes a new one."""
+    made = [function.returns] if function.returns else _results(function)
+    return all(re.match(r"(pd|pandas)\.", ast.unparse(each)) for each in made)
 
 
 def _makes_generator(function: ast.FunctionDef) -> bool:

@@ -24,7 +24,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import parents
 from tessel.script.link import Link
-from tessel.values import tree
+from tessel.values import hooks, tree
 from tessel.wire.script import Untrack
 from tessel.wire.work import WATCHED
 
@@ -41,6 +41,7 @@ class Temporaries:
         self.folders: dict[str, str] = {}
         self._made: Counter[bytes] = Counter()  # By the text of the line.
         self._lock, self._process = threading.Lock(), os.getpid()
+        hooks.is_own_temporary = lambda path: any(self.named_in(path))
 
     def make_lasting(self, function: Any, args: Any, kwargs: Any) -> Any:
         """Call `mkdtemp`, `mkstemp` or `NamedTemporaryFile`, whose file may outlive the job."""
