@@ -11,3 +11,5 @@
 - **Left:** Runs that differ by any other variable, or whose index only a program reads, still share a job, and need `--job`.
 - **Since:** A model-run review showed that an array which chains restarts of one job then updated its files twice. An index that is only
   printed no longer counts, and a task stops before it updates a file that an unfinished sibling in its `TESSEL_HOME` has.
+  Nor does one that is given a name only to be printed. A chain that uses its index otherwise, and appends rows, still adds them again.
+  Refusing there was rejected: the tasks of a real array may well append to one table.

@@ -7,7 +7,7 @@
 **Cause.** No original was kept, since the script's hooks do not see what a program writes.
 
 **Fix.** The targets of redirections, `tee` and `sed -i` are kept if a task has read them, on two conditions. The command runs
-only text tools, so all its work is undone. And by the script's text, nothing that a run finds out can skip the line.
+only text tools that read no other file, so all its work is undone. And by the script's text, nothing that a run finds out can skip the line.
 
 **Tried, and taken back.** The same without those conditions. After `model && echo 3 > leg`, the resume put `leg` back but not
 the model's restart file, and ran every leg twice. Keeping every file that a command names was rejected too: it copies large

@@ -56,3 +56,12 @@ def test_a_chain_of_restarts_repeats_no_update(use, status, run, tmp_path):
     write_files(tmp_path / "work", {SCRIPT: source})
     assert run(1, "stop") == (3, "+", "")
     assert run(2) == (status, "+", "")
+
+
+@pytest.mark.parametrize(("shown", "second"), [("slot", (0, "+", "")), ("str(slot)", (1, "+", ""))])
+def test_an_index_that_is_named_only_to_be_printed_makes_no_job(shown, second, run, tmp_path):
+    index = 'os.environ.get("SLURM_ARRAY_TASK_ID", "1")'
+    lines = f'slot = {index}\n    print("in", {shown})\n    step("state1")'
+    write_files(tmp_path / "work", {SCRIPT: SOURCE.replace(f'step("state" + {index})', lines)})
+    assert run(1, "stop") == (3, "+", "")
+    assert run(2) == second

@@ -31,6 +31,10 @@ CASES = {
         'os.system("tr 56 67 < table > new"); os.replace("new", "table")',
         {"table": "6\n"},
     ),
+    "converted-in-a-subprocess": (
+        'subprocess.run("tr 56 67 < table > new", shell=True); os.replace("new", "table")',
+        {"table": "6\n"},
+    ),
     "touched": (
         'for name in map(Path, ["table", "new"]):\n    name.touch()\n'
         '    old = name.read_text()\n    name.write_text(old + "+")',
@@ -57,6 +61,27 @@ def test_a_resume_starts_from_the_first_content(case, study):
     study.crash(lines)
     study.run(lines)
     assert study.files() == BEFORE | files
+
+
+REMOVE = 'for part in glob.glob("inbox/*"): os.remove(part)\n'
+REPLACE = 'os.replace("new", "table")\n'
+MERGE = 'os.system("cat table inbox/* > new")\n'
+MERGES = {
+    "added": 'sync(read("table")); os.system("cat inbox/* >> table")\n' + REMOVE,
+    "found": 'os.system("sort -r table $(find inbox -type f) > new; rm -f inbox/*")\n' + REPLACE,
+    "moved-by-the-shell": 'os.system("cat table inbox/* > new; mv new table")\n' + REMOVE,
+    "removed-by-the-shell": MERGE + REPLACE + 'os.system("rm -f inbox/*")',
+    "replaced-first": MERGE + REPLACE + REMOVE,
+    "removed-first": MERGE + REMOVE + REPLACE,
+}
+
+
+@pytest.mark.parametrize("case", MERGES)
+def test_a_table_gets_the_rows_of_an_inbox_once(case, study):
+    write_files(study.work, {"inbox/part": "1\n"})
+    study.fail(MERGES[case])
+    study.run(MERGES[case])
+    assert study.files() == BEFORE | {"table": "5\n1\n"}
 
 
 def test_also_if_the_first_run_only_added_rows(study):

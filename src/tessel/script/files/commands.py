@@ -27,15 +27,18 @@ _OPTIONS = {
 }
 #: Nothing that a shell would expand or redirect.
 _PLAIN_TEXT = re.compile(r"""[\w./=+:,@% '"-]+""")
-#: These keep no record of their own, and change only the files that their commands name.
-_TEXT_TOOLS = {"cat", "cut", "date", "echo", "grep", "head", "printf", "sed", "sort", "tail", "tee"}
+#: These read no file, and change only those that their commands name.
+_TEXT_TOOLS = {"date", "echo", "printf", "tee"}
+_CONVERTERS = {"awk", "cat", "cut", "grep", "head", "sed", "sort", "tail", "tr"}
+_CONVERTERS |= {"cdo", "ncap2", "ncatted", "ncks", "ncpdq", "ncwa"}
 _IN_PLACE = re.compile(r"-[Enrsz]*i|--in-place")
 #: Commands that make their output anew from the files that they name, unless they are told to add.
 _PACKS = re.compile(
     r"\btar( \w*c|\b.* -\w*c|\b.* --create)|\b(cat|sort|paste) [^|;&]*[^2>]>[^>]"
     r"|\bnc(rcat|ecat|ra|ea|es) |\bcdo\b.* -?(merge\w*|copy|ens\w+) "
 )
-_ADDS = re.compile(r"(?<!2)>>| -A | --(apn|append|rec_apn)")
+#: With `mv` or `cp`, the output may take the place of an input.
+_ADDS = re.compile(r"(?<!2)>>| -A | --(apn|append|rec_apn)|\b(mv|cp) ")
 _SHELLS = "/bin/sh", "/bin/bash", "sh", "bash"
 
 
@@ -78,24 +81,26 @@ def started_by(event: str, arguments: tuple[Any, ...]) -> list[Command] | None:
 
 
 def edited_by(command: Any) -> list[str]:
-    """Return the words that may name the files which a command changes, if it only edits text."""
-    try:
-        if isinstance(command, str | bytes):
-            lines = _split(os.fsdecode(command))
-        elif len(words := list(map(os.fsdecode, command))) == 3 and words[0] in _SHELLS:
-            lines = _split(words[2]) if words[1] == "-c" else []
-        else:
-            lines = [words]
-    except (TypeError, ValueError):
-        return []
+    """Return the words that may name the files which a command changes, if it only edits text.
+
+    It must take in no other file, which a resumed run may no longer find.
+    """
     edited = []
-    for words in filter(None, lines):
-        if (program := os.path.basename(words[0])) not in _TEXT_TOOLS:
+    for words in _lines(command):
+        program = os.path.basename(words[0])
+        is_in_place = program == "sed" and any(map(_IN_PLACE.match, words))
+        if not (is_in_place or program in _TEXT_TOOLS) or "<" in words:
             return []
-        if program == "tee" or (program == "sed" and any(map(_IN_PLACE.match, words))):
+        if is_in_place or program == "tee":
             edited += words[1:]
         edited += (word for before, word in pairwise(words) if before in (">", ">>"))
     return edited
+
+
+def converts(command: Any) -> bool:
+    """Whether a command reads only the files that it names, and removes none."""
+    programs = {os.path.basename(words[0]) for words in _lines(command)}
+    return bool(programs) and programs <= _CONVERTERS
 
 
 def packs(command: Any) -> bool:
@@ -103,6 +108,18 @@ def packs(command: Any) -> bool:
     words = command if isinstance(command, list | tuple) else [command]
     text = " ".join(os.fsdecode(word) for word in words if isinstance(word, str | bytes))
     return bool(_PACKS.search(text)) and not _ADDS.search(text)
+
+
+def _lines(command: Any) -> list[list[str]]:
+    """The same as `_split`, for a program's arguments too."""
+    try:
+        if isinstance(command, str | bytes):
+            return _split(os.fsdecode(command))
+        if len(words := list(map(os.fsdecode, command))) == 3 and words[0] in _SHELLS:
+            return _split(words[2]) if words[1] == "-c" else []
+    except (TypeError, ValueError):
+        return []
+    return [words] if words else []
 
 
 def _split(line: str) -> list[list[str]]:

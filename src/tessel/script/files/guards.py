@@ -105,8 +105,9 @@ class Guards:
         self._half_written: dict[str, list[tuple[_Guard, str]]] = {}
         self._read: set[int] = set()  # Hashes of the paths that the script has opened to read.
         self._removed: set[int] = set()
-        self._given: set[int] = set()  # The same for those that it has given to programs.
+        self._converted: set[int] = set()  # The same for those that were a converter's only input.
         self._packed: dict[int, _Stack] = {}  # Those that a program has packed, and its lines.
+        self._unpacked: set[_Stack] = set()  # Such lines, if some of their files go back.
         self._carried: set[str] = set()  # Where moves that go back have put files.
         self._only_copies: set[str] = set()  # Where moves that stand have put the job's inputs.
         self._has_logs = False  # A library holds a file open to append, so any line may add to it.
@@ -125,12 +126,15 @@ class Guards:
     def saw_read(self, path: str) -> None:
         self._read.add(hash(path))
 
-    def saw_given(self, paths: list[str], *, are_packed: bool) -> None:
+    def saw_given(self, paths: list[str], *, are_packed: bool, are_converted: bool) -> None:
         """A program's command names these. A final slash stands for a pattern in that folder."""
         self.rewrites.refuse_program()
-        self._given.update(map(hash, paths))
+        if len(hashes := set(map(hash, paths))) == 1 and are_converted:
+            self._converted |= hashes
+        else:
+            self._converted -= hashes
         if are_packed:
-            self._packed |= dict.fromkeys(map(hash, paths), self._stack())
+            self._packed |= dict.fromkeys(hashes, self._stack())
 
     def saw_lasting_work(self) -> None:
         self._creations.saw_lasting_work()
@@ -203,8 +207,8 @@ class Guards:
             self._saw_new_file(path, is_noticed=in_place or is_exclusive, is_claim=is_claim)
         elif hash(path) not in self._read:
             self._mark(path, guards := self._guards_of(path, is_new=False), is_new=False)
-            if not guards and hash(path) in self._given and self._uses.is_always_reached():
-                self._undo(path, is_new=False)  # It may be the program's output for this input.
+            if not guards:
+                self._saw_input_replaced(path)
         else:
             # The file is its own marker if it says which lines to skip, as a checkpoint does.
             guards = self._guards_of(path, is_new=False, is_update=True)
@@ -213,6 +217,14 @@ class Guards:
             else:
                 rewrites.saw_rewrite(path)
                 self._undo(path, is_new=False, in_place=in_place)
+
+    def _saw_input_replaced(self, path: str) -> None:
+        """A program's output may replace its input. All of its inputs go back then, or none."""
+        is_converted, program = hash(path) in self._converted, self._packed.get(hash(path))
+        if program in self._unpacked or (is_converted and self._uses.is_always_reached()):
+            self._undo(path, is_new=False)
+        elif program and not self._originals.is_kept(path):
+            self._packed = {key: stack for key, stack in self._packed.items() if stack != program}
 
     def saw_removal(self, path: str) -> None:
         self._spare_only_copy(path)
@@ -223,6 +235,8 @@ class Guards:
                 self._take_away(path, leaving=True)
             elif program := self._program_that_needs(path):
                 self._take_away(path, leaving=True, program=program)
+                if path in self.rewrites.kept:
+                    self._unpacked.add(program)
             else:
                 guards = self._guards_of(path, is_new=False)
                 if guards and self._is_listed_input(path) and not self._has_own_marker(path):

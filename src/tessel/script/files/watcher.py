@@ -15,7 +15,7 @@ from urllib.parse import unquote
 
 from tessel.ambient import workdir
 from tessel.script.files import uses
-from tessel.script.files.commands import edited_by, packs
+from tessel.script.files.commands import converts, edited_by, packs
 from tessel.script.files.databases import SIDES
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
@@ -451,12 +451,15 @@ class Watcher:
             name = self._name(_plain_part(os.path.join(folder, word)))
             if name and self._is_own(name.real):
                 self._usage.firsts.note_look(name.real + "/" * ("*" in word))
+                if word == arguments[0]:
+                    continue  # The program itself.
                 if exists(name.real):
                     given.append(name.real + "/" * ("*" in word))
                 elif "*" in word or "?" in word:
                     given.append(os.path.dirname(name.real) + "/")
-        self._guards.saw_given(given, are_packed=bool(arguments) and packs(arguments[:2][-1]))
-        for word in edited_by(arguments[:2][-1]) if arguments else ():
+        command = arguments[:2][-1] if arguments else ""
+        self._guards.saw_given(given, are_packed=packs(command), are_converted=converts(command))
+        for word in edited_by(command):
             if name := self._name(os.path.join(folder, word)):
                 self._editing(name.real)
 

@@ -16,6 +16,8 @@ from tessel.values.setup import installed
 
 _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv")
 _VARIABLE = re.compile(r"""(?:environ\[|environ\.get\(|getenv\()\s*["'](\w+)""")
+_NAMING = re.compile(r"(?m)^( *(\w+) *= *(?:int\()?os\.(?:environ(?:\.get)?|getenv)[(\[][^(;\n]*)$")
+_PLAIN_PRINT = re.compile(r"(?m)^ *print\([^(;\n]*$")  # It calls nothing else.
 _PRINTING = re.compile(r"^\s*(print|log\w*\.\w+)\(.*", re.MULTILINE)
 #: A line of a package's RECORD for a file that is the same in every installation of one build.
 _RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
@@ -47,9 +49,18 @@ def variables_read(script: Path, *, but_printed: bool = False) -> set[str]:
     texts, used, found = _texts(script).copy(), [script], set[str]()
     for file in used:  # It grows by the files that these name, and so may import or run.
         names = set(re.findall(r"\w+", text := texts.pop(file, "")))
-        found.update(_VARIABLE.findall(_PRINTING.sub("", text) if but_printed else text))
+        found.update(_VARIABLE.findall(_without_printed(text, script) if but_printed else text))
         used += [each for each in texts if names.issuperset(re.findall(r"\w+", each.stem))]
     return found
+
+
+def _without_printed(text: str, script: Path) -> str:
+    """Leave out the lines that print, and those that name a variable only for such lines."""
+    rest = _PLAIN_PRINT.sub("", "\n".join(_texts(script).values()))
+    for line, name in _NAMING.findall(text):
+        if len(re.findall(rf"\b{name}\b", rest)) == 1:
+            text = text.replace(line, "")
+    return _PRINTING.sub("", text)
 
 
 def survey(script: Path, *, is_thorough: bool) -> dict[bytes, bytes]:
