@@ -16,3 +16,5 @@ line's first call.
 **Test.** `tests/script/test_log_filters.py`.
 
 **Cost.** Such scripts' calls run one at a time, even if they log nothing.
+
+A model-run review found that a task's local of the same name, or a setting on `logging`, made calls wait. Neither counts.

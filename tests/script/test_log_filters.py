@@ -25,6 +25,12 @@ for member in range(3):
 """
 
 
+def run(source, folder):
+    (folder / "study.py").write_text(source)
+    command = [sys.executable, "-m", "tessel", "run", "study.py"]
+    subprocess.run(command, cwd=folder, check=True, timeout=TIMEOUT_SECONDS)
+
+
 @pytest.mark.parametrize(
     ("read", "write"),
     [
@@ -34,7 +40,28 @@ for member in range(3):
     ],
 )
 def test_records_name_their_own_member(tmp_path, read, write):
-    (tmp_path / "study.py").write_text(SCRIPT.format(read=read, write=write))
-    command = [sys.executable, "-m", "tessel", "run", "study.py"]
-    subprocess.run(command, cwd=tmp_path, check=True, timeout=TIMEOUT_SECONDS)
+    run(SCRIPT.format(read=read, write=write), tmp_path)
     assert (tmp_path / "run.log").read_text().split() == ["0:m0", "1:m1", "2:m2"]
+
+
+def test_a_local_of_the_same_name_and_a_setting_make_no_call_wait(tmp_path):
+    source = """
+import logging, os, time, tessel
+began = time.time()
+logging.Formatter.converter = time.gmtime
+class Format(logging.Formatter):
+    def format(self, record):
+        return f"{record.created - began} {logging.getLevelName(record.levelno)}"
+handler = logging.StreamHandler()
+handler.setFormatter(Format())
+logging.basicConfig(handlers=[handler])
+@tessel.task
+def await_script(flag):
+    began = time.time()
+    while not os.path.exists(flag):
+        time.sleep(0.01)
+    return began
+await_script(flag := tessel.untracked(os.path.abspath("flag")))
+open(flag, "w").close()
+"""
+    run(source, tmp_path)

@@ -19,7 +19,8 @@ from tessel.script.gating import sources, syntax
 def changing_variable(file: str) -> str | None:
     """Return the name of one, for calls from this file."""
     for code, names in _readers():
-        if found := names & _changing(code, text_with(code.co_filename, file).nodes):
+        text = text_with(code.co_filename, file)
+        if found := (names - text.imports.keys()) & _changing(code, text.nodes):
             return min(found)
     return None
 
@@ -39,9 +40,13 @@ def _readers() -> Iterator[tuple[CodeType, set[str]]]:
 
 def _changing(reader: CodeType, nodes: list[ast.AST]) -> set[str]:
     """What the reader itself changes is in turn already, and a constructor only begins."""
-    functions = (node for node in nodes if isinstance(node, ast.FunctionDef))
+    functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
     spared = (each for each in functions if each.name in (reader.co_name, "__init__"))
     skipped = {node for function in spared for node in syntax.walk(function)}
+    shared = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
+    shared.update(reader.co_freevars)
+    inner = (node for function in functions for node in syntax.walk(function))
+    skipped.update(node for node in inner if isinstance(node, ast.Name) and node.id not in shared)
     loops = (node for node in nodes if isinstance(node, ast.For | ast.While))
     repeated = {node for loop in loops for node in syntax.walk(loop)}
     stores = Counter[str]()
