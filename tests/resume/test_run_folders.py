@@ -70,3 +70,32 @@ def test_a_job_that_moved_and_was_then_lost_starts_from_its_first_files(tmp_path
     finally:
         tessel("down", "--cluster", cluster)
     assert study.files() == BEFORE | {"balance": "0+", "new/file": "file"}
+
+
+CUT_OFF = """
+from tessel.script.files.disk import Disk
+
+def replace(self, *arguments, replace=Disk._replace):
+    replace(self, *arguments)
+    if os.path.exists("m/history"):
+        os.kill(os.getpid(), 9)
+
+@task
+def clear(folder: ReadWriteDir):
+    os.remove(f"{folder}/history")
+
+if is_first := not os.path.exists("../began"):
+    Path("../began").touch()
+    Disk._replace = replace
+model("m")
+if is_first:
+    barrier()
+clear("m")
+"""
+
+
+def test_files_of_a_folder_that_was_being_published_do_not_come_back(cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    study.run(CUT_OFF, status=-9)
+    study.run(CUT_OFF)
+    assert study.files() == BEFORE | {"m/restart": "0+"}

@@ -324,6 +324,8 @@ class Disk:
                 self._note_replaced(path)
                 create(staged, path)
                 return
+            if is_told := bool(layers[0].ticket) and is_folder(staged):
+                journal.record("placing", path, layers[0].ticket)
             self._replace(path, staged, old, guarded, layers)
         finally:
             tree.remove(staged)
@@ -331,6 +333,8 @@ class Disk:
         may_be_left = may_be_left or bool(self.originals.created_around(path))
         if layers[0].ticket and may_be_left and is_folder(path):
             journal.record("ticket", path, layers[0].ticket)
+        if is_told:
+            journal.record("placed", path)
 
     def expect_folders(self, folders: list[str]) -> None:
         """Record folders that are about to be made."""

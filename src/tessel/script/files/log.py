@@ -71,6 +71,7 @@ class Log:
         #: Tasks whose update of a path has become part of its original.
         self.applied: dict[str, set[str]] = {}
         self.tickets: dict[str, int] = {}  #: Of the task whose folder was last published at a path.
+        self.placing: dict[str, int] = {}  #: The same, for one that is being published.
         #: Those of all earlier runs. Each may have left files that no later one has come to.
         self.awaited: dict[str, set[int]] = {}
         self.files: dict[str, dict[str, str]] = {}  #: A folder's `file_states` when the run ended.
@@ -312,6 +313,10 @@ class Log:
                 self.applied.setdefault(path, set()).add(detail)
             case "ticket":
                 self.tickets[path] = detail
+            case "placing":
+                self.placing[path] = detail
+            case "placed":
+                self.placing.pop(path, None)
             case "awaited":
                 self.awaited.setdefault(path, set()).add(detail)
             case "files":

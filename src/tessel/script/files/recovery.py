@@ -334,7 +334,7 @@ class Recovery:
         for path, tasks in earlier.applied.items():
             for task in tasks:
                 self._journal.record("applied", path, task)
-        for path, ticket in earlier.tickets.items():
+        for path, ticket in (*earlier.tickets.items(), *earlier.placing.items()):
             self._journal.record("awaited", path, ticket)
         for path, tickets in earlier.awaited.items():
             for ticket in tickets:

@@ -256,6 +256,7 @@ def is_ungated(frame: FrameType) -> bool:
 def is_lone_line(frame: FrameType) -> bool:
     """Whether this is a statement at a plain prompt, with no loop that a wait would make serial."""
     is_typed = hasattr(sys, "ps1") and frame.f_code.co_name == "<module>"
+    is_typed = is_typed and {"map", "starmap", "reduce"}.isdisjoint(frame.f_code.co_names)
     steps = dis.get_instructions(frame.f_code) if is_typed else ()
     return is_typed and not any("BACKWARD" in step.opname for step in steps)
 
