@@ -1,7 +1,7 @@
-# A job overwrites a 1 MB input, and stops. The original that Tessel put aside is lost. Right: the resume ends, from
+# A job overwrites a 20 MB input, and stops. The original that Tessel put aside is lost. Right: the resume ends, from
 # a second copy of the input.
 . "$(dirname "$0")/lib.bash"
-unset TESSEL_CLUSTER; mkdir exp; cd exp; head -c 1000000 /dev/urandom > restart
+unset TESSEL_CLUSTER; mkdir exp; cd exp; head -c 20000000 /dev/urandom > restart
 cat > study.py <<P
 import os, tessel
 @tessel.task
@@ -14,6 +14,6 @@ if os.path.exists("$D/stop"):
     raise RuntimeError("stop here")
 P
 stopped "$T" run study.py
-find "$D" -path "*cluster*" -o -type f -size 1000000c -printf "%p\n" -delete | grep . || broken "there is no original"
+find "$D" -path "*cluster*" -o -type f -size 20000000c -printf "%p\n" -delete | grep . || broken "there is no original"
 "$T" run study.py; status=$?
-[ "$status $(wc -c < restart)" = "0 1000001" ]; verdict $? "exit $status, restart has $(wc -c < restart) bytes"
+[ "$status $(wc -c < restart)" = "0 20000001" ]; verdict $? "exit $status, restart has $(wc -c < restart) bytes"

@@ -1,7 +1,7 @@
-# The script logs `uname` by a program, and its tasks overwrite last week's outputs (1 MB), which nothing reads. It stops, and is resumed from
+# The script logs `uname` by a program, and its tasks overwrite last week's outputs (20 MB), which nothing reads. It stops, and is resumed from
 # a login node that has another TESSEL_HOME and cannot reach the first. `control`: no program. Right: it resumes.
 . "$(dirname "$0")/lib.bash"
-up --nodes 2 --slots 1; mkdir exp; cd exp; for i in 0 1 2 3; do head -c 1000000 /dev/urandom > out$i; done
+up --nodes 2 --slots 1; mkdir exp; cd exp; for i in 0 1 2 3; do head -c 20000000 /dev/urandom > out$i; done
 cat > study.py <<P
 import os, subprocess, tessel
 @tessel.task

@@ -1,7 +1,7 @@
-# At a plain prompt, a task's result is compared with None. Right: True.
+# At a plain prompt, the result of a call in a loop is compared with None. Right: True.
 . "$(dirname "$0")/lib.bash"
 unset TESSEL_CLUSTER
 printf 'import tessel\n@tessel.task\ndef fit():\n    return None\n' > model.py
-got=$(printf 'import model\nresult = model.fit()\nprint(result is None)\n' | "$PYTHON" -i 2> err)
+got=$(printf 'import model\nresults = [model.fit() for _ in range(2)]\nprint(results[0] is None)\n' | "$PYTHON" -i 2> err)
 [ "$got" ] || broken "$(cat err)"
 [ "$got" = True ]; verdict $? "it printed $got; line by line: True"

@@ -1,0 +1,17 @@
+# Warnings go to the log, and each task raises the same one. control: the script calls it, as no task.
+. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=2
+mkdir plain job; cat > s.py <<'P'
+import logging, time, warnings, tessel
+logging.basicConfig(filename="run.log", format="%(levelname)s")
+logging.captureWarnings(True)
+@tessel.task
+def run(member):
+    time.sleep(0.3)
+    warnings.warn("CFL number over 1")
+for member in range(4):
+    run(member)
+P
+[ "$2" != control ] || sed -i '/^@tessel/d' s.py
+(cd plain && "$T" run --sequential ../s.py > out) || broken "it fails line by line"
+(cd job && "$T" run ../s.py > out); status=$?
+[ $status = 0 ] && diff -r plain job; verdict $? "exit $status, $(cat job/* | xargs); line by line: $(cat plain/* | xargs)"
