@@ -7,7 +7,7 @@
   (`preload/stand_ins.c`). If it empties, removes or replaces that, nothing more happens. If it leaves it, reads it or moves it, its uses
   get a read that is always stale, and it runs again with the real file. Its ticket keeps up to 64 MiB of that, in case it is made again.
 - **Test.** `tests/files/cases/older-files.txt`.
-- **Cost.** Such a task runs twice. An earlier task's file is kept for a replacer that starts programs, until that line is trusted. Otherwise that task
+- **Cost.** Such a task runs twice. If the old file is an earlier task's, that one
   may run again too, and the job stops, resumably, if it is not repeatable. The resume then keeps each replaced file until its replacer has settled. A job that meets an old file records one note, with its time of starting: a resume takes a later file for its own.
 - **Rejected.** `ReadWriteFile` for every task that starts a program: that changes fingerprints, and orders every loop that reuses a name.
   Running again after any look: `cp`, HDF5 and Fortran look first. An empty stand-in: `test -s` would overwrite.
@@ -18,3 +18,5 @@
 - **Regressions,** found by a model-run review. A stand-in appeared where the last writer had removed the file, or written none. Workers now
   note such outputs, and a task that saw a stand-in for one runs again with nothing there. A failed `cp` onto a file over 1 GiB was refused;
   a file that the task leaves in place is now sent whatever its size. See also `tests/files/test_reused_names.py`.
+- **Undone.** Keeping an earlier task's file for each replacer that starts programs spared that stop, but a model-run review found that
+  it filled the stores, and stalled a loop that reuses a name. The stop is an open bug, and its test an expected failure.

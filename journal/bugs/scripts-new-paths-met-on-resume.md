@@ -7,7 +7,7 @@
 | A new netCDF, HDF5, tar or zip file in mode `"a"` got its records twice. `to_zarr` and mode `"x"` failed for ever. | A new file went back only if another line had tested its path. | So does one that is opened to update or exclusively, and what Zarr or `tarfile` make (`script/files/creations.py`). |
 | A saved result was taken for an input of the glob that matched it. The first free `run_N` was the next one. | A listing did not count, nor did a look at a folder made with `exist_ok=True`. | Both count. For a folder, the listing's line must name its stem, or each `out` would go for a `glob("*.nc")`. |
 | A script ran N more years from its own newest restart file. `if exists(out): sys.exit()` stopped the resume. | Their markers were left alone, as caches. | A guard that goes by a listing and covers tasks, or that ends the script, is no cache. |
-| A Zarr store was appended to twice. | Zarr works on its own thread, which has no line of the script. | The main thread's line counts while it is in Zarr. A library's folder that then changes is no cache. |
+| A Zarr store was appended to twice. | Zarr works on its own thread, which has no line of the script. | The main thread's line counts while it is in Zarr. A library's folder that then changes is no cache. Zarr's own looks in it are no guards, and time spent on imports is not lasting work. |
 | A half-written table was taken for a done member. | A marker was judged as it was opened. | One that is open while tasks are called goes back until its guard looks again. |
 | A file in `.state/` was updated twice. A folder that the user's module made on import blocked the resume. | Both were taken for a library's. | A hidden folder that the script names, and the user's modules, are the script's. |
 

@@ -42,6 +42,15 @@ print(*xr.open_zarr("s.zarr", consolidated=False, chunks=None).t.values)
 """,
         "0.5 0.5",
     ),
+    "zarr-in-one-line": (
+        SERIES
+        + """
+for year in range(2):
+    data.to_zarr("s.zarr", append_dim="time" if os.path.exists("s.zarr") else None)
+print(*xr.open_zarr("s.zarr", chunks=None).t.values)
+""",
+        "0.5 0.5",
+    ),
     "exclusive": ('print(open("out", "x").write(str(half(1))))', "3"),
     "refusal": (
         """

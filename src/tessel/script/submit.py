@@ -16,7 +16,7 @@ from tessel.script.declared.links import link_names, linked_parameters
 from tessel.script.declared.updates import UNKNOWN, Reach, reach_of
 from tessel.script.files import Files
 from tessel.script.files.describe import UnusualPaths
-from tessel.script.files.operands import BY_PROGRAM, SETS_PERMISSIONS
+from tessel.script.files.operands import SETS_PERMISSIONS
 from tessel.script.files.undeclared import hints
 from tessel.script.files.uses import task_name
 from tessel.script.future import Future, pending_version, set_version
@@ -75,8 +75,6 @@ Submit = Callable[[tuple[Any, ...], dict[str, Any]], Submitted]
 
 def _path_mode(use: Use, shape: Shape) -> int:
     mode = _PATH_MODES[use.mode] | tree.DATED * (use.key in shape.dated)
-    if use.mode is Mode.WRITE_FILE and hints.starts_programs(shape.function):
-        mode |= BY_PROGRAM
     return mode | SETS_PERMISSIONS if mode & tree.WRITE and use.key in shape.permitting else mode
 
 

@@ -44,18 +44,14 @@ class Replaced:
         self._evict_at = _EVICTION_TASKS
 
     def take(self, replaced: list[tuple[int, int]]) -> None:
-        """Take over the script's references. Each version comes with its replacer's ticket.
-
-        With one of the replacer's outputs instead, it is kept for the replacer too.
-        """
+        """Take over the script's references. Each version comes with its replacer's ticket."""
         graph = self._graph
         self._tasks.reserve(graph.count)
         self._versions.reserve(graph.next_ticket)
         self._mark(range(max(self._start, self._end), graph.count))
         self._end = graph.count
         for version, ticket in replaced:
-            task = graph.versions.producer[ticket]
-            self._versions.replacer[version] = task + (ticket > graph.tasks.ticket[task])
+            self._versions.replacer[version] = graph.versions.producer[ticket]
             self._wait(version)
 
     def review(self, tasks: Iterable[int]) -> None:

@@ -55,6 +55,10 @@ class Creations:
         ]
         return self._admits(path, looks, self._uses.is_called_by("zarr"))
 
+    def is_in_store(self, path: str) -> bool:
+        """Whether Zarr is filling a new folder. Its own looks in there guard nothing."""
+        return not self._paths.isdisjoint(parents(path)) and self._uses.is_called_by("zarr")
+
     def is_only_listed(self, path: str) -> bool:
         """There may be thousands of those, too many to sync one by one."""
         return path in self._paths and not self._uses.of(path)

@@ -29,7 +29,6 @@ from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names, parents
 from tessel.script.files.operands import (
-    BY_PROGRAM,
     BY_SCRIPT,
     GONE,
     KNOWN,
@@ -331,7 +330,7 @@ class Describer:
             if mode & READ or folder in self._below or text.rpartition("/")[0] != folder:
                 return self._path(mode, PATH, text, Name(text, None))
             self._writes.append((Name(text, None), mode))  # The first use of its folder.
-            return mode & ~(SETS_PERMISSIONS | BY_PROGRAM), PATH, text, None, ()
+            return mode & ~SETS_PERMISSIONS, PATH, text, None, ()
         if value is None:
             return None
         if kind is Operand:
@@ -401,7 +400,7 @@ class Describer:
     def _note_write(self, name: Name, mode: int) -> int:
         """Return the mode to describe. A task that writes all of a file can't tell REPLACES."""
         self._writes.append((name, mode))
-        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED | BY_PROGRAM)
+        mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED)
         is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
         return mode & ~REPLACES if is_plain and self._spares_replaces else mode
 
@@ -507,9 +506,7 @@ class Describer:
         described = mode, form, spelling, name.route, sources
         if self._link.is_reusable and declared & (READ | WRITE | BY_SCRIPT) == WRITE:  # noqa: SIM102
             if top is None and path not in self._below and not path.startswith(self._scratch.root):
-                self._grounds.add(
-                    declared & ~(SETS_PERMISSIONS | BY_PROGRAM), path, described, len(self._inputs)
-                )
+                self._grounds.add(declared & ~SETS_PERMISSIONS, path, described, len(self._inputs))
         return described
 
     def _may_pass_link(self, path: str, above: list[str]) -> bool:

@@ -16,7 +16,7 @@ from tessel.script.files.guards import Guards
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import Name, Names, parents
-from tessel.script.files.operands import BY_PROGRAM, GONE
+from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.repeats import Describe, Repeats
 from tessel.script.files.run import Run
@@ -172,8 +172,7 @@ class Files:
                     if mode & tree.LINKED:
                         self._linked.append(path)
                 else:
-                    may_need = mode & (BY_PROGRAM | tree.READ) == BY_PROGRAM
-                    self._history.add(ticket, path, old := entry.version, may_need=may_need)
+                    self._history.add(ticket, path, old := entry.version)
                     entry.version, entry.ticket, entry.mode = end - back, ticket, mode
                     if entry.is_noticed:
                         with unwatched:

@@ -15,6 +15,7 @@ copy of what tasks have yet to convert. So it goes back too, or else the change 
 """
 
 import os
+import sys
 import threading
 import time
 from collections import defaultdict
@@ -37,6 +38,7 @@ from tessel.script.files.uses import Found
 from tessel.script.link import Link
 
 _LASTING_S, _LEAST_COUNTED_S = 2.0, 0.1  # The script's own time under a guard: in all, and a pass.
+_IMPORT_S = 0.02  # For each module. A resumed run would import it anyway, so that is not work.
 _HANDLES = "handles"  # In place of a look, for guards whose marker may be written at any time.
 
 _Stack = tuple[int, ...]  # Lines of the script.
@@ -48,6 +50,7 @@ class _Pass(NamedTuple):
     ticket: int
     wall: float
     cpu: float
+    modules: int
 
 
 @dataclass(eq=False)
@@ -519,6 +522,7 @@ class Guards:
         then, now = self._passes[guard.by], self._now()
         # With calls in it, the time by the clock may have been the tasks'.
         spent = now.wall - then.wall if now.ticket == then.ticket else now.cpu - then.cpu
+        spent -= _IMPORT_S * (now.modules - then.modules)
         if spent >= _LEAST_COUNTED_S and not self._is_unfinished(guard):
             guard.seconds += spent
         self._passes[guard.by] = now._replace(ticket=then.ticket)
@@ -540,6 +544,8 @@ class Guards:
             reads = [use for use in looks if use.kind == uses.READ]
             looks = looks if path in self.rewrites.unmade and not reads else reads
         for use in looks:
+            if use.by == self._uses.lines() and self._creations.is_in_store(path):
+                continue
             reach = self._reach(use.by, not is_update)
             if use.kind == uses.LIST and is_new and not reach.is_test:
                 continue
@@ -584,4 +590,4 @@ class Guards:
         return [guard for guard in marked if not guard.lines.isdisjoint(here)]
 
     def _now(self) -> _Pass:
-        return _Pass(self._link.next_ticket, time.monotonic(), time.thread_time())
+        return _Pass(self._link.next_ticket, time.monotonic(), time.thread_time(), len(sys.modules))

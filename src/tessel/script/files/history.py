@@ -48,19 +48,16 @@ class History:
         self._trim_at = _TRIM_STEP
         self._kept: deque[tuple[int, int]] = deque()  # Versions, each after its replacer's ticket.
 
-    def add(self, ticket: int, path: str, version: int, *, may_need: bool = False) -> None:
-        """The task `ticket` replaces this version of a path, which the script gives up.
-
-        `may_need` says that the task is not given that version, but may turn out to want it.
-        """
+    def add(self, ticket: int, path: str, version: int) -> None:
+        """The task `ticket` replaces this version of a path, which the script gives up."""
         if self._keeps_replaced:
             self._kept.append((ticket, version))
-        elif ticket - version == 1 and not may_need:  # No task came between.
+        elif ticket - version == 1:  # No task came between.
             self._link.drop(version)
         else:
             for site in self._hints.new_readers(path):
                 self._link.tell(Distrust(site))
-            self._link.replace((version, ticket + may_need))
+            self._link.replace((version, ticket))
         self._tickets.append(ticket)
         self._versions.append(version)
         self._paths.append(path)

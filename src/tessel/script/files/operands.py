@@ -19,8 +19,6 @@ KNOWN = GONE | FILE | LINK | FOLDER | NEW | LEAVES_FOLDER
 SETS_PERMISSIONS, MAY_REMOVE = LEAVES_FOLDER << 1, LEAVES_FOLDER << 2
 #: Line by line, a file would be at the path. A worker is told apart from the mode.
 OCCUPIED = 1 << 30
-#: The task only writes the file, but starts programs, which may turn out to want the older one.
-BY_PROGRAM = 1 << 32
 
 
 @dataclass(frozen=True, slots=True)
