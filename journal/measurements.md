@@ -194,3 +194,17 @@ The same method, for 0.2.0 and `51eeaa6`. An earlier sitting, of `a54b7f3`, is i
 | `startup`, s | 0.89, 1.03, 1.10 (1.03, 0.99, 1.05) | 1.28, 1.35, 1.25 (1.23, 1.31, 1.52) |
 
 A link of a chain costs 18 µs more than at `efc3f82`. Which fix that is owed to was not measured.
+
+### Release 0.3.1
+
+The same method, for 0.3.0 (`36cc141`) and `4492000`. Each of its medians lies within the range of 0.3.0's runs, or is better.
+
+| Case | 0.3.0 | `4492000` |
+| --- | --- | --- |
+| `flat`, thousands done a second | 76, 115, 121 | 101, 111, 99 |
+| `chain`, µs a link | 68.5, 54.6, 54.8 | 51.8, 56.2, 51.9 |
+| `ensemble-1ms`, % of ideal | 71.8, 76.1, 75.4 | 76.2, 75.7, 74.9 |
+| `roundtrip` p50, ms | 5.04, 4.13, 3.50 | 3.93, 3.04, 4.04 |
+
+These scripts meet none of the new waits. Single runs on a busy machine showed those: tasks that read a `mkdtemp` file and
+write a `WriteFile` went from 3 to 12 s, an `rmtree` beside unrelated tasks from 4 to 13 s, and tasks that write frames with shared `attrs` from 1.4 to 11.8 s.
