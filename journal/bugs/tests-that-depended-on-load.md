@@ -18,3 +18,6 @@ often starts just before that. A second start is now allowed only if the stopped
 first; that adds tasks, and the earlier releases knew calls by position.
 
 `test_an_updated_input_is_restored` read the links of all stashes in `/dev/shm` to find its own, and once met another test's as it went. It now passes over those.
+
+`test_terminal_shows_output_at_once_and_prompts_in_turn` failed once in a rehearsal of CI. Its first task took over 5 s to start, so
+Tessel rightly showed its progress on the same terminal. The test turns progress off, and still compares the whole screen.

@@ -272,7 +272,8 @@ def test_closed_pipe_stops_the_script(cluster, tmp_path):
     assert b"BrokenPipeError" in done.stderr
 
 
-def test_terminal_shows_output_at_once_and_prompts_in_turn(cluster, tmp_path):
+def test_terminal_shows_output_at_once_and_prompts_in_turn(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("TESSEL_PROGRESS", "off")  # A slow start would put a line on the screen.
     lines = """
         say("first")
         print("second", sys.stdout.isatty())
