@@ -10,3 +10,6 @@
 - **Cost:** As in 0.3.0, a resume repeats `cat part >> input`, and a conversion by any other program.
 - **Kept:** If the script adds to a file and rewrites it, and the user adds a row after the stop, the resume is refused. 0.3.0 went on,
   which was right if the rewrite dropped repeats, and silently doubled rows if it only sorted them.
+
+A rehearsal of CI failed on Python 3.14, which reports a program's start twice. The second report lists the paths at which the
+program may be, and one was taken for a second input. Those paths are now left out.

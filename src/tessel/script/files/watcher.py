@@ -451,7 +451,7 @@ class Watcher:
             name = self._name(_plain_part(os.path.join(folder, word)))
             if name and self._is_own(name.real):
                 self._usage.firsts.note_look(name.real + "/" * ("*" in word))
-                if word == arguments[0]:
+                if word == arguments[0] or (len(arguments) > 1 and word in _words(arguments[0])):
                     continue  # The program itself.
                 if exists(name.real):
                     given.append(name.real + "/" * ("*" in word))
