@@ -12,7 +12,7 @@ import pytest
 import tessel
 from tests.support.scripts import Runner
 
-COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e", "0.3.0": "36cc141"}
+COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e", "0.3.0": "36cc141", "0.3.1": "addd2ff"}
 CURRENT = Path(tessel.__file__).parents[1]
 #: Before 0.3.0 a call waits if the collector happens to start while it is encoded. The
 #: next call then has other arguments, which no later run can match, not even one of that release.
@@ -31,7 +31,8 @@ def build_release(release, folder):
     for file in set(source.rglob("*.c")).difference(preloaded):
         _compile(file, file)
     if preloaded:
-        options = "-fno-delete-null-pointer-checks", "-Wl,-Bsymbolic", "-Wl,-z,now"
+        options = ["-fno-delete-null-pointer-checks", "-Wl,-Bsymbolic", "-Wl,-z,now"]
+        options += [f"-Wl,--version-script={file}" for file in source.rglob("preload/versions.h")]
         _compile(source / "tessel/_view", "-O2", *options, *preloaded, "-ldl", "-lpthread")
     return source
 
