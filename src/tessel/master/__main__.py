@@ -40,7 +40,7 @@ from tessel.wire.accounts import user_name
 from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.connection import Connection, adopt, listen
-from tessel.wire.editions import EDITION
+from tessel.wire.editions import EDITION, LATEST_EDITION
 from tessel.wire.files import Lend, Reclaim, Stage
 from tessel.wire.framing import Message, ProtocolError
 from tessel.wire.head_client import Fenced, HeadClient
@@ -205,7 +205,7 @@ class MasterProcess:
         verdict = variables.compare(environment, job.id, master.notes)
         self._salt, self._environment, notes, notice = verdict
         if not job.length:
-            notes[EDITION] = master.notes[EDITION] = b"1"
+            notes[EDITION] = master.notes[EDITION] = LATEST_EDITION
         master.ledger.batch.notes.update(notes)
         if notice:
             self._notify(notice)

@@ -37,7 +37,7 @@ from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
 from tessel.values import hooks
 from tessel.values.codec import decode_constants
-from tessel.wire.editions import EDITION
+from tessel.wire.editions import EDITION, LATEST_EDITION
 from tessel.wire.script import Report
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
@@ -60,6 +60,7 @@ class Waiter:
         self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
         hooks.is_older_job = lambda: EDITION not in link.ready().notes
+        hooks.is_latest_job = lambda: link.ready().notes.get(EDITION) == LATEST_EDITION
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
