@@ -14,6 +14,10 @@ A task that swallowed the kill was at first believed. Hooks for the `wait` funct
 hook for `kill` sees whether the task or its programs sent a signal. If not, a success is doubted as a failure is. A shell that
 dies by passing the signal on to itself counts as having sent it.
 
+Any signal that the task sent at first excused every killed program, so a task that stopped a monitor and then lost its
+model gave a cut result. The hook now keeps each signal's target. A signal to a group excuses any program that dies of that
+kind of signal, since a dead child's group cannot be asked for. Past 256 signals, all are excused.
+
 The worker is replaced after each such attempt. At first it was not, and a model whose shell had been killed wrote into the
 next attempt's file.
 

@@ -35,6 +35,23 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+AFTER_OWN_SIGNALS = """
+import signal, subprocess
+
+@task
+def simulate(marks):
+    monitors = [subprocess.Popen(["sleep", "600"], process_group=0) for _ in range(2)]
+    monitors[0].terminate()
+    os.killpg(monitors[1].pid, signal.SIGKILL)
+    for monitor in monitors:
+        monitor.wait()
+    if not os.listdir(marks):
+        subprocess.run(["sh", "-c", 'mkdir "$0/$$"; exec sleep 600', marks])
+        return "cut short"
+    return "again"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
 SURVIVOR = """
 import subprocess
 from pathlib import Path
@@ -72,7 +89,9 @@ int main(int count, char **words) {
 """
 
 
-@pytest.mark.parametrize("source", [KILLED, SWALLOWED], ids=["raised", "swallowed"])
+@pytest.mark.parametrize(
+    "source", [KILLED, SWALLOWED, AFTER_OWN_SIGNALS], ids=["raised", "swallowed", "own-signals"]
+)
 def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
     (marks := tmp_path / "marks").mkdir()
     write_files(tmp_path / "work", {"script.py": HEADER + source})
@@ -144,6 +163,9 @@ def test_a_task_that_ends_its_own_program_runs_once(cluster, tmp_path):
         @task
         def simulate(marks):
             tempfile.mkdtemp(dir=marks)
+            os.system("sleep 600 & kill $!; wait; kill -INT $$")
+            for program in [subprocess.Popen(["sleep", "600"]) for _ in range(3)]:
+                program.kill(), program.wait()
             return subprocess.run(["timeout", "0.01", "sleep", "600"]).returncode
 
         print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))

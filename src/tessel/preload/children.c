@@ -1,7 +1,7 @@
 /* How a task's programs end, whoever then swallows their errors.
  *
  * One that ends while the node's disk is full may have met that in a way that no hook sees. One that
- * is killed, though the task has sent no signal, may have been killed from outside.
+ * is killed, though the task has sent it no signal, may have been killed from outside.
  */
 #include "view.h"
 
@@ -17,17 +17,18 @@ static bool is_outside_signal(int number) {
            number == SIGQUIT || number == SIGUSR1 || number == SIGUSR2;
 }
 
-static void note_end(int signal) {
+/* `child` is 0 if it is not known. */
+static void note_end(pid_t child, int signal) {
     int error = errno;
     check_disk();
-    if (is_outside_signal(signal) && is_viewing())
+    if (is_outside_signal(signal) && is_viewing() && !was_sent(child, signal))
         add_state(LOST_PROGRAM);
     errno = error;
 }
 
-int note_status(int status) {
+int note_status(pid_t child, int status) {
     if (status != -1 && (WIFEXITED(status) || WIFSIGNALED(status)))
-        note_end(WIFSIGNALED(status) ? WTERMSIG(status) : 0);
+        note_end(child, WIFSIGNALED(status) ? WTERMSIG(status) : 0);
     return status;
 }
 
@@ -35,7 +36,7 @@ pid_t wait4(pid_t child, int *status, int options, struct rusage *usage) {
     int own;
     pid_t ended = NEXT(wait4)(child, status ? status : &own, options, usage);
     if (ended > 0)
-        note_status(status ? *status : own);
+        note_status(ended, status ? *status : own);
     return ended;
 }
 
@@ -48,15 +49,15 @@ pid_t waitpid(pid_t child, int *status, int options) { return wait4(child, statu
 int waitid(idtype_t kind, id_t child, siginfo_t *news, int options) {
     int result = NEXT(waitid)(kind, child, news, options);
     if (result == 0 && news && news->si_pid && news->si_code <= CLD_DUMPED)
-        note_end(news->si_code == CLD_EXITED ? 0 : news->si_status);
+        note_end(news->si_pid, news->si_code == CLD_EXITED ? 0 : news->si_status);
     return result;
 }
 
-int pclose(FILE *stream) { return note_status(NEXT(pclose)(stream)); }
+int pclose(FILE *stream) { return note_status(0, NEXT(pclose)(stream)); }
 
 int kill(pid_t process, int signal) {
     if (signal && is_viewing())
-        add_state(SENT_SIGNAL);
+        note_sent(process, signal);
     return KERNEL(kill, process, signal);
 }
 

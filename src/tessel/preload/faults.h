@@ -15,9 +15,11 @@ int age_canary(const char *path, int result); /* These two return `result`. */
 int age_canary_by_descriptor(int descriptor, int result);
 
 /* children.c */
-int note_status(int status); /* Returns it. */
+int note_status(pid_t child, int status); /* Returns the status. */
 
 /* table.c */
+void note_sent(pid_t process, int signal);
+bool was_sent(pid_t child, int signal);
 enum { UNSEEN_WRITES = -1 };
 bool is_on_nodes_disk(const struct stat *status);
 void note_fault(int error); /* Or UNSEEN_WRITES, which an error outranks. */

@@ -293,7 +293,7 @@ int system(const char *command) {
     if (!command || !is_viewing())
         return NEXT(system)(command);
     char *wrapped = wrap_command(command);
-    int status = wrapped ? note_status(NEXT(system)(wrapped)) : -1;
+    int status = wrapped ? note_status(0, NEXT(system)(wrapped)) : -1;
     free(wrapped);
     return status;
 }

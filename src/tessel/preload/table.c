@@ -10,7 +10,7 @@
 #include <signal.h>
 #include <sys/mman.h>
 
-enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27 };
+enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27, SIGNALS_KEPT = 256 };
 
 typedef struct {
     uint32_t next, bytes, flags, mode;
@@ -33,6 +33,11 @@ typedef struct {
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
+    uint32_t signals; /* How many the call has sent. */
+    struct {
+        pid_t process; /* As for `kill`. */
+        int signal;
+    } sent[SIGNALS_KEPT];
     uint32_t lasting[BUCKETS], chains[BUCKETS];
 } Table;
 
@@ -117,6 +122,26 @@ void note_fault(int error) {
     if (table->fault <= 0)
         table->fault = error;
     SET(table->state, TOUCHED);
+}
+
+/* Past the limit, the call is taken to have killed whichever of its programs is killed. */
+void note_sent(pid_t process, int signal) {
+    uint32_t at = __atomic_fetch_add(&table->signals, 1, __ATOMIC_ACQ_REL);
+    add_state(at < SIGNALS_KEPT ? TOUCHED : SENT_SIGNAL);
+    if (at < SIGNALS_KEPT) {
+        table->sent[at].process = process;
+        table->sent[at].signal = signal;
+    }
+}
+
+/* A dead child's group is not known, so for a group the kind of signal decides. */
+bool was_sent(pid_t child, int signal) {
+    for (uint32_t at = 0; at < table->signals && at < SIGNALS_KEPT; at++) {
+        pid_t process = table->sent[at].process;
+        if (child > 0 && process > 0 ? child == process : signal == table->sent[at].signal)
+            return true;
+    }
+    return false;
 }
 
 void count_open(void) { table->opens++; }
@@ -240,7 +265,7 @@ void tessel_view_clear(void) {
     for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
         table->chains[bucket_of(ENTRY(at)->name)] = 0;
     table->end = table->first;
-    table->state = table->fault = table->wants = 0;
+    table->state = table->signals = table->fault = table->wants = 0;
 }
 
 /* Forgets the lasting entries too. */
