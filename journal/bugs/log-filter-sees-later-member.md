@@ -18,3 +18,5 @@ line's first call.
 **Cost.** Such scripts' calls run one at a time, even if they log nothing.
 
 A model-run review found that a task's local of the same name, or a setting on `logging`, made calls wait. Neither counts.
+That mend left out every imported name, and a model-run test of the operator's tools found `config.member` wrong again.
+A part of what is imported now counts, `os.environ` too, unless one line outside any loop or function sets it.

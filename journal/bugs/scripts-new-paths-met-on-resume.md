@@ -27,3 +27,5 @@ if another line had looked for them repeated the programs that an HDF5 file list
 Taking the main thread's line whenever it was blocked raced with the start of its wait, and a rehearsal of CI failed once.
 Files by which a script stops only on its first run went back, so it never finished: a look that later stops the script, and an
 exclusive opening whose failure is caught, now leave theirs alone. So does `tarfile` its folders, to which the user may add.
+A model-run test of the operator's tools found that `if total < 0: raise` passed for such a stop, so a saved result was taken
+for an input. A test of anything computed from the look, by a task or a library, no longer does.

@@ -68,6 +68,17 @@ print(*names)
 """,
         "balance",
     ),
+    "listing-then-checked": (
+        """
+names = sorted(glob.glob("bal*"))
+mean = float(half(len(names)))
+Path("balances").write_text(str(mean))
+if mean < 0:
+    raise ValueError
+print(*names)
+""",
+        "balance",
+    ),
     "newest": (
         """
 start = int(max(["r_0", *glob.glob("r_*")])[2:])

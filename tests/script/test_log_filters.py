@@ -8,7 +8,9 @@ import pytest
 from tests.support.commands import TIMEOUT_SECONDS
 
 SCRIPT = """
-import logging, tessel
+import logging, os, tessel
+import config
+from config import shared
 @tessel.task
 def run(member):
     logging.error("m%d", member)
@@ -27,6 +29,7 @@ for member in range(3):
 
 def run(source, folder):
     (folder / "study.py").write_text(source)
+    (folder / "config.py").write_text("now = None\nshared = {}\n")
     command = [sys.executable, "-m", "tessel", "run", "study.py"]
     subprocess.run(command, cwd=folder, check=True, timeout=TIMEOUT_SECONDS)
 
@@ -37,6 +40,11 @@ def run(source, folder):
         ("member", "pass"),
         ("self.now", "tag.now = member"),
         ("context['now']", "context['now'] = member"),
+        ("config.now", "config.now = member"),
+        ("config.shared['now']", "config.shared.update(now=member)"),
+        ("self.now", "config.tag = tag; config.tag.now = member"),
+        ("shared['now']", "shared['now'] = member"),
+        ("os.environ.get('NOW')", "os.environ['NOW'] = str(member)"),
     ],
 )
 def test_records_name_their_own_member(tmp_path, read, write):
@@ -49,8 +57,10 @@ def test_a_local_of_the_same_name_and_a_setting_make_no_call_wait(tmp_path):
 import logging, os, time, tessel
 began = time.time()
 logging.Formatter.converter = time.gmtime
+os.environ["SITE"] = "here"
 class Format(logging.Formatter):
     def format(self, record):
+        record.site = os.environ["SITE"]
         return f"{record.created - began} {logging.getLevelName(record.levelno)}"
 handler = logging.StreamHandler()
 handler.setFormatter(Format())

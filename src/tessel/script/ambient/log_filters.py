@@ -8,7 +8,8 @@ import ast
 import dis
 import logging
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from itertools import pairwise
 from types import CodeType
 from typing import Any
 
@@ -20,7 +21,7 @@ def changing_variable(file: str) -> str | None:
     """Return the name of one, for calls from this file."""
     for code, names in _readers():
         text = text_with(code.co_filename, file)
-        if found := (names - text.imports.keys()) & _changing(code, text.nodes):
+        if found := names & _changing(code, text.nodes, text.imports.keys()):
             return min(found)
     return None
 
@@ -32,14 +33,25 @@ def _readers() -> Iterator[tuple[CodeType, set[str]]]:
             for owner, method in (*parts, (handler.formatter, "format")):
                 code = getattr(getattr(owner, method, owner), "__code__", None)
                 if code and sources.is_users(code.co_filename):
-                    steps = dis.get_instructions(code)
-                    outer = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
+                    outer = set(_globals_read(code))
                     own = set(code.co_names).intersection(getattr(owner, "__dict__", ()))
                     yield code, outer | own | set(code.co_freevars)
 
 
-def _changing(reader: CodeType, nodes: list[ast.AST]) -> set[str]:
-    """What the reader itself changes is in turn already, and a constructor only begins."""
+def _globals_read(code: CodeType) -> Iterator[str]:
+    """Yield each global's name, and that name with the attribute that is taken from it."""
+    for step, following in pairwise(dis.get_instructions(code)):
+        if step.opname == "LOAD_GLOBAL":
+            yield step.argval
+            if following.opname == "LOAD_ATTR":
+                yield f"{step.argval}.{following.argval}"
+
+
+def _changing(reader: CodeType, nodes: list[ast.AST], imported: Container[str]) -> set[str]:
+    """What the reader itself changes is in turn already, and a constructor only begins.
+
+    A part of what is imported is a setting, if one line sets it once.
+    """
     functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
     spared = (each for each in functions if each.name in (reader.co_name, "__init__"))
     skipped = {node for function in spared for node in syntax.walk(function)}
@@ -49,9 +61,18 @@ def _changing(reader: CodeType, nodes: list[ast.AST]) -> set[str]:
     skipped.update(node for node in inner if isinstance(node, ast.Name) and node.id not in shared)
     loops = (node for node in nodes if isinstance(node, ast.For | ast.While))
     repeated = {node for loop in loops for node in syntax.walk(loop)}
+    called = {node for function in functions for node in syntax.walk(function)}
     stores = Counter[str]()
     for node in nodes:
         match None if node in skipped else node:
+            case (
+                ast.Attribute(ast.Name(name), part, ast.Store())
+                | ast.Subscript(ast.Attribute(ast.Name(name), part), _, ast.Store())
+                | ast.Attribute(ast.Attribute(ast.Name(name), part), _, ast.Store())
+                | ast.Attribute(ast.Attribute(ast.Name(name), part), "update")
+            ) if name in imported:
+                changed = {f"{name}.{part}", part, getattr(node, "attr", part)}
+                stores.update([*changed] * (1 + (node in repeated or node in called)))
             case ast.Name(name, ast.Store()):
                 stores[name] += 1 + (node in repeated)
             case ast.Attribute(owner, name, ast.Store()):

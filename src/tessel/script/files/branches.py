@@ -6,10 +6,12 @@ and each branch or loop that tests such a name has a *reach*: the lines that it 
 
 import ast
 import builtins
+import os
 import sys
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
 from functools import cached_property
+from pathlib import Path
 from typing import NamedTuple
 
 #: How far a finding is followed: through values, then exceptions, then what its branches set.
@@ -27,6 +29,9 @@ _SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
 #: Calls that find out nothing but their arguments, and the command line.
 _BLIND = {*dir(builtins), "ArgumentParser", "add_argument", "parse_args", "product", "items"}
 _BLIND -= {"open", "input", "eval", "exec"}
+#: Calls that find out no more than which paths there are.
+_LOOKING = {*_BLIND, *dir(os.path), *dir(Path), *dir(str), "Path", "iglob", "listdir", "scandir"}
+_LOOKING = _LOOKING - {"open", "read_text", "read_bytes"} | {"getcwd", "getenv", "get", "access"}
 
 _Name = tuple[ast.AST, str]  # With the function or module that binds it.
 
@@ -113,6 +118,15 @@ class Branches:
         return self._stopping[users, line]
 
     def _stops_by(self, users: frozenset[int], line: int) -> bool:
+        """A test of something computed from the finding checks a result, and is no such stop."""
+        helpers = {name for name, each in self._functions.items() if not each.decorator_list}
+        calls = (node for each in self._at(users) for node in self._heads[each])
+        computing = {
+            call.lineno
+            for call in calls
+            if isinstance(call, ast.Call) and _words([call.func]) - _LOOKING - helpers
+        }
+        users -= self._follow([computing], _VALUES, raises=False).users
         return any(
             isinstance(last := test.body[-1], ast.Raise)
             or not _words(self._heads[last]).isdisjoint({*_EXITS, "kill", "abort"} - {"error"})
