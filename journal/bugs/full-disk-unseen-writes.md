@@ -26,3 +26,11 @@
 - **Removed.** The handler for SIGBUS, since the parent now sees that death. A model-run review had shown that a program which installs its own
   only if it finds none then died of the signal.
 - **Cost.** One `statfs` at each of those moments.
+
+## Static programs
+
+- **Found by** a model-run review: the disk had room again before such a program ended, and its empty output was published.
+- **Fix.** The tracer stops at calls that write, and reads their results, and those of calls on private paths.
+- **Test.** `test_a_static_program_that_met_a_full_disk_runs_again`.
+- **Cost.** Two stops for each write by a traced program.
+- **Still unseen.** Mappings and `libaio` as above, and static programs where `ptrace` is denied.

@@ -18,9 +18,12 @@ new paths. A file that was removed or replaced is no longer written in place.
 a copy followed by a truncation, and the removal of an empty `run.log` beside a new `run.csv`. Comparing inode numbers fails since a new file
 reuses a removed one's, and a second link would make `gzip` refuse the file.
 
-**Left.** The guess remains where a descriptor cannot follow: the file is mapped, locked or a database, a program of the script's is running,
+**Left.** The guess remains where a descriptor cannot follow: the file is mapped or a database, a program of the script's is running,
 it is not among those 256, or an older release ran the task.
 
 **Since.** A model-run review found that a resume left a new log under both names: the rows that it had cut off were put back, as the file seemed
 not to have been written again. They now go to `rolled-back` if the run has appended there and the file has gone. They still return if the task
 leaves an empty file in its place.
+
+A locked log could not follow, so one that a task rewrote and renamed lost its later lines. The script now reads its locks from `fdinfo`, and takes
+them again on the new file (`test_an_open_log_takes_its_lock_along`). If another program has locked that first, the run stops.

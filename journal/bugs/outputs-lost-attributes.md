@@ -13,5 +13,8 @@
 - **Rejected.** Making every writer after a program wait: each loop that reuses a name would run in order.
 - **Tried and undone.** Making only writers from other functions wait. Two tasks that took turns at one name then ran in order, and so did all
   its later writers, and a resume of an older job ran them again.
-- **Still lost.** Permissions that a program or a library sets, when a later task only writes the path. Owners and folders' times on undeclared
-  paths, or set by a static program. The protection of a folder that is made only to hold a declared output.
+- **Still lost.** Permissions that a program or a library sets, when a later task only writes the path. Owners and folders' times that
+  a static program sets.
+- **Since.** Undeclared writes carry an owner's stamp and a folder's time too. A folder that is made to hold a declared output is protected
+  once nothing in it is pending, if its task has settled by then. Later, the script may have changed it. Until then its worker could not
+  even take the output from it, unless it ran as root.

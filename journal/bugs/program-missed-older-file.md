@@ -13,10 +13,25 @@
   Running again after any look: `cp`, HDF5 and Fortran look first. An empty stand-in: `test -s` would overwrite.
 - **Tried and failed.** Counting every read: netCDF reads a signature in the file that it is about to create, so each such task ran twice.
   A bare `open` by the process that then empties or removes the file is now excused, as is a stream that is closed unread.
-- **Still missed.** A program that really reads in that way. A program that opens the file to write, would create it, and keeps what is in it, as SQLite does. Files inside a pending
-  folder.
+- **Still missed.** A program that really reads in that way. Files inside a pending folder.
 - **Regressions,** found by a model-run review. A stand-in appeared where the last writer had removed the file, or written none. Workers now
   note such outputs, and a task that saw a stand-in for one runs again with nothing there. A failed `cp` onto a file over 1 GiB was refused;
   a file that the task leaves in place is now sent whatever its size. See also `tests/files/test_reused_names.py`.
 - **Undone.** Keeping an earlier task's file for each replacer that starts programs spared that stop, but a model-run review found that
   it filled the stores, and stalled a loop that reuses a name. The stop is an open bug, and its test an expected failure.
+
+## Programs that open the file whether or not it is there
+
+- **Found by** model-run reviews of that fix. SQLite made a new database, and `touch` with `>>` a new table: the old rows were lost.
+- **Cause.** An `open` with `O_CREAT` counted as replacing the file, though without `O_TRUNC` it keeps it.
+- **Fix.** The program still creates the file, and then finds two bytes of bait in it. The attempt is stale if the bait is left or has been
+  read, which its time of access tells, or if the file has a hole. If the program writes over the bait and ends the file there, as Fortran's
+  sequential `WRITE` does, the old file is irrelevant. Otherwise it must have written as many bytes as the old file has. That size comes with
+  the call, apart from its fingerprint, or from a note of the task that wrote it.
+- **Test.** The last three cases of `tests/files/cases/older-files.txt`, and the last of `tests/view/cases/foreign.txt`.
+- **Cost.** Such a task runs twice, as does one that reads back or maps what it has written through the same descriptor. A new kind of note, and of read.
+- **Rejected.** An empty file: gfortran then never truncates, so its overwriting looks like its appending. Running again whenever there
+  is no truncation: each stream or direct output would, and a loop that reuses a name would run in order. Hooking `read`, which streams,
+  mappings and static programs pass.
+- **Still missed.** A gap of less than a block between two writes. A read, on a node's disk that keeps no times of access, by a program that
+  then overwrites the file. The tail of a longer file that a pending task wrote in another way.

@@ -108,6 +108,29 @@ def test_an_open_log_follows_a_task_that_moves_it(cluster, tmp_path, deed):
     assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
 
 
+@pytest.mark.parametrize("lock", ["flock", "lockf"])
+def test_an_open_log_takes_its_lock_along(cluster, tmp_path, lock):
+    lines = f"""
+import fcntl, subprocess, sys
+@task
+def archive(run: ReadWriteDir):
+    if "{lock}" == "flock":  # Line by line, this would give up the other kind.
+        Path(run, "log").write_text("archived")
+    os.rename(f"{{run}}/log", f"{{run}}/log.1990")
+def is_free():
+    probe = "import fcntl; fcntl.{lock}(open('run/log.1990', 'a'), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    return subprocess.run([sys.executable, "-c", probe], capture_output=True).returncode == 0
+with open("run/log", "a") as log:
+    fcntl.{lock}(log, fcntl.LOCK_EX)
+    archive("run")
+    print(is_free())
+    log.write("later")
+print(is_free())
+"""
+    files = {SCRIPT: PRELUDE + lines, "run/log": "first"}
+    assert_same(*run_with_oracle(cluster.runner, tmp_path, files))
+
+
 def test_an_open_log_follows_a_task_to_another_output(cluster, tmp_path):
     lines = """
 @task

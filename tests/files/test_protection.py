@@ -3,6 +3,8 @@
 import os
 import sys
 
+import pytest
+
 from tests.support.scripts import SCRIPT, Runner, write_files
 
 #: Root may write any file, unless it gives up that right.
@@ -68,3 +70,36 @@ def test_a_task_protects_a_folder_that_it_has_made(tmp_path):
     write_files(tmp_path, {SCRIPT: FOLDERS})
     outcome = Runner((*ORDINARY, sys.executable)).run(tmp_path)
     assert outcome.stdout == "False 1\nFalse 2\nTrue 2\n", str(outcome)
+
+
+HOLDERS = """
+import os
+from pathlib import Path
+from tessel import WriteFile, barrier, task
+
+@task
+def run(history: WriteFile, restart: WriteFile):
+    history.parent.mkdir()
+    history.write_text("history"), restart.write_text("restart")
+    history.parent.chmod(0o555)
+
+for folder in map(Path, ("kept", "opened")):
+    run(folder / "history", folder / "restart")
+barrier()
+os.chmod("opened", 0o755)
+Path("opened/notes").write_text("more")
+assert os.path.exists("../go")
+for name in "kept", "opened":
+    print(os.access(name, os.W_OK), len(os.listdir(name)))
+"""
+
+
+@pytest.mark.parametrize("stops", [False, True])
+def test_a_task_protects_the_folder_that_it_made_for_its_outputs(tmp_path, stops):
+    write_files(work := tmp_path / "work", {SCRIPT: HOLDERS})
+    runner = Runner((*ORDINARY, sys.executable))
+    if stops:
+        assert "AssertionError" in runner.run(work).stderr
+    (tmp_path / "go").touch()
+    outcome = runner.run(work)
+    assert outcome.stdout == "False 2\nTrue 3\n", str(outcome)

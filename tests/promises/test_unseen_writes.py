@@ -194,3 +194,35 @@ def test_a_program_that_maps_its_output_finds_no_handler_and_keeps_its_own_dprin
         subprocess.run(["cc", "-w", *command.split()], cwd=tmp_path, check=True)
     outcome = run(cluster.runner, tmp_path, body)
     assert outcome.stdout == "7\n", str(outcome)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+def test_a_static_program_that_met_a_full_disk_runs_again(cramped, tmp_path):  # noqa: F811
+    model = """
+        #include <fcntl.h>
+        #include <unistd.h>
+        static char text[60000000];
+        int main(int count, char **words) {
+            write(open("ballast", O_WRONLY | O_CREAT, 0644), text, count > 2 ? sizeof text : 0);
+            write(open(words[1], O_WRONLY | O_CREAT, 0644), text, 10000);
+            return truncate("ballast", 0) + unlink("ballast");
+        }
+    """
+    body = """
+        import subprocess
+
+        @task
+        def simulate(out: tessel.WriteFile, marks):
+            filling = [] if os.listdir(marks) else ["fill"]
+            os.makedirs(os.path.join(marks, "tried"), exist_ok=True)
+            subprocess.run(["./model", out, *filling], check=True)
+
+        simulate("out", tessel.untracked(sys.argv[1]))
+        print(os.path.getsize("out"))
+    """
+    write_files(work := tmp_path / "work", {"model.c": model})
+    if subprocess.run(["cc", "-w", "-static", "model.c", "-o", "model"], cwd=work).returncode:
+        pytest.skip("needs a static C library")
+    (marks := tmp_path / "marks").mkdir()
+    outcome = run(cramped, work, body, args=[marks])
+    assert outcome.stdout == "10000\n", str(outcome)

@@ -26,6 +26,24 @@ def end(member):
 """
 
 SCRIPTS = {
+    "tasks-with-locks-use-temporary-files-of-their-own": """
+        @task
+        def simulate(member):
+            start(member)
+            with tempfile.TemporaryDirectory() as folder:
+                Path(folder, "draft").write_text("")
+                os.mkdir(lock := f"member{member}.lock")
+                Path(folder, "draft").write_text("under the lock")
+                with tempfile.NamedTemporaryFile() as file:
+                    shutil.copyfile(f"{folder}/draft", file.name)
+            os.rmdir(lock)
+            return member
+        @task(timeout=60)  # It gets a unit of its own.
+        def analyse(member):
+            end(member)
+        for member in range(4):
+            analyse(simulate(member))
+    """,
     "a-task-opens-its-input's-file": """
         @task
         def simulate(member):

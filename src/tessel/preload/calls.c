@@ -36,6 +36,8 @@ static bool is_printed(const char *path) {
 static int open_in_view(int at, const char *path, int flags, mode_t mode) {
     Place place;
     bool is_lent = false;
+    if (flags & O_CREAT && flags & O_EXCL)
+        claim_temporary(&place, at, path, mode);
     if (prepare_open(&place, at, path, flags, &is_lent) < 0)
         return -1;
     note_probe(&place, flags);
@@ -45,6 +47,8 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode) {
         KERNEL(openat, at, place.path, is_lent ? flags & ~(O_ACCMODE | O_CREAT) : flags, mode);
     if (is_lent && file >= 0)
         lend(file);
+    if (file >= 0 && needs_bait(&place, flags))
+        saw_reopening(file);
     return file;
 }
 
@@ -163,7 +167,8 @@ HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_
 
 /* Making and removing. `overlay.c` has `unlinkat`, `renameat2` and `linkat`. */
 
-HOOK(int, mkdirat, (int at, const char *path, mode_t mode), prepare_new(&place, at, path),
+HOOK(int, mkdirat, (int at, const char *path, mode_t mode),
+     (claim_temporary(&place, at, path, mode), prepare_new(&place, at, path)),
      KERNEL(mkdirat, at, place.path, mode))
 HOOK(int, symlinkat, (const char *target, int at, const char *path), prepare_new(&place, at, path),
      KERNEL(symlinkat, target, at, place.path))
@@ -256,7 +261,7 @@ int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
 /* Changing attributes. */
 
 static int dated(const Place *place, int result) {
-    if (result == 0 && place->flags & DECLARED && S_ISDIR(place->status.st_mode)) {
+    if (result == 0 && place->side == PRIVATE && S_ISDIR(place->status.st_mode)) {
         add_flags(place->name, DATED, NULL);
         add_state(HAS_DATES);
     }

@@ -115,7 +115,7 @@ WRITING(ssize_t, sendfile, 0, (int file, int from, off_t *at, size_t size), file
 WRITING(ssize_t, copy_file_range, 0,
         (int from, off64_t *from_at, int file, off64_t *at, size_t size, unsigned flags), from,
         from_at, file, at, size, flags)
-WRITING(int, ftruncate, 0, (int file, off_t size), file, size)
+WRITING(int, ftruncate, 0, (int file, off_t size), file, (cut_old_file(file, size), size))
 WRITING(int, fallocate, 0, (int file, int mode, off_t at, off_t size), file, mode, at, size)
 ALIAS(pwrite64, pwrite);
 ALIAS(pwritev64, pwritev);

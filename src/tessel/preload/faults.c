@@ -12,8 +12,7 @@
 #include <sys/resource.h>
 #include <sys/statfs.h>
 
-enum { LONGEST_WRITE = 0x7fff0000 }; /* Linux cuts one off a page short of 2 GiB. */
-enum { FULL_BYTES = 64 * 1024 };     /* `faults.py` has the same number. */
+enum { FULL_BYTES = 64 * 1024 }; /* `faults.py` has the same number. */
 
 extern FILE *_IO_list_all;
 void _IO_list_lock(void);
@@ -40,7 +39,7 @@ static bool is_disk_full(void) {
            disk.f_blocks && disk.f_bavail * disk.f_frsize < FULL_BYTES;
 }
 
-/* As a program or a task ends. Mappings, `splice` and static programs write past every hook. */
+/* As a program or a task ends. Mappings and untraced programs write past every hook. */
 void check_disk(void) {
     if (is_disk_full())
         note_fault(ENOSPC);

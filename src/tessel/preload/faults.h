@@ -2,6 +2,7 @@
 #pragma GCC visibility push(hidden)
 
 /* faults.c */
+enum { LONGEST_WRITE = 0x7fff0000 }; /* Linux cuts one off a page short of 2 GiB. */
 bool is_disk_error(int error);
 void check_file(int descriptor); /* These follow a call that has failed, and keep its errno. */
 void check_path(const char *path);

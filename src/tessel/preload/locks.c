@@ -4,11 +4,33 @@
  * or checked. An untracked path is neither, so a task that has taken a lock may use one only *in
  * turn*: when all earlier tasks have retired. Otherwise its attempt is void, and may change none of
  * them. But an attempt that has changed one before its lock goes on, since that cannot be undone.
+ *
+ * The same holds for what is in a temporary folder, unless the task has made it for itself. A task
+ * that keeps trying what is denied is *diverted*: it gets private copies, so that its attempt ends.
  */
 #include "view.h"
 
 #include <ctype.h>
 #include <sys/file.h>
+
+enum { MAX_DENIALS = 8 };
+
+static int need_turn_to_change(void) {
+    if (need_turn() == 0)
+        return 0;
+    if (count_denial() >= MAX_DENIALS)
+        add_state(DIVERTED);
+    return -1;
+}
+
+static pid_t opener; /* Of an untracked file, to update it. */
+
+static int divert_if_updating(const struct dirent64 *entry, void *context) {
+    int descriptor = atoi(entry->d_name);
+    if (!is_dots(entry->d_name) && (KERNEL(fcntl, descriptor, F_GETFL) & O_ACCMODE) == O_RDWR)
+        prepare_descriptor(descriptor);
+    return 0;
+}
 
 static bool starts_with_word(const char *text, const char *word) {
     size_t length = strlen(word);
@@ -28,7 +50,12 @@ static int take_lock(const char *name) {
     if (add_state(0) & CHANGED_UNTRACKED)
         return 0;
     add_flags(name, LOCKED, NULL);
-    return add_state(HAS_LOCK) & HAS_UNTRACKED_OPEN ? need_turn() : 0;
+    unsigned state = add_state(HAS_LOCK);
+    if (!(state & HAS_UNTRACKED_OPEN))
+        return 0;
+    if (state & DIVERTED && opener == KERNEL(getpid))
+        return each_entry("/proc/self/fd", divert_if_updating, NULL);
+    return need_turn_to_change();
 }
 
 /* Before a path is made where nothing may be. Only its name can say that it is meant as a lock. */
@@ -51,18 +78,46 @@ static bool is_untracked(const Place *place) {
     return place->side == OUTSIDE && place->flags & UNTRACKED;
 }
 
+static bool is_shared_temporary(const Place *place) {
+    mode_t mode = place->status.st_mode;
+    return place->side == OUTSIDE && place->is_temporary && !is_untracked(place) &&
+           (!mode || S_ISREG(mode) || S_ISLNK(mode));
+}
+
+static bool guards_temporaries(void) {
+    return (add_state(0) & (HAS_LOCK | CHANGED_TEMPORARY)) == HAS_LOCK;
+}
+
+/* Before a path is made where nothing may be. With `mkstemp`'s permissions, it is the task's own. */
+void claim_temporary(Place *place, int at, const char *path, mode_t mode) {
+    int error = errno;
+    if (!(mode & 077) && resolve(place, at, path, NO_FOLLOW) == 0 && is_shared_temporary(place) &&
+        !place->status.st_mode && has_room())
+        add_flags(place->name, TEMPORARY, NULL);
+    errno = error;
+}
+
 /* A look is never denied: the task may be waiting for the path to appear. */
 void note_untracked(const Place *place) {
     if (is_untracked(place) && add_state(0) & HAS_LOCK)
+        need_turn();
+    else if (is_shared_temporary(place) && place->status.st_mode && guards_temporaries())
         need_turn();
 }
 
 /* `state` says what a lock that is taken afterwards has to know. */
 int check_untracked_change(const Place *place, unsigned state) {
+    if (is_shared_temporary(place)) {
+        if (guards_temporaries())
+            return need_turn_to_change();
+        add_state(CHANGED_TEMPORARY);
+    }
     if (!is_untracked(place))
         return 0;
     if (add_state(0) & HAS_LOCK)
-        return need_turn();
+        return need_turn_to_change();
+    if (state & HAS_UNTRACKED_OPEN)
+        opener = KERNEL(getpid);
     add_state(state);
     return 0;
 }
@@ -75,20 +130,24 @@ int check_untracked_open(const Place *place, int flags) {
     return check_untracked_change(place, is_update ? HAS_UNTRACKED_OPEN : CHANGED_UNTRACKED);
 }
 
-static bool is_read_in_place(int descriptor) {
+static bool is_read_in_place(int descriptor, Place *place) {
     char path[PATH_MAX];
-    Place place;
     return is_viewing() && descriptor_path(descriptor, path) >= 0 && without_root(path) == path &&
-           resolve(&place, AT_FDCWD, path, NO_FOLLOW) >= 0 && place.side != OUTSIDE;
+           resolve(place, AT_FDCWD, path, NO_FOLLOW) >= 0 && place->side != OUTSIDE;
 }
 
 int flock(int file, int operation) {
+    Place place;
     /* HDF5 takes this to read. Kept, it would make the script, which has run ahead, fail to write
      * the file again. The read is checked later, so it is enough to know that no writer has it. */
-    if (operation == (LOCK_SH | LOCK_NB) && is_read_in_place(file))
+    if (operation == (LOCK_SH | LOCK_NB) && is_read_in_place(file, &place))
         return KERNEL(flock, file, operation) < 0 ? -1 : KERNEL(flock, file, LOCK_UN);
     if (operation & LOCK_EX && is_lent(file)) /* Other tasks may have the same file open. */
         prepare_descriptor(file);
+    /* The program `flock` only reads its file, which is on the disk once a task has retired. */
+    if (operation & LOCK_EX && is_read_in_place(file, &place) &&
+        (operation & LOCK_NB ? check_lock_file(&place) : take_lock(place.name)) < 0)
+        return -1;
     if (!(operation & LOCK_UN) && check_lock(file, !(operation & LOCK_NB)) < 0)
         return -1;
     return KERNEL(flock, file, operation);

@@ -3,6 +3,10 @@
  * The old file is not at hand, and most tasks only replace it. So one that looks finds a *stand-in*:
  * a new file of one byte. If the task leaves that in place, or wants its content, the attempt is
  * void, and the next is given the real file. See `tessel.worker.files.stand_ins`.
+ *
+ * A program that opens the file whether or not it is there, and does not empty it, has *reopened*
+ * it. It makes a new file, in which it then finds a *bait*. It must write over that without reading
+ * it. Unless it ends the file there, as Fortran does, it must also cover all of the old one.
  */
 #include "view.h"
 
@@ -10,8 +14,112 @@ static bool is_open_question(const Place *place) {
     return place->side == PRIVATE && (place->flags & (OCCUPIED | CLEARED)) == OCCUPIED;
 }
 
+static const char bait[] = {'\xa5', '\x9d'};
+
+static bool is_reopened(const Place *place) {
+    return is_open_question(place) && place->flags & REOPENED && S_ISREG(place->status.st_mode);
+}
+
+static void flag(Place *place, unsigned flags, const struct stat *found) {
+    add_flags(place->name, flags, found);
+    place->flags |= flags;
+}
+
+/* Takes a name with no links in it. Returns `is_reopened`. */
+static bool find_reopened(Place *place, const char *name) {
+    if (!((place->flags = flags_of(name)) & REOPENED))
+        return false;
+    place->side = PRIVATE;
+    place->name = stpcpy(place->private, view_root());
+    strcpy(place->name, name);
+    return status_of(place->private, &place->status) && is_reopened(place);
+}
+
+static bool find_reopened_descriptor(Place *place, int file) {
+    char path[PATH_MAX];
+    return is_viewing() && descriptor_path(file, path) == 0 && without_root(path) != path &&
+           find_reopened(place, without_root(path));
+}
+
+/* Its time of access is a whole second, and older than its others, so that a read changes it. */
+static void put_bait(Place *place) {
+    if (!is_reopened(place) || place->status.st_size || place->flags & BAITED)
+        return;
+    int error = errno, file = KERNEL(openat, AT_FDCWD, place->private, O_WRONLY | O_CLOEXEC);
+    struct timespec times[] = {{place->status.st_mtime - 2, 0}, {0, UTIME_OMIT}};
+    if (file >= 0) {
+        KERNEL(pwrite64, file, bait, sizeof bait, 0);
+        KERNEL(utimensat, file, NULL, times, 0);
+        KERNEL(fstat, file, &place->status);
+        KERNEL(close, file);
+    }
+    flag(place, STOOD_IN | BAITED, NULL);
+    errno = error;
+}
+
+/* Whether `saw_reopening` is to follow. `touch` and `flock`, known by a flag, use no content. */
+bool needs_bait(const Place *place, int flags) {
+    return is_open_question(place) && place->flags & REOPENED && !(flags & O_NOCTTY);
+}
+
+void saw_reopening(int file) {
+    Place place;
+    if (find_reopened_descriptor(&place, file))
+        put_bait(&place);
+}
+
+static void want_if_read(const Place *place) {
+    if (is_reopened(place) && place->flags & BAITED && place->status.st_atim.tv_nsec)
+        want_old_file(place);
+}
+
+/* Whether the task has written over the bait, in the first `size` bytes of a reopened file. */
+static bool is_written_over(const Place *place, off_t size) {
+    char start[sizeof bait] = {0};
+    int error = errno;
+    int file = KERNEL(openat, AT_FDCWD, place->private, O_RDONLY | O_NOATIME | O_CLOEXEC);
+    KERNEL(read, file, start, sizeof start);
+    off_t gap = KERNEL(lseek, file, 0, SEEK_HOLE);
+    KERNEL(close, file);
+    errno = error;
+    if (gap >= 0 && gap < size) /* Line by line, old bytes are there. */
+        want_old_file(place);
+    if (size > (off_t)sizeof bait)
+        return file >= 0 && memcmp(start, bait, sizeof bait);
+    return file >= 0 && start[size - 1] != bait[size - 1];
+}
+
+/* If the task has written over the bait, the file's entry gets the size that it has covered. */
+static void review(Place *place) {
+    want_if_read(place);
+    if (!is_reopened(place))
+        return;
+    off_t size = place->status.st_size;
+    if (size ? is_written_over(place, size) : place->flags & BAITED)
+        flag(place, CLEARED, size ? &place->status : NULL);
+}
+
+/* For the worker, as a call ends. */
+void tessel_view_review(const char *name) {
+    Place place;
+    if (find_reopened(&place, name))
+        review(&place);
+}
+
+/* Before `ftruncate`. */
+void cut_old_file(int file, off_t size) {
+    Place place;
+    int error = errno;
+    if (find_reopened_descriptor(&place, file) && size >= 0 && size <= place.status.st_size &&
+        (!size || is_written_over(&place, size)))
+        clear_old_file(&place);
+    errno = error;
+}
+
 /* Before a call whose result depends on whether something is there. */
 void show_stand_in(Place *place) {
+    review(place);
+    put_bait(place);
     if (!is_open_question(place) || place->status.st_mode)
         return;
     int error = errno;
@@ -75,6 +183,7 @@ void excuse_probes(const Place *place) {
 
 /* Whatever is there from now on is the task's own. */
 void clear_old_file(const Place *place) {
+    want_if_read(place);
     if (is_open_question(place))
         add_flags(place->name, CLEARED, NULL);
 }
@@ -82,6 +191,12 @@ void clear_old_file(const Place *place) {
 /* A program that can create the file gets to, so that it chooses the permissions. `cp` can, once it
  * finds that the file has gone. */
 void open_old_file(Place *place, int flags) {
+    bool reopens = (flags & (O_CREAT | O_TRUNC | O_APPEND)) == O_CREAT;
+    if (reopens && (place->flags & (DECLARED | OCCUPIED)) == DECLARED && !place->status.st_mode &&
+        flags_of(place->name) & DECLARED)
+        flag(place, REOPENED, NULL); /* The next call may have to cover this one's file. */
+    if (!(flags & O_TRUNC))
+        review(place);
     if (!is_open_question(place))
         return;
     bool is_there = place->status.st_mode, writes = flags & (O_ACCMODE | O_TRUNC);
@@ -89,10 +204,13 @@ void open_old_file(Place *place, int flags) {
     bool is_cp = flags & O_TRUNC && !strcmp(program_invocation_short_name, "cp");
     if (flags & O_TRUNC)
         excuse_probes(place);
-    if ((flags & O_CREAT || is_cp) && !(is_there && keeps)) {
+    if (place->flags & REOPENED && flags & O_TRUNC) {
         clear_old_file(place);
-        if (is_there && !(flags & O_TRUNC))
-            add_flags(place->name, REOPENED, NULL);
+        return;
+    }
+    bool is_in_use = place->flags & REOPENED || (reopens && place->status.st_size > 1);
+    if ((flags & O_CREAT || is_cp) && !(is_there && (keeps || is_in_use))) {
+        flag(place, reopens ? REOPENED : CLEARED, NULL);
         if (is_there && KERNEL(unlinkat, AT_FDCWD, place->private, 0) == 0)
             status_of(place->private, &place->status);
         return;

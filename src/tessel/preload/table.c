@@ -29,6 +29,7 @@ typedef struct {
     uint32_t is_in_turn; /* See `locks.c`. */
     uint32_t usual;      /* The permissions of a new file, by the script's umask. */
     int32_t wants;       /* See `stand_ins.c`. */
+    uint32_t denials;    /* See `locks.c`. */
     uint32_t home;       /* The worker's; see `home`. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
@@ -112,7 +113,7 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
         entry->ctime_ns = nanoseconds(found->st_ctim);
         entry->inode = found->st_ino;
     }
-    bool is_news = flags & (APPENDED | STOOD_IN) || (flags & USES && !(before & DECLARED));
+    bool is_news = flags & (APPENDED | STOOD_IN | REOPENED) || (flags & USES && !(before & DECLARED));
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
 }
 
@@ -152,6 +153,10 @@ int need_turn(void) {
     add_state(table->is_in_turn ? TOOK_TURN : OUT_OF_TURN | NOTED);
     return table->is_in_turn ? 0 : fail(ENOLCK);
 }
+
+unsigned count_denial(void) { return __atomic_add_fetch(&table->denials, 1, __ATOMIC_ACQ_REL); }
+
+bool has_room(void) { return table->end < TABLE_BYTES / 4; }
 
 int count_wants(int change) { return __atomic_add_fetch(&table->wants, change, __ATOMIC_ACQ_REL); }
 
@@ -265,7 +270,7 @@ void tessel_view_clear(void) {
     for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
         table->chains[bucket_of(ENTRY(at)->name)] = 0;
     table->end = table->first;
-    table->state = table->signals = table->fault = table->wants = 0;
+    table->state = table->signals = table->fault = table->wants = table->denials = 0;
 }
 
 /* Forgets the lasting entries too. */

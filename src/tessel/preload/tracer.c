@@ -1,9 +1,12 @@
 /* Showing the view to a foreign program and all that it starts.
  *
  * A seccomp filter stops it at each system call that takes a path. The tracer then changes the
- * path, or makes the call itself. Other calls run at full speed.
+ * path, or makes the call itself. It also reads the results of writes, which the node's disk may
+ * refuse. Other calls run at full speed.
  */
 #include "view.h"
+
+#include "faults.h"
 
 #if defined(__x86_64__) || defined(__aarch64__)
 
@@ -16,6 +19,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/uio.h>
 #include <sys/user.h>
 #include <sys/wait.h>
@@ -37,13 +41,26 @@ typedef struct user_regs_struct Registers;
 #define REPEAT_CALL(r) ((r).pc -= 4)
 #endif
 
-enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 128, NO_CALL = -1 };
+enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 160, NO_CALL = -1 };
+
+/* A system call that writes through a descriptor. */
+typedef struct {
+    int number, file, size; /* The positions of arguments. A size's is 0 if it has none. */
+} WriteCall;
+
+static const WriteCall write_calls[] = {
+    {SYS_write, 0, 2},  {SYS_pwrite64, 0, 2},     {SYS_writev},    {SYS_pwritev},   {SYS_pwritev2},
+    {SYS_sendfile},     {SYS_copy_file_range, 2}, {SYS_splice, 2}, {SYS_ftruncate}, {SYS_fallocate},
+    {SYS_fsync},        {SYS_fdatasync},          {NO_CALL},
+};
 
 typedef struct Thread {
     struct Thread *next;
     pid_t id;
     long room;       /* Memory of its own for a changed path. Go's stacks have none to spare. */
     Registers saved; /* As its present call found them. */
+    bool is_private; /* Whether that call's path is. */
+    bool needs_bait; /* See `stand_ins.c`. */
 } Thread;
 
 /* A folder that is being listed. */
@@ -214,6 +231,9 @@ static bool answer(Thread *thread, Registers *registers, long *result) {
     Place place;
     if (!redirect(call, with, &place, result))
         return false;
+    thread->is_private = place.side == PRIVATE;
+    thread->needs_bait =
+        call->action == OPENS && call->flags >= 0 && needs_bait(&place, with[call->flags]);
     if (strcmp(place.path, path)) {
         move_bytes(SYS_pwrite64, place.path, strlen(place.path) + 1, thread->room);
         ARGUMENT(*registers, call->path) = thread->room;
@@ -221,12 +241,42 @@ static bool answer(Thread *thread, Registers *registers, long *result) {
     return true;
 }
 
+static const WriteCall *find_write_call(long number) {
+    const WriteCall *call = write_calls;
+    while (call->number != NO_CALL && call->number != number)
+        call++;
+    return call->number == NO_CALL ? NULL : call;
+}
+
+/* As `faults.c` does for other programs. */
+static void check_write(const WriteCall *call, Registers *before, long result) {
+    char path[64];
+    struct stat status;
+    struct rlimit limit;
+    bool is_short = call->size && result >= 0 && result < LONGEST_WRITE &&
+                    (size_t)result < ARGUMENT(*before, call->size);
+    if (!is_short && !is_disk_error(-result))
+        return;
+    sprintf(path, "/proc/%d/fd/%d", subject, (int)ARGUMENT(*before, call->file));
+    if (!is_viewing() || KERNEL(newfstatat, AT_FDCWD, path, &status, 0) < 0 ||
+        !S_ISREG(status.st_mode) || !is_on_nodes_disk(&status))
+        return;
+    if (!is_short)
+        note_fault(-result);
+    else if (!prlimit(subject, RLIMIT_FSIZE, NULL, &limit) && limit.rlim_cur == RLIM_INFINITY)
+        note_fault(ENOSPC);
+}
+
 static void before_call(Thread *thread) {
     long result;
     if (move_registers(PTRACE_GETREGSET, &thread->saved) < 0)
         return;
     Registers registers = thread->saved;
-    if (!thread->room) {
+    thread->is_private = thread->needs_bait = false;
+    if (find_write_call(NUMBER(registers))) {
+        if (NUMBER(registers) == SYS_ftruncate)
+            cut_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, 1));
+    } else if (!thread->room) {
         long with[] = {0, ROOM_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0};
         for (int at = 0; at < 6; at++)
             ARGUMENT(registers, at) = with[at];
@@ -244,6 +294,16 @@ static void after_call(Thread *thread) {
     Registers now, registers = thread->saved;
     if (move_registers(PTRACE_GETREGSET, &now) < 0)
         return;
+    const WriteCall *writing = find_write_call(NUMBER(registers));
+    long result = RESULT(now);
+    if (writing) {
+        check_write(writing, &registers, result);
+        return;
+    }
+    if (thread->is_private && is_disk_error(-result))
+        note_fault(-result);
+    if (thread->needs_bait && result >= 0)
+        saw_reopening(result);
     if (thread->room) {
         RESULT(registers) = RESULT(now);
     } else {
@@ -305,6 +365,8 @@ bool stop_at_path_calls(void) {
     };
     struct sock_filter *end = add_stop(add_stop(rules + 4, SYS_getcwd), SYS_getdents64);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
+        end = add_stop(end, call->number);
+    for (const WriteCall *call = write_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
     *end++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
     struct sock_fprog filter = {end - rules, rules};

@@ -31,6 +31,7 @@ class Old(IntEnum):
     NEEDED = 1  #: It left that in place.
     REPLACED = 2  #: It used that, and then replaced it.
     ASSUMED = 3  #: It saw that one was there, which holds if the last writer did leave one.
+    COVERED = 4  #: It wrote over its sight's size, which holds if the last writer left no more.
 
 
 class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):

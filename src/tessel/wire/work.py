@@ -24,8 +24,10 @@ SCRATCH_MARK, FIRST_SCRATCH_NUMBER = b"/tessel-scratch-", 10**9
 SCRATCH_FOLDER = re.compile(rb"(%s\w+/\d{10})" % SCRATCH_MARK)
 #: This follows a call's description of its files, with a digit for each path that it writes: 1 if
 #: an earlier task has written there, plus 2 if an older file is there, which it is not given,
-#: plus 4 if the script has a file there open for writing.
-REPLACING, REPLACING_DIGITS = b"\0<replacing %s>", re.compile(rb"\0<replacing ([0-7]+)>")
+#: plus 4 if the script has a file there open for writing. The size of each of those older files
+#: follows, after a space, or nothing if it is still pending.
+REPLACING = b"\0<replacing %s>"
+REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-7]+)((?: \d*)*)>")
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
 

@@ -53,6 +53,7 @@ from tessel.script.link import Link
 from tessel.values import hooks
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS
+from tessel.values.sights import status_of
 from tessel.values.tree import (
     BYTES,
     DATED,
@@ -220,11 +221,17 @@ class Describer:
         description = dumps((self._disk.umask, self._directory, arguments))
         if count and self._spares_replaces:
             digits = [_digit(mode, self._is_open(name, mode)) for name, mode in self._writes]
+            if occupied := [at for at, digit in enumerate(digits) if int(digit) & 2]:
+                digits += [self._old_size(self._writes[at][0].real) for at in occupied]
             description += (replacing := REPLACING % b"".join(digits))
             if (grounds := self._grounds).bare and not grounds.is_plain:
                 bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
                 description = grounds.attach(description, bare + replacing, self._inputs)
         return description, self._inputs, count
+
+    def _old_size(self, path: str) -> bytes:
+        status = None if path in self._entries else status_of(path)
+        return b" %d" % status.st_size if status else b" "
 
     def _is_open(self, name: Name, mode: int) -> bool:
         if not mode & READ or name.real in self._entries:

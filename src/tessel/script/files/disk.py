@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
 from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
-from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISREG
+from stat import S_IFREG, S_IMODE, S_IRWXU, S_ISDIR, S_ISREG, S_IWUSR
 
 from tessel.script.files import rights
 from tessel.script.files.followers import Followers
@@ -77,6 +77,8 @@ class Disk:
         # Tasks' folders: the modes of those not yet on disk, and hashes of those made without one.
         self._folder_modes: dict[str, int] = {}
         self._made_plain: set[int] = set()
+        self._protected: set[str] = set()  # Those to write-protect once their outputs are there.
+        self._filled: set[int] = set()  # Hashes of the folders for which that time has passed.
         self._making = threading.Lock()
         self._prepared: dict[str, str] = {}  # Where paths' versions wait, with their states synced.
         #: Folders that earlier runs published, and the tickets of the tasks that they came from.
@@ -186,6 +188,7 @@ class Disk:
 
     def unguard(self, path: str) -> Base | None:
         """The same, for one that has not been published."""
+        self._end_filling(path.rpartition("/")[0])
         if (old := self.old_content(path)) != path:
             with self.lock, locked(self.originals.home), self.loans.moving(old, lambda: path):
                 self.journal.put_back(path)
@@ -360,12 +363,30 @@ class Disk:
     def set_folder_mode(self, folder: str, mode: int) -> None:
         """A task made its output's folder with this mode. The output may be on disk already."""
         with self._making:
+            if not mode & S_IWUSR and hash(folder) not in self._filled:
+                self._protected.add(folder)
             if hash(folder) in self._made_plain:
                 self._made_plain.remove(hash(folder))
                 with suppress(OSError):
                     _set_folder_mode(folder, mode, self.umask)
             elif not exists(folder):
                 self._folder_modes[folder] = mode
+
+    def protect_folder(self, folder: str) -> None:
+        """Nothing is pending in a folder any more. Protect it, if the task that made it did."""
+        if self._end_filling(folder) and is_folder(folder):
+            with self.publishing(), suppress(PermissionError):
+                os.chmod(folder, S_IMODE(lstat(folder).st_mode) & ~S_IWUSR)
+                if self._has_state(folder):
+                    self.journal.note_state(folder)
+
+    def _end_filling(self, folder: str) -> bool:
+        """Return whether a folder is to be protected. From now on, the script may change it."""
+        with self._making:
+            self._filled.add(hash(folder))
+            is_protected = folder in self._protected
+            self._protected.discard(folder)
+            return is_protected
 
     def make_folder(self, folder: str, mode: int = 0) -> None:
         self.make_folders(folder.rpartition("/")[0])

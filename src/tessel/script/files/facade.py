@@ -266,6 +266,9 @@ class Files:
                 if kind == "absent":
                     self._history.absent[subject[0]] = ticket + subject[1]
                     continue
+                if kind == "size":
+                    self._history.sizes[subject[0]] = ticket + subject[1], subject[2]
+                    continue
                 if kind == "moves":
                     self._disk.followers.note(ticket, subject)
                     continue

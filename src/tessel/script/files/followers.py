@@ -6,15 +6,18 @@ script's descriptors are then pointed there.
 
 import fcntl
 import os
+import struct
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from os import readlink  # By name, because the one in `os` gets wrapped.
 
 from tessel.script.files import databases
+from tessel.script.files.merge import changed_meanwhile
 from tessel.script.files.programs import Programs
 from tessel.wire import reading
 
 _KEPT_FLAGS = os.O_ACCMODE | os.O_APPEND | os.O_SYNC
+_RANGE = struct.Struct("hhqqi0q")  # C's `struct flock`.
 
 
 class Followers:
@@ -40,6 +43,7 @@ class Followers:
             if moves[path] in ("", path) or self._can_follow(path)
         }
         moved = {old: new for old, new in self.places.items() if new not in ("", old)}
+        locks = [(number, path, _locks(number)) for number, path in held if path in moved]
         try:
             yield list(moved.values())
         finally:
@@ -48,16 +52,22 @@ class Followers:
             if path in moved and os.path.isfile(moved[path]):
                 _point(number, moved[path])
                 self.reached.add(moved[path])
+        # Only now, since closing any descriptor of a file gives up some kinds.
+        taken: set[tuple[str, ...]] = set()  # Descriptors may have shared one.
+        for number, path, found in locks:
+            for lock in found if os.path.isfile(moved[path]) else ():
+                if (key := (path, *lock)) not in taken:
+                    taken.add(key)
+                    _lock(number, moved[path], *lock)
 
     def _moves_of(self, ticket: int) -> dict[str, str]:
         return self._told[1] if self._told[0] == ticket else {}
 
     def _can_follow(self, path: str) -> bool:
-        """A mapping, a lock or another process would stay with the old file."""
+        """A mapping or another process would stay with the old file."""
         with open("/proc/self/maps", "rb") as maps:
             is_mapped = b" %s\n" % os.fsencode(path) in maps.read()
-        is_locked = any(_is_locked(number) for number, each in _writers() if each == path)
-        is_bound = is_mapped or is_locked or databases.is_database(path)
+        is_bound = is_mapped or databases.is_database(path)
         return not is_bound and not self._programs.are_running()
 
 
@@ -69,9 +79,24 @@ def _writers() -> Iterator[tuple[int, str]]:
                 yield number, readlink(f"/proc/self/fd/{number}")
 
 
-def _is_locked(number: int) -> bool:
-    with open(f"/proc/self/fdinfo/{number}", "rb") as facts:
-        return b"\nlock:" in facts.read()
+def _locks(number: int) -> list[tuple[str, str, str, str]]:
+    """Return the kind of each, whether it is to READ or to WRITE, and its first and last byte."""
+    with open(f"/proc/self/fdinfo/{number}") as facts:
+        lines = [line.split() for line in facts if line.startswith("lock:")]
+    return [(words[2], words[4], words[-2], words[-1]) for words in lines]
+
+
+def _lock(number: int, path: str, kind: str, use: str, first: str, last: str) -> None:
+    try:
+        if kind == "FLOCK":
+            fcntl.flock(number, fcntl.LOCK_NB | (fcntl.LOCK_SH if use == "READ" else fcntl.LOCK_EX))
+        elif kind in ("POSIX", "OFDLCK"):
+            size = 0 if last == "EOF" else int(last) + 1 - int(first)
+            how = fcntl.F_RDLCK if use == "READ" else fcntl.F_WRLCK
+            command = fcntl.F_SETLK if kind == "POSIX" else fcntl.F_OFD_SETLK
+            fcntl.fcntl(number, command, _RANGE.pack(how, os.SEEK_SET, int(first), size, 0))
+    except (BlockingIOError, PermissionError):
+        raise changed_meanwhile(path) from None
 
 
 def _point(number: int, path: str) -> None:

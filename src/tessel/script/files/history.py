@@ -43,6 +43,8 @@ class History:
         self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
         self.failed: list[int] = []
         self.absent: dict[str, int] = {}  #: By path, the last settled version that is no file.
+        #: The same, with its size, for one that is empty, or whose program would write over a file.
+        self.sizes: dict[str, tuple[int, int]] = {}
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
         self._trim_at = _TRIM_STEP

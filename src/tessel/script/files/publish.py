@@ -405,6 +405,8 @@ class Publisher:
             for each in group:
                 table.remove(each.path)
             self._disk.release(top.path)
+        if (folder := top.path.rpartition("/")[0]) not in table.below:
+            self._disk.protect_folder(folder)
         self._disk.saw_published(top.path, leaves_folder=bool(top.mode & LEAVES_FOLDER))
         for each in group:
             is_whole = top.ticket not in self.caught and top.version not in self._recalled

@@ -64,6 +64,7 @@ class Collector:
         #: Of the call to collect: the folders that it has dated, and whether it has set owners.
         self.dated: list[str] = []
         self.has_owners = False
+        self.reopened: set[str] = set()  #: See `preload/stand_ins.c`.
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
@@ -85,6 +86,7 @@ class Collector:
                 mode = os.lstat(self._root + folder).st_mode
                 if S_ISDIR(mode) and mode & 0o666 != layout.usual_mode & 0o666:
                     self._notes.append(("folder", (folder, mode)))
+                    os.chmod(self._root + folder, mode | S_IRWXU)  # The outputs have to come out.
         faults += [self._store(use, first + k, failed) for k, use in enumerate(written)]
         handles.shelved.clear()
         for use in layout.uses:
@@ -199,6 +201,9 @@ class Collector:
             packed, fault = Packed(path), str(error).replace(self._root, "")
         if not catalog.census.items and not (failed or fault):
             self._notes.append(("absent", (use.real, version - self._ticket)))
+        elif (item := catalog.census.items.get("")) and S_ISREG(item[1]):  # noqa: SIM102
+            if (use.real in self.reopened or not item[2]) and mentions.SCRATCH not in use.real:
+                self._notes.append(("size", (use.real, version - self._ticket, item[2])))
         if failed or fault:
             self._unstored.discard(version)
         needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open

@@ -11,10 +11,13 @@ from typing import NamedTuple
 from tessel.values import tree
 from tessel.values.sights import Shape
 from tessel.worker.files.exempt import with_parents
+from tessel.worker.files.stamps import given_owner
 from tessel.worker.files.table import (
     COPIED,
+    DATED,
     DECLARED,
     FOLDER,
+    HAS_OWNERS,
     NO_FOLDER,
     NOTHING,
     REMOVED,
@@ -61,6 +64,8 @@ class Change(NamedTuple):
     #: For a file that an earlier task left open: where this task's addition starts.
     appended_from: int | None = None
     found_mode: int | None = None  #: See `uses.Write`.
+    owner: tuple[int, int] | None = None  #: See `tree.Stamp`.
+    is_dated: bool = False  #: Whether the task has set a folder's time.
 
 
 class Footprint(NamedTuple):
@@ -119,20 +124,24 @@ def _made(
     view: View, entries: dict[str, Entry], left: dict[str, os.stat_result], above: Container[str]
 ) -> Iterator[Change]:
     new_folders: set[str] = set()
+    usual = left.get("") if view.table.state[0] & HAS_OWNERS else None
     for path, status in left.items():
         entry, private = entries.get(path, _UNSEEN), view.root + path
         is_moved_in = os.path.dirname(path) in new_folders
+        owner = usual and given_owner(status, usual)
         if S_ISDIR(status.st_mode):
             is_known = path in view.mirror.folders or entry.flags & FOLDER or os.path.isdir(path)
             if entry.flags & WRITTEN or is_moved_in or not is_known:
                 new_folders.add(path)
                 if path not in above:
-                    yield Change(path, Kind.FOLDER, private)
+                    is_dated = bool(entry.flags & DATED)
+                    yield Change(path, Kind.FOLDER, private, owner=owner, is_dated=is_dated)
         elif S_ISREG(status.st_mode) or S_ISLNK(status.st_mode):
             is_as_given = path in view.given and view.given[path] == tree.signature(private)
-            if is_moved_in or not (is_as_given or _is_unchanged_copy(path, private, status, entry)):
-                found_mode = entry.found.mode if entry.found else 0
-                yield Change(path, Kind.FILE, private, None, None if is_moved_in else found_mode)
+            is_new = is_moved_in or (owner and entry.flags & WRITTEN)
+            if is_new or not (is_as_given or _is_unchanged_copy(path, private, status, entry)):
+                found_mode = None if is_moved_in else entry.found.mode if entry.found else 0
+                yield Change(path, Kind.FILE, private, None, found_mode, owner)
 
 
 def _is_unchanged_copy(path: str, private: str, status: os.stat_result, entry: Entry) -> bool:

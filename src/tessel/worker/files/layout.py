@@ -151,14 +151,17 @@ class Layout:
         versions = iter(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
-        self.occupied: set[str] = set()  #: Files that it only writes, and that have older ones.
+        #: Files that it only writes, and that have older ones, with the sizes of those if known.
+        self.occupied: dict[str, int | None] = {}
         self._open: set[str] = set()  # Outputs in which the script has a file open.
         if replacing := REPLACING_DIGITS.search(description):
             written = (use for use in self.uses if use.mode & WRITE)
+            sizes = iter(replacing[2].split(b" ")[1:])
             for use, digit in zip(written, replacing[1].decode(), strict=True):
                 use.mode |= REPLACES * (int(digit) & 1)
-                if int(digit) & 2 and not is_protected(use.mode):
-                    self.occupied.add(use.real)
+                size = next(sizes, b"") if int(digit) & 2 else None
+                if size is not None and not is_protected(use.mode):
+                    self.occupied[use.real] = int(size) if size else None
                 if int(digit) & 4:
                     self._open.add(use.real)
         #: Whether files' times tell the task which of its inputs was made first.

@@ -21,6 +21,7 @@ from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.table import (
     COPIED,
     DATED,
+    DIVERTED,
     FULL,
     HAS_DATES,
     HAS_OWNERS,
@@ -29,6 +30,7 @@ from tessel.worker.files.table import (
     LOST_PROGRAM,
     NOTED,
     OUT_OF_TURN,
+    REOPENED,
     SENT_SIGNAL,
     TOOK_TURN,
     WRITTEN,
@@ -218,6 +220,8 @@ class Sandbox:
 
     def _finish(self, call: Call, failed: bool) -> list[str]:
         layout, state, faults = self._layout, self._table.state[0], []
+        for path in layout.occupied if layout and state & NOTED else ():
+            self._table.review(path)
         entries = dict(self._table.entries()) if state & NOTED else {}
         if state & FULL:
             faults.append(
@@ -231,6 +235,7 @@ class Sandbox:
             dated = self._table.entries() if state & HAS_DATES else ()
             self._collector.dated = [path for path, entry in dated if entry.flags & DATED]
             self._collector.has_owners = bool(state & HAS_OWNERS)
+            self._collector.reopened = {p for p, entry in entries.items() if entry.flags & REOPENED}
             is_open = bool(self._open_files.unfinished)
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open
@@ -242,8 +247,8 @@ class Sandbox:
             locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
             uses = layout.uses if layout else ()
             rewritten = {use.real for use in uses if use.mode & tree.REPLACES}
-            has_wants = self._table.has_wants
-            misled = stand_ins.misled(entries, rewritten, has_wants=has_wants, failed=failed)
+            sizes, has_wants = layout.occupied if layout else {}, self._table.has_wants
+            misled = stand_ins.misled(entries, sizes, rewritten, has_wants=has_wants, failed=failed)
             reads = [*self._old_reads, *misled]
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
@@ -270,5 +275,5 @@ class Sandbox:
         for change in found.changes if self._layout and self.has_scratch else ():
             for content in tree.Packed(change.private) if change.kind is Kind.FILE else ():
                 self._name(mentions.in_file(content))
-        if found.reads or found.changes:
+        if (found.reads or found.changes) and not self._table.state[0] & DIVERTED:
             self.undeclared.take(call, found, self._layout.declared if self._layout else set())

@@ -17,6 +17,18 @@ from tessel.values.tree import FRESH, Item, Stamp, Stamps
 _TICK_NS = 3 * 10**9  # More than the coarsest file system's.
 
 
+def given_owner(status: os.stat_result, usual: os.stat_result) -> tuple[int, int] | None:
+    """Return a file's user and group, with -1 for what is as `usual`, unless both are."""
+    user = -1 if status.st_uid == usual.st_uid else status.st_uid
+    group = -1 if status.st_gid == usual.st_gid else status.st_gid
+    return None if user == group == -1 else (user, group)
+
+
+def is_own_time(when: int, status_ns: int, began_ns: int) -> bool:
+    """Whether a time is not just that of a change since a call began."""
+    return not -_TICK_NS < status_ns - when < time.time_ns() - began_ns + _TICK_NS
+
+
 class Stamper:
     """The stamps of a tree's files, through any number of calls."""
 
@@ -42,17 +54,13 @@ class Stamper:
 
     def take_owners(self, path: str, usual: os.stat_result) -> None:
         """After `take`, if the call has changed any. New files get those of `usual`."""
-        found = (
-            (name, -1 if s.st_uid == usual.st_uid else s.st_uid, s.st_gid)
-            for name, s in tree.walk(path)
-        )
-        pairs = ((name, (user, -1 if gid == usual.st_gid else gid)) for name, user, gid in found)
-        self._owners = {name: owner for name, owner in pairs if owner != (-1, -1)}
+        pairs = ((name, given_owner(status, usual)) for name, status in tree.walk(path))
+        self._owners = {name: owner for name, owner in pairs if owner}
 
     def take_folder_time(self, name: str, when: int, began_ns: int, status_ns: int) -> None:
         """After `take`, for a folder that the call has dated. It may have added to it since."""
         self._folder_times.pop(name, None)
-        if not -_TICK_NS < status_ns - when < time.time_ns() - began_ns + _TICK_NS:
+        if is_own_time(when, status_ns, began_ns):
             self._folder_times[name] = when
 
     def take(

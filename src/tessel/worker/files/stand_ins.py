@@ -1,9 +1,9 @@
 """Older files at the paths that a call only writes. See `preload/stand_ins.c`."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator, Mapping
 from stat import S_IFREG
 
-from tessel.values.sights import MISSING, UNSTEADY, in_tree
+from tessel.values.sights import MISSING, UNSTEADY, Shape, Sight, in_tree
 from tessel.values.tree import Tree
 from tessel.values.uses import Old, Read, name_of
 from tessel.worker.files.table import CLEARED, OCCUPIED, REOPENED, STOOD_IN, WANTED, Entry
@@ -14,7 +14,7 @@ _MAX_KEPT_BYTES = 64 * 2**20  # Of an old file, in the ticket of a task that may
 OldFiles = dict[str, tuple[Tree | None, int | None]]  #: Any content, and any time, by path.
 
 
-def lay(view: View, occupied: set[str], given: OldFiles, *, is_remade: bool) -> list[Read]:
+def lay(view: View, occupied: Iterable[str], given: OldFiles, *, is_remade: bool) -> list[Read]:
     """Return what the call's uses are to say of the old files that it is given.
 
     A call that is made again had a real file if it needed one, so it can do without stand-ins.
@@ -36,16 +36,28 @@ def lay(view: View, occupied: set[str], given: OldFiles, *, is_remade: bool) -> 
 
 
 def misled(
-    entries: dict[str, Entry], rewritten: Container[str], *, has_wants: bool, failed: bool
+    entries: dict[str, Entry],
+    sizes: Mapping[str, int | None],
+    rewritten: Container[str],
+    *,
+    has_wants: bool,
+    failed: bool,
 ) -> Iterator[Read]:
     """Yield a read that is sure to be stale for each stand-in that would not do.
 
     One for an earlier task's output, at a `rewritten` path, is stale if that task left none.
+    `sizes` are those of the older files, where they are known.
     """
-    for path, (flags, _) in entries.items():
-        if flags & STOOD_IN and not flags & CLEARED:
+    for path, (flags, found) in entries.items():
+        if not flags & OCCUPIED:
+            continue
+        is_overlaid = flags & REOPENED and (found or not flags & CLEARED)
+        covered, size = found.size if found else 0, sizes.get(path)
+        if (flags & STOOD_IN and not flags & CLEARED) or (is_overlaid and (size or 0) > covered):
             yield Read(name_of(path), UNSTEADY, old=Old.NEEDED)
         elif (has_wants and flags & WANTED) or (failed and flags & REOPENED):
             yield Read(name_of(path), UNSTEADY, old=Old.REPLACED)
+        elif is_overlaid and size is None:
+            yield Read(name_of(path), Sight(Shape.UNSTEADY, covered), old=Old.COVERED)
         elif flags & STOOD_IN and path in rewritten:
             yield Read(name_of(path), UNSTEADY, old=Old.ASSUMED)

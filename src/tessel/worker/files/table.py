@@ -19,11 +19,12 @@ EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in
 SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
 OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in range(23, 29))
 LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
+TEMPORARY = CLEARED  #: With EXEMPT; see `locks.c`.
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
-OUT_OF_TURN, TOOK_TURN = 8, 16  #: See `locks.c`.
+OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
 LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
-HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: At or under a declared path.
+HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: The first, only of declared paths.
 
 _STATE, _FIRST, _END, _IS_BUSY, _IS_IN_TURN, _USUAL, _WANTS = 0, 1, 2, 6, 7, 8, 9
 _ENTRY = struct.Struct("4xIIIqqqQ")
@@ -85,6 +86,10 @@ class Table:
     def mark(self, path: str, flags: int) -> None:
         """Give a path these flags until the next `clear`."""
         self._mark(os.fsencode(path), flags)
+
+    def review(self, path: str) -> None:
+        """Note what a call that has ended made of a file that it reopened; see `stand_ins.c`."""
+        self._library.tessel_view_review(os.fsencode(path))
 
     def keep(self, marks: dict[str, int]) -> None:
         """Start again, with marks that last."""

@@ -22,6 +22,7 @@ from tessel.worker.files.footprint import Change, Footprint, How, Kind
 from tessel.worker.files.given import Given
 from tessel.worker.files.listings import Listings
 from tessel.worker.files.retained import Retained
+from tessel.worker.files.stamps import is_own_time
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -222,15 +223,20 @@ class Undeclared:
 
     def _add_write(self, uses: Uses, change: Change, start: int | None) -> None:
         path, private = change.path, change.private
+        stamps = {"": tree.FRESH._replace(owner=change.owner)} if change.owner else {}
         if change.kind is Kind.REMOVED:
             uses.add(path, Deed.REMOVE, MISSING, Packed(""))
         elif change.kind is not Kind.FILE:
-            uses.add(path, Deed.MAKE_FOLDER, FOLDER, packed_folder(private))
+            write = uses.add(path, Deed.MAKE_FOLDER, FOLDER, packed_folder(private).stamp(stamps))
+            if change.is_dated:
+                status = os.lstat(private)
+                if is_own_time(status.st_mtime_ns, status.st_ctime_ns, self._began_ns):
+                    write.mtime_ns = status.st_mtime_ns
         else:
             status = os.lstat(private)
             if start or status.st_size >= SMALL_FILE_BYTES:
                 private = self._hold(private, start or 0)
-            packed = Packed(private)
+            packed = Packed(private).stamp(stamps)
             deed = Deed.PUT if start is None else Deed.APPEND
             write = uses.add(path, deed, sights.in_tree(Tree(packed)), packed)
             write.found_mode = change.found_mode

@@ -25,6 +25,7 @@ from tessel.values.wildcards import matching
 from tessel.wire.script import Report
 
 _MAX_REMEMBERED = 200_000
+_DOUBTFUL = Old.ASSUMED, Old.COVERED
 
 
 @dataclass
@@ -138,7 +139,7 @@ class Checker:
     def can_tell(self, task: Settled) -> bool:
         """What earlier appends leave is not known until they are on disk, nor writers' removals."""
         reads, ticket = task.uses.reads if task.uses else (), task.report.ticket
-        assumed = (read.path for read in reads if read.old is Old.ASSUMED)
+        assumed = (read.path for read in reads if read.old in _DOUBTFUL)
         if not all(self._past.knows_replaced(path, ticket) for path in assumed):
             return False
         if not self._ahead:
@@ -171,7 +172,9 @@ class Checker:
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
-        if read.old is Old.ASSUMED and not self._past.replaces_nothing(path, ticket):
+        if read.old in _DOUBTFUL and not self._past.replaces_nothing(path, ticket):
+            if read.old is Old.COVERED and self._past.replaces_more(path, ticket, read.sight.size):
+                return Stale(path, False, Cause.OLD, [], old=Old.NEEDED)
             return None
         if read.old or read.is_lock:
             cause = Cause.OLD if read.old else Cause.LOCK

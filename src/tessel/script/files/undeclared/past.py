@@ -161,6 +161,11 @@ class Past:
         """Whether the last task to declare a write before this one left no file."""
         return self._history.replaced_by(ticket, path) == self._history.absent.get(path)
 
+    def replaces_more(self, path: str, ticket: int, size: int) -> bool:
+        """Whether that task left more bytes. One that has not said is taken to have left one."""
+        version, old_size = self._history.sizes.get(path, (0, 1))
+        return (old_size if version == self._history.replaced_by(ticket, path) else 1) > size
+
     def is_settled(self, path: str) -> bool:
         """Whether `at` gives the same for every task."""
         steps = path, *parents(path)

@@ -5,6 +5,7 @@ Both are read from the user's own code and objects, without running any of it.
 
 import functools
 import gc
+import os
 import re
 from collections.abc import Iterable
 from itertools import islice
@@ -28,6 +29,8 @@ _CHANGING = re.compile(
 )
 _OPENING = re.compile(r"open|Dataset$|\w*File$|memmap|HDFStore")  # Those take a mode.
 _MODE = re.compile(r"[bt]?([wax]|r[bt]?\+)[bt+]{0,2}([:|]\w*|-|s)?")
+_WORD = re.compile(r"(?:^(?=\w+$)|\$\{?)(\w+)", re.ASCII)  # A whole text, or as in a shell.
+_TEMPORARY_FOLDERS = {"TMPDIR", "TMP", "TEMP"}  # Tasks make files of their own in those.
 _HOLDERS = {"argparse", "functools", "tempfile", "types"}
 _CONTAINERS = list, tuple, dict, set, frozenset
 _MAX_ITEMS = 1024  # Nearest first.
@@ -37,18 +40,21 @@ class Reach(NamedTuple):
     texts: list[str]
     changes: bool
     is_whole: bool  #: Whether all was looked at.
+    words: set[str]  #: In the texts of its code, any of which may name a variable.
 
 
 class _Code(NamedTuple):
     names: tuple[str, ...]
     changes: bool
     opens: bool
+    words: frozenset[str]  #: In its texts.
 
 
 def reach_of(items: Iterable[Any]) -> Reach:
     """Take a task and its arguments."""
     found, texts, seen = list(items), list[str](), set[int]()
     changes = opens = False
+    words: set[str] = set()
     for item in islice(found, _MAX_ITEMS):  # The list grows as it is read.
         if (kind := type(item)) is str:
             texts.append(item)
@@ -58,10 +64,18 @@ def reach_of(items: Iterable[Any]) -> Reach:
                 code = _survey(item.__code__)
                 changes, opens = changes or code.changes, opens or code.opens
                 found += _named(item, code.names)
+                words |= code.words
             elif len(found) <= _MAX_ITEMS:
                 found += _inside(item, kind)
     changes = changes or (opens and any(map(_MODE.fullmatch, texts)))
-    return Reach(texts, changes, len(found) <= _MAX_ITEMS)
+    return Reach(texts, changes, len(found) <= _MAX_ITEMS, words)
+
+
+def variables_of(reach: Reach) -> list[str]:
+    """Return the values of the environment's variables that a call can name."""
+    names = reach.words.union(*map(_WORD.findall, reach.texts)) - _TEMPORARY_FOLDERS
+    values = (os.environb.get(name.encode()) for name in names)  # Unlike `environ`, unwatched.
+    return [os.fsdecode(value) for value in values if value]
 
 
 @functools.lru_cache(maxsize=4096)
@@ -69,9 +83,9 @@ def _survey(code: CodeType) -> _Code:
     codes = [code, *sources.nested_code(code)]
     names = tuple({name: None for each in codes for name in each.co_names})
     opens = any(map(_OPENING.match, names))
-    texts = (text for each in codes for text in each.co_consts if type(text) is str)
+    texts = [text for each in codes for text in each.co_consts if type(text) is str]
     changes = any(map(_CHANGING.match, names)) or (opens and any(map(_MODE.fullmatch, texts)))
-    return _Code(names, changes, opens)
+    return _Code(names, changes, opens, frozenset().union(*map(_WORD.findall, texts)))
 
 
 def _named(function: FunctionType, names: tuple[str, ...]) -> list[Any]:

@@ -3,7 +3,9 @@
 import os
 import shutil
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
+from itertools import groupby
+from os import utime  # By name, because the one in `os` gets wrapped.
 from stat import S_IMODE, S_IWUSR
 from typing import NamedTuple
 
@@ -69,7 +71,7 @@ class Writes:
             (read.name, read.is_listing)
             for read in uses.reads
             if read.sight != FOLDER and not (read.or_folder and read.sight == MISSING)
-            if read.old is not Old.ASSUMED
+            if read.old not in (Old.ASSUMED, Old.COVERED)
         ]
         reads += [(w.name, False) for w in uses.writes if w.deed in (Deed.APPEND, Deed.REMOVE)]
         for name, is_listed in reads:
@@ -111,8 +113,8 @@ class Writes:
                 [path for path in folders if not is_folder(path) or path in paths]
             )
             with opened(*around):
-                for step in steps:
-                    self._make(step)
+                for _, its_steps in groupby(steps, lambda step: step.report.ticket):
+                    self._make_all(list(its_steps))
             for folder in filter(is_folder, modes):
                 os.chmod(folder, S_IMODE(os.lstat(folder).st_mode) & ~S_IWUSR | modes[folder])
                 if folder in self._disk.journal.originals:
@@ -184,6 +186,22 @@ class Writes:
             raise self._refusal(step, path, "Another call declares it, so declare it here too")
         if changes:
             raise self._too_early(step, path, f"changed it at {changes[0].line}")
+
+    def _make_all(self, steps: list[_Step]) -> None:
+        """Take one task's. A folder gets its time once it is filled."""
+        for step in steps:
+            self._make(step)
+        for write, stamp in ((step.write, step.contents[-1].stamps.get("")) for step in steps):
+            is_dated = write.deed is Deed.MAKE_FOLDER and write.mtime_ns is not None
+            if not (is_dated or stamp) or self._table.covers(write.path):
+                continue
+            if stamp and stamp.owner:
+                tree.set_owner(write.path, stamp.owner)
+            if is_dated and write.mtime_ns is not None:
+                with suppress(OSError):  # Only its owner can.
+                    utime(write.path, ns=(write.mtime_ns, write.mtime_ns))
+            if write.path in self._disk.journal.originals:
+                self._disk.journal.note_state(write.path)
 
     def _make(self, step: _Step) -> None:
         path, deed, sight = step.write.path, step.write.deed, step.write.sight
