@@ -26,3 +26,8 @@ If failures stood, the first could never finish. Line by line, its second run tr
 caught failure whose cause has been mended needs an edit of its task, or `--fresh`. The run names each such line.
 
 **Test.** `tests/resume/test_caught_failures.py`.
+
+**Since.** `os.abort()` counts as an error of the script's own, as `os._exit(2)` does. It had left the failure standing for good.
+
+**Also rejected.** Letting a failure stand where the script's `raise` does not depend on its handler. The second script above may
+raise because a file exists, and the first because the failed task's file does not: their texts differ only in a file's name.

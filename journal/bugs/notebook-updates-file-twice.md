@@ -19,3 +19,8 @@ first call.
 **Test.** `test_a_restarted_kernel_puts_back_what_it_read_before_its_first_call` in `tests/insight/test_notebooks.py`.
 
 **Cost.** A few system calls for each file opened before the first call.
+
+**Since.** A model-run review showed that what such a kernel wrote was undone by the next, as the work of a stopped run. A kernel
+that made no call and shuts down cleanly now gives up the originals of the files that it changed, and of no others. A cell may also
+rewrite a file that only tasks had updated, which was refused as a second update. The test is
+`test_what_a_kernel_with_no_call_writes_stands`. If that kernel is killed too, its writes go back, as any killed kernel's do.

@@ -232,6 +232,30 @@ def test_a_restarted_kernel_puts_back_what_it_read_before_its_first_call(tmp_pat
         assert (tmp_path / "restart").read_text() == "9"
 
 
+@pytest.mark.parametrize("look", ["edited.read_text(), left.read_text()", "None"])
+def test_what_a_kernel_with_no_call_writes_stands(tmp_path, look):
+    files = [tmp_path / name for name in ("edited", "left", "other")]
+    for file in files:
+        file.write_text("3")
+    calls = "add_six(edited); add_six(left); tessel.barrier()"
+    edits = 'edited.read_text(); edited.write_text("50"); other.write_text(other.read_text() + "!")'
+    for cell in calls, edits, calls:
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+            notebook.run(SETUP)
+            notebook.run("""
+                @task
+                def add_six(path: tessel.ReadWriteFile):
+                    path.write_text(str(int(path.read_text()) + 6))
+                edited, left, other = map(pathlib.Path, ("edited", "left", "other"))
+            """)
+            notebook.run(f"{look}; {cell}")
+            if cell == edits:
+                notebook.manager.request_shutdown()
+                wait_until(lambda: not notebook.manager.is_alive(), "the kernel to end")
+        wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+    assert [file.read_text() for file in files] == ["56", "9", "3!"]
+
+
 def test_the_cell_that_imports_tessel_sees_values(tmp_path, monkeypatch):
     monkeypatch.setenv("TESSEL_PROGRESS", "off")  # On a busy machine the cell would show some.
     with kernel(tmp_path) as notebook:

@@ -133,7 +133,9 @@ def test_it_does_not_if_the_script_calls_that_handler_itself(cluster, tmp_path):
     assert resume(job)["download"] == 1
 
 
-@pytest.mark.parametrize("end", ["sys.exit(2)", "os._exit(2)", "raise ValueError", "grid('x')"])
+@pytest.mark.parametrize(
+    "end", ["sys.exit(2)", "os._exit(2)", "os.abort()", "raise ValueError", "grid('x')"]
+)
 @pytest.mark.parametrize("kills", [0, 1])
 def test_a_run_that_ends_with_an_error_has_it_tried_again(end, kills, cluster, tmp_path):
     ending = f"    if forcing != 1.5:\n        {end}"

@@ -144,6 +144,7 @@ class Link(Batch):
         self._window, self._released = window, 0
         self._may_resume = may_resume
         self.title = job.title  #: This run's command, or its name.
+        self.variables = job.variables  #: See `Wanted.variables`.
         self._ready: wire.Ready | None = None
         self._summary: Summary | None = None
         self._stopped: str | None = None

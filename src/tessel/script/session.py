@@ -67,6 +67,7 @@ class Session(engine.Engine):
         self._report = options.report and options.report.absolute()
         self._embedded, self._started = embedded, started
         self.is_resumable = True  #: False if no later run could have this job's name.
+        self.is_visit = False  #: A notebook's read of one of the job's files has started it.
         self._is_finished = False
         self._is_for_graph = bool(options.graph and embedded and embedded.is_new)
         self._lock = threading.RLock()
@@ -255,6 +256,11 @@ class Session(engine.Engine):
 
     def _end_job(self, finished: bool) -> Summary | None:
         """All that may fail or take long comes before the commit, and only clearing up after."""
+        if finished and self.is_visit and not self.has_calls:
+            finished = (
+                False  # The job is left to be resumed, from the files as the cells left them.
+            )
+            self._files.let_changes_stand()
         if not finished:
             return self._link.close(finished=False)
         self._files.prepare_to_finish()

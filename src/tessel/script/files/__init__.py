@@ -36,6 +36,7 @@ homes      where a job's journals are, and its lock
 stashes    where old files wait
 leases     a run's right to change files
 siblings   the unfinished jobs of a batch array's other tasks
+unrepeated what a run has left alone of earlier runs' changes
 handles    the open files of a run that has lost it
 recovery   undoing what earlier runs did
 edits      whether a file that has changed since still holds a run's update

@@ -373,6 +373,10 @@ class Files:
             self._guards.finish()
             self._run.prepare_to_finish()
 
+    def let_changes_stand(self) -> None:
+        with self._lock, unwatched:
+            self._run.let_changes_stand()
+
     def close(self, finished: bool) -> None:
         """Stop watching, and put back the old content of paths that were never published."""
         hooks.stop_listening(self._closing)

@@ -65,6 +65,9 @@ class Log:
         self.title = ""  #: Its command, or its name.
         self.place = ""  #: See `tessel.script.files.homes.place_of`.
         self.run = os.urandom(8).hex()  #: It tells apart two runs that have had the same epoch.
+        self.variables = ""  #: See `Wanted.variables`. Releases before 0.3.2 did not say.
+        self.owners: dict[str, str] = {}  #: By path: those of an earlier run, which changed it.
+        self.has_finished = False  #: Its job has. See `tessel.script.files.unrepeated`.
         self.leftovers: dict[str, Leftover] = {}
         self.written: set[str] = set()  #: See `Leftover.written`.
         self.uses: dict[str, set[Use]] = {}  #: What the job did with an original, by its path.
@@ -233,7 +236,7 @@ class Log:
         self.record("directory", self.directory, self.title)
         if self.place:
             self.record("place", self.place)
-        self.record("run", self.run)
+        self.record("run", self.run, self.variables)
         sync_path(os.path.dirname(self.file))
         code = f"import sys, {__package__}.sealing as sealing; sealing.seal_dead_run(sys.argv[1])"
         seal = [sys.executable, "-P", "-c", code, self.file]
@@ -274,7 +277,11 @@ class Log:
             case "directory":
                 self.directory, self.title = path, detail
             case "run":
-                self.run = path
+                self.run, self.variables = path, detail
+            case "owners":
+                self.owners = path
+            case "finished":
+                self.has_finished, self.has_own_progress, self.applied = True, False, {}
             case "left":
                 self.leftovers[path] = Leftover(path, detail[0], detail[1], self.save, self.written)
             case "back":

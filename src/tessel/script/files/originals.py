@@ -64,6 +64,7 @@ class Originals:
         journal = Journal(f"{stem}.log" if f"{stem}.log" > last else f"{last[:-4]}.more.log")
         journal.directory, journal.turns = self.receipts.directory, self.turns
         journal.title, journal.place = self._link.title, self._place
+        journal.variables = self._link.variables
         journal.on_sync = partial(self.trail.extend, journal.file)
         return cast(Journal, vars(self).setdefault("journal", journal))  # Two threads may be here.
 

@@ -102,11 +102,21 @@ class Replay:
                 was_update = any(
                     each.path == written and each.kind in uses.READS for each in earlier
                 )
+                is_cells = not self._mine.place() and path == written and not is_folder(path)
+                if is_cells and {uses.UPDATE} <= {each.kind for each in earlier} <= {*_UPDATES}:
+                    del self.given_back[path]  # A notebook's user edits what only tasks had used.
+                    self._release(path)
                 # One that has only asked about it, as before removing it, builds nothing on it.
-                if was_update and any(use.kind not in _LOOKS for use in self._mine.around(written)):
+                elif was_update and any(
+                    use.kind not in _LOOKS for use in self._mine.around(written)
+                ):
                     self._refuse(path, written)
             elif is_within(path, written):
                 self._waiting.discard(path)
+
+    def spares(self, path: str) -> bool:
+        """Whether this run has yet to make a leftover's path again."""
+        return path in self._waiting or path in self.given_back
 
     def concerns(self, path: str) -> bool:
         """Whether a path is at, under or above one that earlier runs updated."""

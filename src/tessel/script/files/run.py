@@ -3,6 +3,7 @@
 from tessel.script.files.disk import Disk
 from tessel.script.files.flags import Flag
 from tessel.script.files.homes import EndMark, locked, remove_if_unused
+from tessel.script.files.log import Log
 from tessel.script.files.merge import (
     open_paths,
 )
@@ -16,6 +17,7 @@ from tessel.script.files.stashes import (
     sync_trees,
 )
 from tessel.script.files.tails import Appenders
+from tessel.script.files.unrepeated import Unrepeated
 from tessel.script.link import JobStopped, Link
 from tessel.values.finalizers import flush_open_files
 from tessel.wire.job_names import title_of
@@ -31,6 +33,8 @@ class Run:
         self.disk = Disk(originals)
         link.on_replaced = self.disk.usage.give_up_open_files
         self._end = EndMark(originals.home)
+        self._unrepeated = Unrepeated(originals, lambda text: link.on_notice(text))
+        self._titles: set[str] = set()  # Of earlier runs, which may have had other indices.
         try:
             self._refuse_finished(is_fresh)
             if may_resume or exists(originals.home) or originals.strays:
@@ -42,9 +46,20 @@ class Run:
 
     def prepare_to_finish(self) -> None:
         """Leave the files as they are to stay, before the job is finished."""
+        if self._originals.has_journal:
+            self._leave_files()
+            if self._originals.journal.originals or self._originals.journal.ends:
+                self._end.set(self._lap())
+
+    def let_changes_stand(self) -> None:
+        """The job stays unfinished, but no later run is to repeat this one."""
+        if self._originals.has_journal:
+            self._leave_files()
+            with self._originals.lock:
+                self._unrepeated.let_the_rest_stand()
+
+    def _leave_files(self) -> None:
         originals = self._originals
-        if not originals.has_journal:
-            return
         if originals.journal.leftovers:
             with originals.changing():
                 for path in reversed(list(originals.journal.aside)):
@@ -61,8 +76,6 @@ class Run:
             if not open_paths(to_write=True).isdisjoint(originals.journal.ends):
                 flush_open_files()
             sync_trees(list(filter(exists, originals.journal.ends)))
-        if originals.journal.originals or originals.journal.ends:
-            self._end.set(self._lap())
 
     def close(self, finished: bool) -> None:
         originals = self._originals
@@ -73,17 +86,19 @@ class Run:
         if not finished and not open_paths(to_write=True).isdisjoint(journal.ends):
             flush_open_files()
         with originals.lock, locked(originals.home):
-            seal(journal, finished=finished)
-            for path in journal.shared() if finished else ():
+            if kept := finished and self._unrepeated.of_other_variables():
+                self._unrepeated.keep_only(kept)
+            seal(journal, finished=(is_over := finished and not kept))
+            for path in journal.shared() if is_over else ():
                 Appenders(path, journal.file).leave()
-            journal.close(delete=finished or not journal.needed())
+            journal.close(delete=is_over or not journal.needed())
             remove_if_unused(originals.home)
         if finished:
             self._end.clear_at_exit()
             if not originals.lost or journal.originals:
                 originals.flag.lower(at_exit=True)
-            if title_of(self._name) != self._link.title:  # It began under another title.
-                Flag(journal.directory, self._name).lower(self._link.ready().job_id)
+            for title in {title_of(self._name), *self._titles} - {self._link.title}:
+                Flag(journal.directory, title).lower(self._link.ready().job_id)
 
     def _lap(self) -> str:
         """A kept job finishes many times, and each time is like another job's."""
@@ -107,6 +122,7 @@ class Run:
         if not (runs or originals.receipts.exist() or exists(originals.home) or originals.strays):
             return
         stop_earlier_runs(runs)
+        self._titles = {Log.parse(run.file, run.lines).title for run in runs}
         for file in originals.strays:
             seal_dead_run(file, taking_over=True)
         journal, recovery = (
@@ -114,6 +130,7 @@ class Run:
             Recovery(originals.journal, originals.trail, originals.receipts),
         )
         with originals.changing():
+            self._unrepeated.before_recovery()
             recovery.from_home(job, originals.strays, is_fresh=is_fresh)
             with recovery.from_elsewhere(originals.receipts.directory):
                 found = originals.receipts.overwritten(recovery.settled, recovery.ours)
@@ -148,4 +165,5 @@ class Run:
             originals.replay = Replay(
                 journal, originals.uses, originals.changing, originals.release
             )
+        self._unrepeated.after_recovery()
         self.disk.usage.resume()

@@ -1,6 +1,7 @@
-"""Ends of the process that skip Python's own: `os._exit`, and `os.exec` of another program.
+"""Ends of the process that skip Python's own: `os._exit`, `os.abort`, and `os.exec`.
 
-Either can give status 0, so the job is finished first. `multiprocessing` ends its children so.
+The first and last can give status 0, so the job is finished first. `multiprocessing` ends its
+children so.
 """
 
 import ctypes
@@ -18,7 +19,7 @@ from tessel.script.start import runner
 if TYPE_CHECKING:
     from tessel.script.session import Session
 
-_real_exit = os._exit
+_real_exit, _real_abort = os._exit, os.abort
 _BUSY_MODULES = "tessel.script.session", "tessel.script.link", "tessel.script.calls"
 
 
@@ -34,7 +35,10 @@ class _Ending:
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         session, first = self._session, next(iter((*args, *kwargs.values())), None)
         if engine.current is session and session.has_calls:
-            if self._function is not _real_exit:
+            if self._function is _real_abort:
+                if not _is_in_mid_step():
+                    session.note_end(SystemExit(1))
+            elif self._function is not _real_exit:
                 if isinstance(first, int) or (first and shutil.which(os.path.abspath(first))):
                     _finish(session, 0)
             elif isinstance(first, int) and not (first % 256 and session.is_resumable):
@@ -50,7 +54,7 @@ class _Ending:
 
 
 def watch(session: "Session") -> None:
-    for name in "_exit", "execv", "execve":
+    for name in "_exit", "abort", "execv", "execve":
         function, wrapped = getattr(os, name), _Ending(session, name)
         for holder in os, sys.modules["__main__"]:  # It may have taken the function by name.
             if getattr(holder, name, None) is function:

@@ -52,17 +52,12 @@ def start_hosted() -> engine.Engine:
         early_reads.stop()
     session = startup.start_session(options)
     session.is_resumable = keep
-    is_for_read = False
     if shell:
         from tessel.script.start.notebook import Cells
 
-        is_for_read = early_reads.report()
+        session.is_visit = early_reads.report()
         Cells(shell, session)
-    exited = _watch_exits() if keep else lambda: None
-    # A kernel that has only looked at a job's files leaves that job to be resumed.
-    finish_at_exit(
-        session, lambda: KeyboardInterrupt() if is_for_read and not session.has_calls else exited()
-    )
+    finish_at_exit(session, _watch_exits() if keep else lambda: None)
     return session
 
 

@@ -44,14 +44,28 @@ def _texts(script: Path) -> dict[Path, str]:
     return texts
 
 
-def variables_read(script: Path, *, but_printed: bool = False) -> set[str]:
-    """Return those that the script reads by name, or the files beside it that it leads to."""
-    texts, used, found = _texts(script).copy(), [script], set[str]()
+@cache
+def texts_used(script: Path) -> list[str]:
+    """Return the script's, and those of the files beside it that it leads to."""
+    texts, used, found = _texts(script).copy(), [script], []
     for file in used:  # It grows by the files that these name, and so may import or run.
-        names = set(re.findall(r"\w+", text := texts.pop(file, "")))
-        found.update(_VARIABLE.findall(_without_printed(text, script) if but_printed else text))
+        found.append(texts.pop(file, ""))
+        names = set(re.findall(r"\w+", found[-1]))
         used += [each for each in texts if names.issuperset(re.findall(r"\w+", each.stem))]
     return found
+
+
+def variables_read(script: Path, *, but_printed: bool = False) -> set[str]:
+    """Return those that these texts read by name."""
+    texts = (_without_printed(text, script) if but_printed else text for text in texts_used(script))
+    return {name for text in texts for name in _VARIABLE.findall(text)}
+
+
+def digest_of_variables(script: Path) -> str:
+    """Return one of the values of all those whose names are in these texts."""
+    words = {word for text in texts_used(script) for word in re.findall(r"\w+", text)} - {"_"}
+    named = sorted(item for item in os.environ.items() if item[0] in words)
+    return xxhash.xxh3_64_hexdigest(ascii(named).encode())
 
 
 def _without_printed(text: str, script: Path) -> str:

@@ -48,6 +48,8 @@ def start_session(options: RunOptions) -> "Session":
         Cluster(options.cluster).settings()  # type: ignore[arg-type]
     master = masters.start()
 
+    from msgspec.structs import replace
+
     from tessel.script.session import Session
     from tessel.script.start import software
     from tessel.values import origin
@@ -57,6 +59,7 @@ def start_session(options: RunOptions) -> "Session":
     for name, value in borrowed_names().items():
         job.software[f"variable:{name}".encode()] = os.fsencode(value)
     job.software.update(software.survey(options.script, is_thorough=options.reuse))
+    job = replace(job, variables=software.digest_of_variables(options.script))
     return Session(options, job, embedded, master, started)
 
 
