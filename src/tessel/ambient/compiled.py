@@ -18,7 +18,7 @@ from collections.abc import Iterable, Iterator
 from types import ModuleType
 from typing import Any
 
-from tessel.ambient import elf, heap, patches, runtimes
+from tessel.ambient import elf, heap, patches, runtimes, variables
 from tessel.values import after_import
 from tessel.values.modules import is_user_file
 
@@ -81,6 +81,7 @@ class Loaded(Library):
         super().__init__(os.path.basename(path), functions, parts)
         self.is_users = _is_users(path)
         self.has_units = bool(file.imports & runtimes.FORTRAN_OPENS)
+        self.sets_variables = not variables.SETTERS.isdisjoint(file.imports)
         self.has_threads = any(map(_STARTS_THREAD.search, file.imports))
         self.descriptors = count_descriptors()  #: How many were open once it had loaded.
         self.mark()

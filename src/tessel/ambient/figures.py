@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.values import after_import, hooks
+from tessel.values.modules import is_user_file
 
 _GIVEN = "given"  # The token of a figure that came to a task as a value.
 
@@ -34,7 +35,7 @@ class _Managers(OrderedDict[Any, Any]):
             is_given = hooks.in_worker and _asker(4) == "__setstate__"
             manager._tessel_token = _GIVEN if is_given else os.urandom(8).hex()
         super().__setitem__(number, manager)
-        _tell("raised", manager, not hooks.in_worker)
+        _tell("raised", manager, not hooks.in_worker, int(number))
         _tell_form(manager)
 
     def pop(self, number: Any) -> Any:  # type: ignore[override]
@@ -43,11 +44,14 @@ class _Managers(OrderedDict[Any, Any]):
 
     def clear(self) -> None:
         _tell("closed all", None)
+        elsewhere.clear()
         super().clear()
 
 
 #: Those of the open figures, by number.
 managers = _Managers()
+#: The numbers of those that other processes have, if the running task was handed them.
+elsewhere: list[int] = []
 
 
 def _wrap(pyplot: Any) -> None:
@@ -69,6 +73,8 @@ def _wrap(pyplot: Any) -> None:
         if type(num) in (int, str):
             found = (m for m in managers.values() if num in (m.num, m.canvas.figure.get_label()))
             _tell("naming", manager := next(found, None), _is_blank(manager), num)
+        elif num is None and elsewhere:
+            num = max([*elsewhere, *managers]) + 1
         made = figure(num, *args, **kwargs)
         if kwargs.get("clear"):
             _tell("wiping", get_active(), True)
@@ -78,7 +84,8 @@ def _wrap(pyplot: Any) -> None:
     def told_get_fignums() -> Any:
         if _asker(2) == "plot":  # pandas draws a Series on the current figure, if there is one.
             _tell("using", manager := get_active(), _is_blank(manager))
-        return get_fignums()
+        is_users = elsewhere and is_user_file(sys._getframe(1).f_code.co_filename)
+        return sorted({*elsewhere, *managers}) if is_users else get_fignums()
 
     def told_clf(clear: Callable[[], None] = pyplot.clf) -> None:
         clear()

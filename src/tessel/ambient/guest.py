@@ -11,6 +11,7 @@ from typing import Any
 from tessel.ambient import data, exits, figures, generators, libraries, patches, state, variables
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
+from tessel.ambient.handed import Taken, streams_in
 from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks
@@ -37,6 +38,7 @@ class Guest:
         self._before: Snapshot = {}
         self._modules = 0
         self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
+        self._taken: Taken | None = None
         self.carried = Carried()
         self._input = Bait()
         exits.watch()
@@ -51,7 +53,10 @@ class Guest:
 
     def enter(self, wanted: bytes, cores: int) -> None:
         if wanted != self.state or cores != self.cores:
+            if self._taken is not None:  # Its task never began.
+                self._taken.put_away()
             contents = state.apply(wanted, cores, self._enter_directory)
+            self._taken = Taken(contents.handed, contents.patches) if contents.handed else None
             for name in contents.watched:
                 _watch(name)
             self._script_seeded, self._modules = contents.seeded, len(sys.modules)
@@ -62,11 +67,10 @@ class Guest:
             guard.expect_same(generators.untouched, True)
             guard.expect_empty(figures.managers)
             guard.expect_empty(exits.handlers)
+            guard.expect_attribute(self, "_taken", None)
             self._input.lay(contents.has_input, guard)
             self._streams = [
-                (str(name), value, pickle.dumps(value))
-                for _, name, value in contents.patches
-                if type(value).__name__ in ("Random", "RandomState", "Generator")
+                (name, value, pickle.dumps(value)) for name, value in streams_in(contents.patches)
             ]
             for _, stream, before in self._streams:
                 guard.expect_equal(functools.partial(pickle.dumps, stream), before)
@@ -76,6 +80,9 @@ class Guest:
         self.state, self.cores = wanted, cores
 
     def after_task(self) -> None:
+        if (taken := self._taken) is not None:
+            self.state = self._taken = None
+            taken.hand_back()
         self._check_generators()
         self._input.check()
         exits.end_task()

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 from tessel.ambient import (
     data,
     generators,
+    handed,
     libraries,
     logs,
     patches,
@@ -18,6 +19,7 @@ from tessel.ambient import (
     warned,
 )
 from tessel.ambient.tables import Change, Snapshot, Tables
+from tessel.ambient.variables import differences
 from tessel.values import codec, hooks, imports, origin
 from tessel.values._guard import Guard, directory
 from tessel.values.errors import CannotTravel
@@ -49,6 +51,8 @@ class Contents(NamedTuple):
     libraries: list[str]  #: Importing one may register something that a task needs.
     watched: list[str]
     has_input: bool  #: Whether text waits on the script's standard input.
+    unseen: dict[str, str | None]  #: Variables that compiled code has set.
+    handed: dict[str, Any]
 
 
 def make_guard() -> Guard:
@@ -71,6 +75,7 @@ def current() -> State:
 def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) -> Contents:
     """Give this process a script's state."""
     patches.undo()
+    variables.undo_unseen()
     wanted: Contents = codec.decode(encoded)[0]
     imports.load_libraries(wanted.libraries)
     variables.watch(wanted.watched)
@@ -81,6 +86,7 @@ def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) ->
     threads = dict.fromkeys(origin.THREAD_VARIABLES, str(cores))
     changed = differences(variables.read(), origin.environment | threads | wanted.variables)
     EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])
+    variables.take_on(wanted.unseen)
     time.tzset()
     logs.restore(*wanted.loggers)
     warned.forward(wanted.is_recording)
@@ -100,10 +106,6 @@ def limit_numba_threads(cores: int) -> None:
         numba.set_num_threads(min(cores, numba.config.NUMBA_NUM_THREADS))
 
 
-def differences(old: dict[str, str], new: dict[str, Any]) -> dict[str, str | None]:
-    return {name: new.get(name) for name in sorted(old | new) if old.get(name) != new.get(name)}
-
-
 def _capture() -> State:
     own, found, (loaded, surveyed) = process.TABLES.capture(), patches.find(), hooks.survey()
     contents = Contents(
@@ -119,6 +121,8 @@ def _capture() -> State:
         loaded,
         sorted(watched.union(surveyed)),
         standard_input.has_text(),
+        dict(variables.unseen),
+        handed.current,
     )
     variables.watch(contents.watched)
     try:
@@ -138,7 +142,10 @@ def _meaning(contents: Contents, own: Snapshot) -> Meaning:
         del errors["call"]
     if errors["bufsize"] == _USUAL_BUFFER_SIZE:  # It sets the order of some sums.
         del errors["bufsize"]
-    effects = []
+    effects: list[Change] = [("unseen", *item) for item in sorted(contents.unseen.items())]
+    effects += [
+        ("handed", *item) for item in contents.handed.items() if item[0] != handed.VARIABLES
+    ]
     if origin.is_reusable and (umask := own["interpreter", "umask"]) != _USUAL_UMASK:
         effects.append(("interpreter", "umask", umask))
     if origin.is_reusable:

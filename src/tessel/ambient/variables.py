@@ -4,6 +4,8 @@ A task's change ends with its task. That is harmless until something else reads 
 each process tells what is set and seen, and the script compares those in program order.
 """
 
+import ctypes
+import itertools
 import os
 import re
 import sys
@@ -21,6 +23,11 @@ from tessel.values.modules import is_user_file
 TIMES = "=times"
 _watched: set[str] = set()
 _direct: dict[str, Any] = {}  # What `os.putenv` and `os.unsetenv` have done behind `os.environ`.
+#: What tasks' compiled code has set, which `os.environ` does not show. None if it has unset one.
+unseen: dict[str, str | None] = {}
+SETTERS = frozenset({"setenv", "putenv", "unsetenv"})  #: Of the C library.
+_libc = ctypes.PyDLL(None)
+_environ = ctypes.POINTER(ctypes.c_char_p).in_dll(_libc, "environ")
 _Plain: Any = type(os.environ)
 
 
@@ -97,6 +104,45 @@ def read(_: Any = None) -> dict[str, str]:
     }
 
 
+def differences(old: dict[str, Any], new: dict[str, Any]) -> dict[str, str | None]:
+    return {name: new.get(name) for name in sorted(old | new) if old.get(name) != new.get(name)}
+
+
+def behind() -> tuple[dict[str, str], dict[str, str]]:
+    """Return the environment as Python has it, and as the C library has."""
+    entries = (_environ[at] for at in itertools.count()) if _environ else iter(())
+    parts = (os.fsdecode(entry).partition("=") for entry in itertools.takewhile(bool, entries))
+    return read(), {name: value for name, _, value in parts}
+
+
+def set_since(before: tuple[dict[str, str], dict[str, str]]) -> dict[str, str | None]:
+    """Return what compiled code has set since `behind`, but for libraries' private notes."""
+    seen, actual = behind()
+    return {
+        name: value
+        for name, value in differences(before[1], actual).items()
+        if not name.startswith("_") and not before[0].get(name) != seen.get(name) == value
+    }
+
+
+def take_on(changes: dict[str, str | None]) -> None:
+    """Do as compiled code has done in another process."""
+    for name, value in changes.items():
+        if value is None:
+            _libc.unsetenv(os.fsencode(name))
+        else:
+            _libc.setenv(os.fsencode(name), os.fsencode(value), 1)
+    unseen.update(changes)
+    hooks.state_changed()
+
+
+def undo_unseen() -> None:
+    if unseen:
+        seen = read()
+        take_on({name: seen.get(name) for name in unseen})
+        unseen.clear()
+
+
 def _write(_: Any, name: str, value: str | None) -> None:
     if value is None:
         os.environ.pop(name, None)
@@ -109,6 +155,7 @@ def _write(_: Any, name: str, value: str | None) -> None:
 
 def _note(name: Any, value: Any = None) -> None:
     _direct.pop(os.fsdecode(name), None)
+    unseen.pop(os.fsdecode(name), None)
     if type(name) is str and name != origin.FORTRAN_UNBUFFERED:  # `os.environ` passes bytes.
         _direct[name] = value and os.fsdecode(value)
 

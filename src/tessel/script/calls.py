@@ -224,7 +224,9 @@ class Caller:
             if self._open_files.paths and not is_helper:
                 self._open_files.before_call()
             if line.widening is not None:
-                line = self._widen(task, line, line.widening, args, kwargs, caller)
+                more = line.widening.globals(args, kwargs)
+                line = self._widen(task, line, line.widening, args, kwargs, caller, more)
+                kwargs = kwargs | more if more else kwargs
             submit, site = line.submit, line.site
             try:
                 ticket, written, must_wait = submit(args, kwargs)
@@ -249,10 +251,17 @@ class Caller:
         return value
 
     def _widen(
-        self, task: Task, line: Line, widening: Widening, args: Any, kwargs: Any, caller: FrameType
+        self,
+        task: Task,
+        line: Line,
+        widening: Widening,
+        args: Any,
+        kwargs: Any,
+        caller: FrameType,
+        more: dict[str, Any],
     ) -> Line:
-        """Return the line that suits one call."""
-        uses = widening.uses(args, kwargs, caller)
+        """Return the line that suits one call, which also writes the arguments in `more`."""
+        uses = widening.uses(args, kwargs, caller) + [Use(key, key, Mode.READ, 0) for key in more]
         if line.sums and not is_discarded(caller, line.site.name):
             # Only the script could put the accumulator in place of the task's recorder.
             uses += [use for use in line.sums if not self._is_returned(line, use, args, kwargs)]

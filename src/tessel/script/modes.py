@@ -211,6 +211,7 @@ def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[De
     if all(each.mode is Mode.WRITE for each in found) and (
         reads.reads_first(code, name)
         or (reads.lends_first(code, name) and not hooks.is_older_job())
+        or (reads.wraps_first(code, name) and hooks.is_latest_job())
     ):
         return [each._replace(mode=Mode.READ_WRITE) for each in found]
     if not any(each.mode.is_path for each in found):

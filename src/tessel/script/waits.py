@@ -64,7 +64,7 @@ class Waiter:
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
-        self.ambient = Follower(output, sites)
+        self.ambient = Follower(output, sites, lambda: link.next_ticket)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)

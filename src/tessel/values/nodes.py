@@ -40,3 +40,7 @@ ATOMS = frozenset({type(None), bool, int, float, complex, str, bytes})
 def marshalled_list(items: list[bytes]) -> bytes:
     """Return the bytes of a list, from those of its items."""
     return b"[" + len(items).to_bytes(4, "little") + b"".join(items)
+
+
+#: Starts the keyword of an argument that a call writes, but that its function does not get.
+UNPASSED = "the global\N{NO-BREAK SPACE}"

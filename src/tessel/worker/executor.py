@@ -30,7 +30,7 @@ from tessel.values import (
 )
 from tessel.values.errors import CannotTravel
 from tessel.values.imports import Finder
-from tessel.values.nodes import ATOMS
+from tessel.values.nodes import ATOMS, UNPASSED
 from tessel.values.report import TaskReport
 from tessel.values.sheaves import Sheaf
 from tessel.wire.gauge import Gauge
@@ -199,7 +199,10 @@ class Executor:
         function = program.function if arguments.function is None else arguments.function
         self._sharing.begin(call, program, arguments)
         self._is_followed = True
-        result = self._call(program, function, arguments.args, arguments.kwargs)
+        kwargs = arguments.kwargs and {
+            name: value for name, value in arguments.kwargs.items() if not name.startswith(UNPASSED)
+        }
+        result = self._call(program, function, arguments.args, kwargs)
         arguments.verify()  # While its files are there, for what a lazy argument has loaded.
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=False)

@@ -5,12 +5,14 @@ A token names a figure, and is empty for none. A cleared figure is as good as a 
 new one is saved with another *form*, such as its size.
 """
 
+import itertools
 from dataclasses import dataclass
 from typing import Any
 
 from tessel.script.printing.output import Output
 from tessel.values.errors import TaskMisuse
 
+_NEWEST = 256
 _PROBLEM = (
     "pyplot's current figure passes between a task and the script or another task, and each has its"
     " own. Make, save and close a figure in one place, with plt.subplots() and plt.close(), or"
@@ -23,6 +25,7 @@ class _Figure:
     name: int | str
     is_scripts: bool
     site: int
+    number: int
     is_blank: bool = False
     form: tuple[str, ...] = ()
     #: If it stands in for a cleared one: that figure, and its own form as it was made.
@@ -46,6 +49,9 @@ class Figures:
         self._cleared: _Figure | None = None  # The next new figure stands in for it.
         self._is_doubt = False  # Whether the objection falls if the figure is cleared at once.
         output.notices["figure"] = self._hear
+
+    def numbers(self) -> list[int]:
+        return sorted(figure.number for figure in self._open.values())
 
     def _hear(self, event: str, token: str, *details: Any) -> None:
         if event == "form":
@@ -94,14 +100,27 @@ class Figures:
             )
             self._output.object_to(TaskMisuse(_PROBLEM), site)
 
-    def _raise(self, token: str, is_scripts: bool) -> None:
+    def _raise(self, token: str, is_scripts: bool, own: int = 0) -> None:
+        """`own` is the figure's number in its process."""
         if (figure := self._open.pop(token, None)) is None:
             name = self._next_name
             if name is None:
                 name = 1 + next((n for n in reversed(self._named) if isinstance(n, int)), 0)
-            figure, self._named[name] = _Figure(name, is_scripts, self._output.site), token
+            number = self._new_number(is_scripts, own)
+            figure = _Figure(name, is_scripts, self._output.site, number)
+            self._named[name] = token
             figure.stands_for, self._cleared = (self._cleared, ()) if self._cleared else None, None
         self._open[token], self._next_name = figure, None
+
+    def _new_number(self, is_scripts: bool, own: int) -> int:
+        """Only the newest figures count, since a script may leave thousands open."""
+        if isinstance(self._next_name, int):
+            return self._next_name
+        if self._cleared and self._next_name is None:
+            return self._cleared.number
+        newest = itertools.islice(reversed(self._open.values()), _NEWEST)
+        unseen = (each.number for each in newest if not (is_scripts and each.is_scripts))
+        return max(own, 1 + max(unseen, default=0))
 
     def _take_over(self, expected: str, token: str, is_blank: bool) -> bool:
         """A process uses `token` in place of `expected`. Return whether that makes an objection."""

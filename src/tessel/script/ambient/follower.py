@@ -14,6 +14,7 @@ from tessel.script.ambient.foresight import foresee, is_any_setter_in
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.leftovers import Leftovers
 from tessel.script.ambient.log_filters import changing_variable
+from tessel.script.ambient.relays import Relays, Submit
 from tessel.script.ambient.uses import Uses
 from tessel.script.modes import Mode, Shape
 from tessel.script.printing.logs import Logs
@@ -23,9 +24,10 @@ from tessel.values import codec
 
 
 class Follower:
-    def __init__(self, output: Output, sites: Sites) -> None:
+    def __init__(self, output: Output, sites: Sites, next_ticket: Callable[[], int]) -> None:
         self._output, self._sites = output, sites
-        for listener in Figures, Fills, Logs:
+        self._relays = Relays(output, Figures(output), next_ticket)
+        for listener in Fills, Logs:
             listener(output)
         self._leftovers = Leftovers(output)
         self._exit_handlers: list[bytes] = []
@@ -53,6 +55,10 @@ class Follower:
             atexit.register(self._exit_in_turn)
         paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))
         return Homebound(site, sight, has_writes=bool(shape.objects or list(paths)))
+
+    def way(self, submit: Submit, site: Site) -> Submit:
+        """Return the function that submits a site's calls with the state that they go on from."""
+        return self._relays.way(submit, site, foresee(site.function, site.file, site.line))
 
     def _wait_for_log(self, site: Site, name: str, first: Callable[[], None] | None) -> None:
         if first is not None:

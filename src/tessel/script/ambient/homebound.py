@@ -16,12 +16,14 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
-from tessel.ambient import compiled, elf
+from tessel.ambient import compiled, elf, variables
 from tessel.script.ambient.foresight import Sight, words_in
+from tessel.script.ambient.relays import may_export
 from tessel.script.engine import Engine
 from tessel.script.sites import Site
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
+from tessel.values import hooks
 
 _NO_LIBRARY, _ONCE = "none", "once"
 _logging: set[object] = set()  # Functions that have had their chance to set up a log.
@@ -69,7 +71,12 @@ class Homebound:
                 f" state inside {library}. To run them in parallel, call it only in tasks, and"
                 " have each task set it up or seed it."
             )
-        return _engine().call(task, args, kwargs, caller)
+        before = variables.behind() if may_export(self._sight) and hooks.is_latest_job() else None
+        try:
+            return _engine().call(task, args, kwargs, caller)
+        finally:
+            if before is not None:
+                variables.take_on(variables.set_since(before))
 
     def _sets_up(self, functions: set[str]) -> bool:
         return sets_up(self._sight, self._site.file, functions, self._has_writes)

@@ -15,7 +15,8 @@ from types import FrameType
 from typing import Any
 
 from tessel.ambient import compiled, variables
-from tessel.ambient.state import EVERYTHING, differences
+from tessel.ambient.state import EVERYTHING
+from tessel.ambient.variables import differences
 from tessel.script.ambient import foresight
 from tessel.script.ambient.homebound import has_no_input, sets_up
 from tessel.script.checking import trials

@@ -10,6 +10,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from types import CodeType
 
+from tessel.ambient import compiled
 from tessel.script.gating import path_flow, sources, syntax
 from tessel.script.gating.path_flow import Holds, operands, verb, words
 
@@ -21,6 +22,7 @@ _BLIND |= words("empty_like zeros_like ones_like full_like ndindex data_as from_
 _FILLING = words("fill copyto put place putmask fill_diagonal readinto read_direct")
 _READING = words("clip sort partition round nan_to_num add subtract multiply maximum minimum at")
 _ANY_FIELD = words("asdict astuple vars getattr setattr __dict__ _asdict model_dump values items")
+_ADDRESSES = words("ctypes from_buffer __array_interface__")
 _WRITING = ("write", "save", "to_", "dump", "tofile")
 
 
@@ -29,6 +31,7 @@ class _Step(enum.Enum):
     SETS_SOME = enum.auto()
     SETS_ALL = enum.auto()
     LENDS = enum.auto()  #: To code that may read it, and whose text is not the user's.
+    WRAPS = enum.auto()  #: In a container, or as `out=` of the user's compiled routine.
 
 
 def root_of(node: ast.AST) -> ast.Name | None:
@@ -41,15 +44,34 @@ def root_of(node: ast.AST) -> ast.Name | None:
 @functools.lru_cache(maxsize=1024)
 def reads_first(code: CodeType, parameter: str) -> bool:
     """Say whether a function looks at an array's items before it has set any."""
-    steps = (step for step in _steps_of(code, parameter) if step is not _Step.LENDS)
+    steps = (step for step in _steps_of(code, parameter) if step not in (_Step.LENDS, _Step.WRAPS))
     return next(steps, None) is _Step.READS
 
 
 @functools.lru_cache(maxsize=1024)
 def lends_first(code: CodeType, parameter: str) -> bool:
     """Say whether a function may give an array to compiled code before it has set every item."""
-    steps = (step for step in _steps_of(code, parameter) if step in (_Step.LENDS, _Step.SETS_ALL))
-    return next(steps, None) is _Step.LENDS
+    return _precedes_filling(_Step.LENDS, code, parameter)
+
+
+def wraps_first(code: CodeType, parameter: str) -> bool:
+    """The same, for an array that would get there inside something else."""
+    is_compiled = any(map(_is_compiled, field_uses(code).names))
+    return is_compiled and _precedes_filling(_Step.WRAPS, code, parameter)
+
+
+def reads_part(code: CodeType, parameter: str) -> bool:
+    """Say whether a function looks at an array's items before it has set every one."""
+    return _precedes_filling(_Step.READS, code, parameter)
+
+
+def _precedes_filling(wanted: _Step, code: CodeType, parameter: str) -> bool:
+    steps = (step for step in _steps_of(code, parameter) if step in (wanted, _Step.SETS_ALL))
+    return next(steps, None) is wanted
+
+
+def _is_compiled(name: str) -> bool:
+    return name in _ADDRESSES or any(name in library.functions for library in compiled.loaded())
 
 
 def _steps_of(code: CodeType, parameter: str) -> Iterator[_Step]:
@@ -82,6 +104,7 @@ def _steps(
         outputs = [each.value for each in call.keywords if each.arg in ("out", "output")]
         inputs = [part for part in operands(call) if part not in outputs and is_it(part)]
         name, writes = verb(call.func), any(map(is_it, outputs))
+        yield from [_Step.WRAPS] if writes and _is_compiled(name) else ()
         if own := [each for each in helpers(name) if each not in (function, *around)]:
             for helper in own:
                 passed = {to for to, value in path_flow.pairs(helper, call) if is_it(value)}
@@ -121,6 +144,8 @@ def _steps(
                 yield from of_call(node, is_statement=isinstance(parent, ast.Expr))
             case ast.Attribute(part, "ctypes" | "__array_interface__") if is_it(part):
                 yield _Step.LENDS
+            case ast.Dict() | ast.List() | ast.Tuple() if not isinstance(parent, ast.Return):
+                yield from [_Step.WRAPS] if any(map(is_it, children)) else ()
             case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 pass
             case ast.BinOp() | ast.UnaryOp() | ast.Compare() | ast.AugAssign():

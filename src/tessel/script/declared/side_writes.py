@@ -89,7 +89,8 @@ def _sums(
     updates = {node.target: node for node in nodes if isinstance(node, ast.AugAssign)}
     stores = [n for n in nodes if isinstance(n, ast.Name) and type(n.ctx) is ast.Store]
     bound = [node.id for node in stores if node not in updates]
-    is_given = parameter in (each.arg for each in required)
+    optional = [*signature.args[len(required) :], *signature.kwonlyargs, *signature.posonlyargs]
+    is_given = parameter not in (each.arg for each in optional)  # It may be a global.
     found: dict[ast.AST, tuple[str, set[str]]] = {}
     for node in nodes if is_given and parameter not in bound else ():
         match node:
@@ -266,8 +267,23 @@ def _listings(nodes: list[ast.AST], names: set[str]) -> list[ast.Name]:
     return [node for node in used if node.id in names and isinstance(node.ctx, ast.Load)]
 
 
-def may_be_listed(caller: FrameType, task: str, place: int | str) -> bool:
-    """Say whether, after the call that a frame is making, the keys of an argument may be seen."""
+def global_may_be_listed(caller: FrameType, task: str, name: str) -> bool:
+    """Say whether, after the call that a frame is making, the keys of a global may be seen."""
+    own, is_listed_here = caller.f_code.co_filename, False
+    for file in filter(sources.is_users, {own, *sources.texts}):
+        nodes = syntax.walk(sources.tree_of(file))
+        indexed = {node.value for node in nodes if isinstance(node, ast.Subscript)}
+        if any(getattr(node, "attr", "") == name and node not in indexed for node in nodes):
+            return True  # As `module.TABLE`.
+        if file == own:
+            is_listed_here = bool(_listings(nodes, {name}))
+        elif any(_listings(syntax.walk(f), {name}) for f in sources.definitions(file).values()):
+            return True
+    return is_listed_here and may_be_listed(caller, task, ast.Name(name, ast.Load()))
+
+
+def may_be_listed(caller: FrameType, task: str, place: int | str | ast.Name) -> bool:
+    """The same for the argument at a position or keyword, or for a variable of the frame's file."""
     code = caller.f_code
     if not sources.is_users(code.co_filename):
         return True
@@ -301,7 +317,9 @@ def may_be_listed(caller: FrameType, task: str, place: int | str) -> bool:
     )
 
 
-def _argument(call: ast.Call, place: int | str) -> ast.expr | None:
+def _argument(call: ast.Call, place: int | str | ast.Name) -> ast.expr | None:
+    if isinstance(place, ast.Name):
+        return place
     given: dict[object, ast.expr] = dict(enumerate(call.args))
     return (given | {each.arg: each.value for each in call.keywords}).get(place)
 

@@ -9,11 +9,20 @@ from types import CodeType, FrameType
 from typing import Any
 
 from tessel.script import native
-from tessel.script.declared import side_writes
+from tessel.script.declared import reads, side_writes
+from tessel.script.declared.written_globals import Global, written_globals
 from tessel.script.modes import Mode, Shape, Use
 from tessel.script.renaming.plan import unwrap
 from tessel.script.sites import Site, Sites
-from tessel.values.nodes import ATOMS
+from tessel.script.start.hosted import ipython
+from tessel.values import hooks
+from tessel.values.modules import is_user_class
+from tessel.values.nodes import ATOMS, UNPASSED
+
+_ADDS_A_KEY = (
+    "a look-up may add a key to the defaultdict `{}`. Use `.get` in the task, or pass a dict."
+)
+_CHANGES_A_PROPERTY = "they change what `{}` keeps in a cached_property. Change a copy of it."
 
 
 class Widening:
@@ -39,23 +48,55 @@ class Widening:
                 keys, does_more = side_writes.look_ups(code, name)
                 if keys and (does_more or side_writes.may_be_listed(caller, site.name, key)):
                     self._tables.append((Use(key, name, Mode.READ, 0), keys))
-        self.is_needed = bool(self._blanks or self._tables or self._sums)
+        #: A notebook goes on after any failure.
+        self._kept = [
+            use
+            for use in shape.objects
+            if use.mode is Mode.WRITE and code and ipython() and reads.reads_part(code, use.name)
+        ]
+        self._globals = list(written_globals(shape.function, caller, site.name))
+        if (self._kept or self._globals) and not hooks.is_latest_job():
+            self._kept, self._globals = [], []
+        self.is_needed = any((self._blanks, self._tables, self._sums, self._kept, self._globals))
+
+    def globals(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
+        """Return the globals that this call may change, as further arguments."""
+        found: dict[str, Any] = {}
+        for each in self._globals:
+            value = unwrap(each.scope.get(each.name))
+            is_new = not any(value is known for known in found.values())
+            if is_new and self._may_change(each, value, dict(enumerate(args)) | kwargs):
+                found[f"{UNPASSED}{each.name} ({len(found)})"] = value
+                self._site.advise_if_repeated(
+                    f"calls of {self._site.name} run one after another, since "
+                    + (_ADDS_A_KEY if each.keys else _CHANGES_A_PROPERTY).format(each.name)
+                )
+        return found
+
+    def _may_change(self, place: Global, value: object, given: dict[Any, Any]) -> bool:
+        if place.keys:
+            return self._may_add(value, place.keys, given)
+        are_numbers = place.sums and all(_is_number(value, *each) for each in place.sums)
+        return not are_numbers and is_user_class(native.real_type(value))
+
+    def _may_add(self, table: Any, keys: list[side_writes.Key], given: dict[Any, Any]) -> bool:
+        return _makes_entries(table) and not all(self._has(table, key, given) for key in keys)
 
     def uses(self, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> list[Use]:
         """Return those that must be `ReadWrite` in this call."""
         is_guarded = self._blanks and (self._site.is_direct or self._sites.is_in_try(caller))
         found = self._blanks[:] if is_guarded and caller not in self._sites.mapping else []
+        found += self._kept
         given = dict(enumerate(args)) | kwargs if self._tables or self._sums else {}
         for use, sums in self._sums:
             if not all(_is_number(unwrap(given[use.key]), *each) for each in sums):
                 found.append(use)
         for use, keys in self._tables:
-            table = unwrap(given[use.key])
-            if _makes_entries(table) and not all(self._has(table, key, given) for key in keys):
+            if self._may_add(unwrap(given[use.key]), keys, given):
                 found.append(use)
                 self._site.advise_if_repeated(
-                    f"calls of {self._site.name} run one after another, since a look-up may add a"
-                    f" key to the defaultdict `{use.name}`. Use `.get` in the task, or pass a dict."
+                    f"calls of {self._site.name} run one after another, since "
+                    + _ADDS_A_KEY.format(use.name)
                 )
         return found
 

@@ -6,10 +6,12 @@ log file is pending, like a file that a task writes, and any look at it waits fo
 
 import collections
 import contextlib
+import contextvars
 import copy
 import functools
 import io
 import logging
+import operator
 import os
 import sys
 from collections.abc import Collection, Iterable
@@ -38,6 +40,8 @@ class Logs:
         logs.on_handler = self._adopt
         self._guarded: list[Guarded] = []
         self._files: list[tuple[logging.Handler, Any]] = []  # That the script opened for handlers.
+        #: The context variables at the latest call, and at that of the task whose turn it is.
+        self._latest = self._context = contextvars.Context()
         output.on_close = self._end
         output.listeners["log"] = self._take_records
 
@@ -53,14 +57,23 @@ class Logs:
             # A plain record's constructor would work out only what `fields` has already.
             record = object.__new__(logging.LogRecord) if is_plain else logging.makeLogRecord({})
             vars(record).update(fields)
-            type(handler).handle(handler, record)
+            self._context.copy().run(type(handler).handle, handler, record)
 
     def _handle(self, handler: logging.Handler, record: logging.LogRecord) -> None:
         if not self._output.is_muted:
             with hooks.unwatched:
                 type(handler).handle(handler, record)
 
+    def _note_context(self) -> None:
+        """A filter or format may read the variables, on any thread and at a later time."""
+        now, old = contextvars.copy_context(), self._latest
+        if len(now) != len(old) or not all(map(operator.is_, now.values(), map(old.get, now))):
+            self._latest = now
+            self._output.in_turn(functools.partial(setattr, self, "_context", now))
+
     def _adopt(self, handler: logging.Handler) -> None:
+        self._output.on_call = self._note_context
+        self._note_context()
         in_turn, looks.before_log_use = self._output.in_turn, self._output.before_use
         held = [value for name, value in vars(handler).items() if name != "filters"]
         # The script could look into such a handler at any time.
@@ -69,9 +82,8 @@ class Logs:
         def handle(record: logging.LogRecord) -> bool:
             if has_memory and not hooks.unwatched.depth:
                 self._output.drain_past_failure()
-            in_turn(
-                functools.partial(self._handle, handler, record if has_memory else _frozen(record))
-            )
+            record, run = record if has_memory else _frozen(record), contextvars.copy_context().run
+            in_turn(functools.partial(run, self._handle, handler, record))
             return True
 
         vars(handler).update(handle=handle, close=functools.partial(self._close, handler))

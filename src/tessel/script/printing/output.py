@@ -70,6 +70,8 @@ class Output:
         self.listeners: dict[str, Callable[..., None]] = {}
         self.notices: dict[str, Callable[..., None]] = {}
         self.on_close: Callable[[], None] = lambda: None
+        #: Told before each call, so that it can give an action a turn ahead of that task.
+        self.on_call: Callable[[], None] | None = None
         self.is_muted = False  #: While it is, output is dropped.
         self.objection: tuple[BaseException, int] | None = None  #: With the number of its site.
         self.judge: Judge | None = None  #: There is none before the first call.
@@ -108,6 +110,8 @@ class Output:
 
     def before_call(self) -> None:
         """Note where in the output the task that is about to be submitted belongs."""
+        if self.on_call is not None:
+            self.on_call()
         if (not self._diverted or sys.stdout is not self._base) and not self._prepare():
             return
         try:

@@ -1,0 +1,80 @@
+"""Calls that are handed state, or write a global: what resumes, and what stays parallel."""
+
+import pytest
+
+from tests.support.releases import CURRENT, Installation, build_release
+from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+
+START = """
+import collections, functools, os, time
+import numpy as np
+from tessel import *
+TABLE = collections.defaultdict(float, known=1.0)
+np.random.seed(1)
+"""
+#: The script goes on only if the last call does not wait, and the calls end only if it runs.
+MEETING = """
+def meet(name, other):
+    open(name, "w").close()
+    while not os.path.exists(other):
+        time.sleep(0.01)
+first, second = (untracked(os.path.abspath(name)) for name in "12")
+for names in (first, first), (first, first), (first + "a", second), (second, first + "a"):
+    member("known", *names)
+barrier()
+print(len(TABLE))
+"""
+
+
+def test_a_resume_skips_the_calls_and_goes_on_with_the_stream(tmp_path):
+    script = """
+@task
+def member(key):
+    os.write(2, b"<ran>")
+    return TABLE[key] + np.random.rand()
+drawn = [member(key) for key in "abc"]
+barrier()
+assert os.path.exists(untracked(os.path.abspath("go")))
+drawn += [member("d"), np.random.rand()]
+print(drawn == list(np.random.RandomState(1).rand(5)), *TABLE)
+"""
+    write_files(tmp_path, {SCRIPT: START + script})
+    assert EMBEDDED.run(tmp_path).stderr.count("<ran>") == 3
+    (tmp_path / "go").touch()
+    outcome = EMBEDDED.run(tmp_path)
+    assert (outcome.stdout, outcome.stderr.count("<ran>")) == ("True known a b c d\n", 1), outcome
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "TABLE[key]",
+        "key == 'noisy' and np.random.rand()",
+        "np.random.seed(1), np.random.rand()",
+        "np.random.default_rng(1).random()",
+    ],
+)
+def test_calls_that_leave_nothing_run_at_once(body, tmp_path):
+    task = f"@task\ndef member(key, name, other):\n    meet(name, other)\n    return {body}"
+    write_files(tmp_path, {SCRIPT: START + task + MEETING})
+    assert EMBEDDED.run(tmp_path, env={"TESSEL_SLOTS": "2"}).stdout == "1\n"
+
+
+def test_a_job_of_an_earlier_release_keeps_its_calls(tmp_path):
+    script = """
+@task
+def member(key, out: Write[np.ndarray]):
+    os.write(2, b"<ran>")
+    for field in [out]:
+        field[:] = field.ctypes.data > 0
+    return TABLE[key] or key == "noisy" and np.random.rand()
+print(member("new", np.zeros(2)), "known" in TABLE)
+barrier()
+raise NameError
+"""
+    installation = Installation(tmp_path / "environment")
+    write_files(tmp_path / "work", {SCRIPT: START + script})
+    for source, count in (build_release("0.3.1", tmp_path), 1), (CURRENT, 0):
+        installation.install(source)
+        outcome = installation.runner.run(tmp_path / "work", env={"TESSEL_SLOTS": "2"})
+        assert (outcome.stdout, outcome.stderr.count("<ran>")) == ("False True\n", count), outcome
