@@ -41,3 +41,8 @@ It also found two more serial scripts. If a property is arithmetic on the object
 whether those are numbers. An `add` whose result is used does not count if the property's text makes a pandas object.
 The tests are `arithmetic-on-cached-properties` in `tests/conformance/test_parallelism.py`, and the case
 `cached-property-is-a-number-or-an-array`.
+
+## Since 0.3.1
+
+A global whose cached property the code changes is written too, as a further argument. Such calls run in order, with a
+notice, even if the property is only a work array. The test is `global-keeps-changes-in-cached-properties`.

@@ -10,3 +10,8 @@
 - **Cost:** Such calls on one array run in order, and send its old contents. A first line `out[:] = 0` keeps them
   parallel.
 - **Left:** An array that is passed as `out=`, or inside another object.
+
+## Since 0.3.1
+
+In a task that names compiled code, an array also acts as `ReadWrite` if it goes into a list, tuple or dict, or as `out=` to
+one of the user's routines, before every item is set. The test is `compiled-code-reads-a-wrapped-argument`.

@@ -24,3 +24,9 @@ list the table.
 **Cost.** Those calls run in order, with a notice.
 
 **Left.** A table that is a global, an unsynced result or inside an argument, and the inner tables of a nested one.
+
+## Since 0.3.1
+
+A global table is covered by the same rule. The call passes it as a further `ReadWrite` argument, which the function does
+not get (`script/declared/written_globals.py`). The tests are in `tests/script/cases/written_globals.txt`. Left are a table
+that the code reaches only as `module.TABLE` or through an argument's method, and the other places above.

@@ -13,3 +13,8 @@
 - **Narrowed:** A model-run review found that `total += series.mean()` made every call wait. For a series of numbers,
   only the line's first call now does. The test is `returned-accumulator-of-means` in
   `tests/conformance/test_parallelism.py`.
+
+## Since 0.3.1
+
+`x += load(); return x` hid a `DataArray` that the helper made. What the user's helpers return is now followed too, so such
+a line's calls wait until one has given the array back. The test is `helper-makes-what-takes-a-sum-over`.

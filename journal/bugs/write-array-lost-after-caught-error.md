@@ -28,3 +28,8 @@ run. And a job that an earlier release began keeps its old modes: a new job's le
 
 **Rejected.** A signalling NaN in the blank shows which items were used, but warns in correct scripts, and cannot give
 the right values.
+
+## Since 0.3.1
+
+A notebook goes on after any failure. So there, `Write` acts as `ReadWrite` if the code reads the array before it has set
+every item. Such calls on one array run in order. The test is `write-array-after-a-failed-cell`.

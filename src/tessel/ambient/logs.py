@@ -9,6 +9,8 @@ import logging
 import numbers
 import sys
 from collections.abc import Callable
+from contextvars import ContextVar
+from types import FunctionType
 from typing import Any, NamedTuple
 
 from tessel.values import hooks
@@ -88,7 +90,8 @@ def _configure(logger: logging.Logger, setup: _Setup) -> None:
 def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[Any, int, Any]:
     if isinstance(handler, logging.NullHandler):
         return None, handler.level, None
-    if type(handler) is logging.StreamHandler and not handler.filters and id(handler) not in _keys:
+    is_plain = type(handler) is logging.StreamHandler and not handler.filters
+    if is_plain and id(handler) not in _keys and not _reads_context(handler.formatter):
         for stream in "stdout", "stderr":
             if handler.stream is getattr(sys, stream) and can_travel(handler.formatter):
                 return stream, handler.level, handler.formatter
@@ -99,6 +102,14 @@ def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[
         handlers[key] = handler
         on_handler(handler)
     return _keys[id(handler)], handler.level, None
+
+
+def _reads_context(formatter: Any) -> bool:
+    """A context variable cannot travel."""
+    members = (each for cls in type(formatter).__mro__ for each in vars(cls).values())
+    methods = (each for each in members if type(each) is FunctionType)
+    named = (each.__globals__.get(name) for each in methods for name in each.__code__.co_names)
+    return any(type(value) is ContextVar for value in named)
 
 
 def _build(place: Any, level: int, formatter: logging.Formatter | None) -> logging.Handler:

@@ -110,7 +110,7 @@ def differences(old: dict[str, Any], new: dict[str, Any]) -> dict[str, str | Non
 
 def behind() -> tuple[dict[str, str], dict[str, str]]:
     """Return the environment as Python has it, and as the C library has."""
-    entries = (_environ[at] for at in itertools.count()) if _environ else iter(())
+    entries: Iterator[bytes] = (_environ[at] for at in itertools.count()) if _environ else iter(())
     parts = (os.fsdecode(entry).partition("=") for entry in itertools.takewhile(bool, entries))
     return read(), {name: value for name, _, value in parts}
 

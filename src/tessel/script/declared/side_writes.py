@@ -57,7 +57,9 @@ def _is_within(node: ast.AST, names: set[str]) -> bool:
     return (root := root_of(node)) is not None and root.id in names
 
 
-def changes_cached_property(code: CodeType, parameter: str, *, is_wrapped: bool) -> bool:
+def changes_cached_property(
+    code: CodeType, parameter: str, *, is_wrapped: bool, spares_work: bool = False
+) -> bool:
     """Say whether a function changes in place what a parameter keeps in a `cached_property`."""
     function = sources.definition_of(code)
     if not function or not any("cached_property" in text for text in _texts(code)):
@@ -66,7 +68,42 @@ def changes_cached_property(code: CodeType, parameter: str, *, is_wrapped: bool)
     reached = [*_reached(function, {parameter}, helpers, set(), with_parts=True)]
     is_wrapped |= any(each is function for each, _ in reached[1:])  # A recursion has other objects.
     harmless = {} if is_wrapped else _sums(function, parameter, helpers)
-    return any(_changes(each, names, helpers, harmless) for each, names in reached)
+
+    def named(name: str) -> list[ast.FunctionDef]:
+        found = [*filter(_is_cached, helpers(name))]
+        return [] if found and spares_work and _is_work_array(name, code) else found
+
+    return any(_changes(each, names, named, harmless) for each, names in reached)
+
+
+def _is_work_array(name: str, code: CodeType) -> bool:
+    """Say whether only functions use an attribute, and each begins by overwriting all of it."""
+    files = [*filter(sources.is_users, {code.co_filename, *sources.texts})]
+    uses = {
+        n for f in files for n in syntax.walk(sources.tree_of(f)) if getattr(n, "attr", "") == name
+    }
+    for function in (each for file in files for each in sources.definitions(file).values()):
+        own, alias = uses.intersection(syntax.walk(function)), None
+        for statement in function.body if own else ():
+            found = [n for n in syntax.walk(statement) if n in own or getattr(n, "id", "") == alias]
+            match statement:
+                case ast.Assign([ast.Name(variable)], value) if value in own and not alias:
+                    alias = variable
+                case _ if found:
+                    uses -= own if found == [_overwritten_by(statement)] else set()
+                    break
+    return not uses
+
+
+def _overwritten_by(statement: ast.stmt) -> ast.expr | None:
+    match statement:
+        case ast.Assign([ast.Subscript(whole, index)]) if ast.unparse(index) in (":", "..."):
+            return whole
+        case ast.Expr(ast.Call(ast.Attribute(whole, "fill"))):
+            return whole
+        case ast.Expr(ast.Call(_, _, [ast.keyword("out", whole)])):
+            return whole
+    return None
 
 
 @functools.lru_cache(maxsize=1024)
@@ -123,7 +160,7 @@ def _texts(code: CodeType) -> list[str]:
 def _changes(
     function: ast.FunctionDef,
     names: set[str],
-    helpers: path_flow.Helpers,
+    properties: path_flow.Helpers,
     harmless: Container[ast.AST],
 ) -> bool:
     statements = {node.value for node in syntax.walk(function) if isinstance(node, ast.Expr)}
@@ -135,7 +172,7 @@ def _changes(
             case ast.Name(name):
                 return aliases.get(name, [])
             case ast.Attribute(owner, name):
-                own = filter(_is_cached, helpers(name) if _is_within(owner, names) else ())
+                own = properties(name) if _is_within(owner, names) else ()
                 return [*own, *makers(owner)]
             case ast.Subscript(owner):
                 return makers(owner)

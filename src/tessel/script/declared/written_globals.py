@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 from tessel.script import native
 from tessel.script.declared import side_writes
 from tessel.script.gating import sources
-from tessel.script.renaming.plan import unwrap
+from tessel.script.renaming.plan import is_fixed, unwrap
 from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.modules import is_user_class, is_user_module
@@ -35,14 +35,23 @@ def written_globals(function: Any, caller: FrameType, task: str) -> Iterator[Glo
                 keys, does_more = side_writes.look_ups(code, name)
                 if user is not function:  # Its parameters are not the call's.
                     keys = [key if key and key[0] == "constant" else None for key in keys]
+                if not _has_fixed_values(unwrap(user.__globals__[name])):
+                    # A task may return an entry, which a sync puts back only if none writes it.
+                    keys = [key for key in keys if key]
                 if keys and (does_more or side_writes.global_may_be_listed(caller, task, name)):
                     yield Global(user.__globals__, name, keys, [])
             elif issubclass(cls, type) or not is_user_class(cls):
                 continue
-            elif side_writes.changes_cached_property(code, name, is_wrapped=False):
+            elif side_writes.changes_cached_property(
+                code, name, is_wrapped=False, spares_work=True
+            ):
                 yield Global(user.__globals__, name, [], [])
             elif sums := side_writes.summed_properties(code, name):
                 yield Global(user.__globals__, name, [], sums)
+
+
+def _has_fixed_values(table: Any) -> bool:
+    return hooks.is_pending(table) or all(map(is_fixed, dict.values(table)))
 
 
 def _users_of_globals(function: Any) -> list[FunctionType]:
