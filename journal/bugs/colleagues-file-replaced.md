@@ -14,3 +14,7 @@ not, the call waits, and a write that was no replacement raises PermissionError.
 
 **Cost.** Calls that write a folder with such a file wait. The error comes at the call and not inside the task, and
 ends the run even if it is caught.
+
+**Since.** The error ended the run even if the script caught it, since it came only when the file was put on disk. The call now says, apart from its
+fingerprint, that the file is forbidden, and the task's own `open` fails unless it has replaced the file. Test:
+`test_a_task_may_replace_anothers_file_but_not_write_it`. A file inside a directory argument is as before.

@@ -7,8 +7,9 @@
 - **Fix,** of the first. A call that writes a file with several names says which of its `ReadFile`s are that file, and the worker links them.
 - **Test.** `tests/files/cases/attributes.txt`.
 - **Cost.** Such calls have other fingerprints than in 0.3.0.
-- **Still two files.** Two names that are both written, or one in a `ReadDir`. Linked, the first would have the script update one file twice,
-  and take its own update for another program's. The second would leave a whole folder unchecked.
+- **Still two files.** Two names that are both written. Linked, they would have the script update one file twice,
+  and take its own update for another program's.
+- **Since.** A name in a `ReadDir` is linked too, and only that name is left out of the folder's check. Jobs that 0.3.1 began keep their calls.
 - **Open: a link that a task makes.** It is known only after later calls have been described. If the script linked the two on disk, a resumed
   call would find a file with two names, look new, run again and fail to make its link. Refusing the link, or a later change to one name,
   would refuse right scripts: a link as a cheap copy, and a `latest` that is made anew after each step.

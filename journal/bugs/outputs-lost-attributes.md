@@ -13,8 +13,11 @@
 - **Rejected.** Making every writer after a program wait: each loop that reuses a name would run in order.
 - **Tried and undone.** Making only writers from other functions wait. Two tasks that took turns at one name then ran in order, and so did all
   its later writers, and a resume of an older job ran them again.
-- **Still lost.** Permissions that a program or a library sets, when a later task only writes the path. Owners and folders' times that
+- **Still lost.** Permissions that a compiled program or a library sets, when a later task only writes the path. Owners and folders' times that
   a static program sets.
 - **Since.** Undeclared writes carry an owner's stamp and a folder's time too. A folder that is made to hold a declared output is protected
   once nothing in it is pending, if its task has settled by then. Later, the script may have changed it. Until then its worker could not
   even take the output from it, unless it ran as root.
+- **Scripts in other languages** that a task names are searched for `umask` and `chmod` too, in jobs that began after 0.3.1. For compiled programs, two
+  rules were weighed and not built. Checking each later writer as it retires gives it uses, and so keeps all versions of a reused name. Passing the
+  mode on when the file is put on disk has that wait for the earlier writer, and leaves readers, and a resume's checksums, with the wrong mode.

@@ -18,7 +18,8 @@
   note such outputs, and a task that saw a stand-in for one runs again with nothing there. A failed `cp` onto a file over 1 GiB was refused;
   a file that the task leaves in place is now sent whatever its size. See also `tests/files/test_reused_names.py`.
 - **Undone.** Keeping an earlier task's file for each replacer that starts programs spared that stop, but a model-run review found that
-  it filled the stores, and stalled a loop that reuses a name. The stop is an open bug, and its test an expected failure.
+  it filled the stores, and stalled a loop that reuses a name. The stop is an open bug, and its test an expected failure. Keeping a bounded
+  number would not end it: the script runs ahead, and has given up all other versions before the first task shows its need.
 
 ## Programs that open the file whether or not it is there
 
@@ -28,7 +29,7 @@
   read, which its time of access tells, or if the file has a hole. If the program writes over the bait and ends the file there, as Fortran's
   sequential `WRITE` does, the old file is irrelevant. Otherwise it must have written as many bytes as the old file has. That size comes with
   the call, apart from its fingerprint, or from a note of the task that wrote it.
-- **Test.** The last three cases of `tests/files/cases/older-files.txt`, and the last of `tests/view/cases/foreign.txt`.
+- **Test.** The last four cases of `tests/files/cases/older-files.txt`, and the last of `tests/view/cases/foreign.txt`.
 - **Cost.** Such a task runs twice, as does one that reads back or maps what it has written through the same descriptor. A new kind of note, and of read.
 - **Rejected.** An empty file: gfortran then never truncates, so its overwriting looks like its appending. Running again whenever there
   is no truncation: each stream or direct output would, and a loop that reuses a name would run in order. Hooking `read`, which streams,

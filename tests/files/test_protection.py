@@ -103,3 +103,11 @@ def test_a_task_protects_the_folder_that_it_made_for_its_outputs(tmp_path, stops
     (tmp_path / "go").touch()
     outcome = runner.run(work)
     assert outcome.stdout == "False 2\nTrue 3\n", str(outcome)
+
+
+@pytest.mark.skipif(not ORDINARY, reason="only root can give a file away")
+def test_a_task_may_replace_anothers_file_but_not_write_it(tmp_path):
+    source = SOURCE.replace("os.chmod(name, 0o444)", "os.chown(name, 65534, 65534)")
+    write_files(tmp_path, {SCRIPT: source, "kept": "old", "replaced": "old"})
+    outcome = Runner((*ORDINARY, sys.executable)).run(tmp_path)
+    assert outcome.stdout.startswith("[Errno 13] Permission denied: 'kept'\nold new"), str(outcome)

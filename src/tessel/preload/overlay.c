@@ -176,7 +176,9 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
     if (!mode && flags & O_CREAT)
         return prepare_creation(place, flags);
     bool is_file = S_ISREG(mode) && !(flags & (O_PATH | O_DIRECTORY));
-    if (is_file && place->flags & GUARDED && flags & (O_ACCMODE | O_TRUNC) && !(mode & S_IWUSR))
+    bool is_guarded = (place->flags & GUARDED && !(mode & S_IWUSR)) ||
+                      (place->flags & (FORBIDDEN | OCCUPIED | WRITTEN)) == FORBIDDEN;
+    if (is_file && is_guarded && flags & (O_ACCMODE | O_TRUNC))
         return fail(EACCES);
     unsigned use = !is_file ? LOOKED : only_appends(flags) ? APPENDED : READ;
     if (is_file && place->side == PRIVATE && flags & O_TRUNC)

@@ -75,6 +75,7 @@ enum {
 enum {
     BAITED = GIVEN,      /* Of a declared file; see `stand_ins.c`. */
     TEMPORARY = CLEARED, /* With EXEMPT, a temporary folder. Alone, what the task has made in one. */
+    FORBIDDEN = STOOD_IN, /* Without OCCUPIED: another's file, which the task may only replace. */
 };
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */

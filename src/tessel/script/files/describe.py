@@ -121,12 +121,12 @@ def _after(entry: Entry, mode: int) -> int:
     return mode | READ if is_unsure else mode
 
 
-def _digit(mode: int, is_open: bool) -> bytes:
+def _digit(mode: int, state: int) -> bytes:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
     if is_occupied and mode & REPLACES and hooks.is_older_job():  # Its tasks note no removals.
         is_occupied = False
-    return b"%d" % (bool(mode & REPLACES) + 2 * is_occupied + 4 * is_open)
+    return b"%x" % (bool(mode & REPLACES) + 2 * is_occupied + state)
 
 
 def _paths_in(argument: Any) -> Iterator[tuple[Any, ...]]:
@@ -220,8 +220,8 @@ class Describer:
             self.writes.sort(key=lambda write: len(write[1].real))
         description = dumps((self._disk.umask, self._directory, arguments))
         if count and self._spares_replaces:
-            digits = [_digit(mode, self._is_open(name, mode)) for name, mode in self._writes]
-            if occupied := [at for at, digit in enumerate(digits) if int(digit) & 2]:
+            digits = [_digit(mode, self._state(name, mode)) for name, mode in self._writes]
+            if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
                 digits += [self._old_size(self._writes[at][0].real) for at in occupied]
             description += (replacing := REPLACING % b"".join(digits))
             if (grounds := self._grounds).bare and not grounds.is_plain:
@@ -233,11 +233,14 @@ class Describer:
         status = None if path in self._entries else status_of(path)
         return b" %d" % status.st_size if status else b" "
 
-    def _is_open(self, name: Name, mode: int) -> bool:
-        if not mode & READ or name.real in self._entries:
-            return False
+    def _state(self, name: Name, mode: int) -> int:
+        """Return the part of a digit that says whether a file is open, and whether forbidden."""
+        if not mode & READ or (path := name.real) in self._entries:
+            return 0
         with unwatched:
-            return self._disk.has_open_file(name.real)
+            status = status_of(path) if mode & (LINKED | BY_SCRIPT) == LINKED else None
+            is_forbidden = status is not None and rights.is_forbidden(path, status)
+            return 4 * self._disk.has_open_file(path) + 8 * is_forbidden
 
     def enter(self, name: Name, version: int, ticket: int, mode: int) -> None:
         """Enter a write of a path that is not pending."""
@@ -280,23 +283,28 @@ class Describer:
         ]
 
     def _twins(self, paths: list[tuple[Any, ...]]) -> list[object]:
-        """Describe each file that the call reads, if it is another name for one that it writes."""
+        """Describe each file that the call reads, if it is another name for one that it writes.
+
+        One in a folder comes with its name there.
+        """
         written: dict[tuple[int, int], tuple[int, str]] = {}
-        read = []
+        read: list[tuple[int, tuple[int, int], tuple[str, ...]]] = []
         with unwatched:
             for at, (mode, _, spelling, *_) in enumerate(paths):
                 if spelling.startswith(self._scratch.root):
                     continue
                 if self._table.covers(real := self.name(spelling).real) or real in self._below:
                     continue
-                is_read = mode & (READ | WRITE | DIRECTORY) == READ
+                is_read = mode & (READ | WRITE) == READ
                 for name, status in walk(real) if is_read or mode & LINKED else ():
                     if S_ISREG(status.st_mode) and status.st_nlink > 1:
                         if not is_read:
                             written.setdefault((status.st_dev, status.st_ino), (at, name))
-                        elif not name:
-                            read.append((at, (status.st_dev, status.st_ino)))
-        return [["twin", at, *written[file]] for at, file in read if file in written]
+                        elif not (name or mode & DIRECTORY):
+                            read.append((at, (status.st_dev, status.st_ino), ()))
+                        elif name and hooks.is_latest_job():
+                            read.append((at, (status.st_dev, status.st_ino), (name,)))
+        return [["twin", at, *written[file], *inner] for at, file, inner in read if file in written]
 
     def clear_inside(self, folder: str, ticket: int) -> dict[str, int]:
         """Remove the entries inside a folder. Return what its own is to have as `absorbed`."""

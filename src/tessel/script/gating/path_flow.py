@@ -14,6 +14,7 @@ from pathlib import Path
 from types import CodeType
 
 from tessel.script.gating import sources
+from tessel.values import hooks
 
 
 class Holds(enum.IntEnum):
@@ -53,6 +54,8 @@ _OVERWRITING = words("clobber overwrite")
 _NO_CLOBBER = re.compile(r"\b(cp|mv)( +-\w+)* +-[a-zA-Z]*n|--no-clobber|\bset +-[a-z]*C|noclobber")
 _SHELL_PERMITTING = re.compile(r"\b(umask +[0-7ugoa]|chmod +(?![ugoa]*\+x )|install +.*-m)")
 _SHELL_SCRIPT = re.compile(r"[\w./-]+\.(?:ba|k|c)?sh\b")
+_OTHER_SCRIPT = re.compile(r"[\w./-]+\.(?:pl|py|[Rr]|rb|jl|ncl|m|pro|tcl|tcsh|zsh)\b")
+_OTHER_PERMITTING = re.compile(r"\b(umask|f?chmod|file_chmod|setmode)\b(?! +[ugoa]*\+x )", re.I)
 _SHELL_COMMENT = re.compile(r"^\s*#.*", re.MULTILINE)
 _PERMITTING, _MAKING = words("chmod lchmod copymode"), words("mkdir makedirs touch")
 _PRIVATE_MAKING = words("umask fchmod")
@@ -257,11 +260,16 @@ def sets_permissions(code: CodeType, parameter: str) -> bool:
             return True
         if any(map(_SHELL_PERMITTING.search, texts)):
             return True
-    return any(map(_SHELL_PERMITTING.search, _scripts_run(code, parameter)))
+    if any(map(_SHELL_PERMITTING.search, _scripts_run(code, parameter))):
+        return True
+    scripts = _scripts_run(code, parameter, _OTHER_SCRIPT)
+    return any(map(_OTHER_PERMITTING.search, scripts)) and hooks.is_latest_job()
 
 
-def _scripts_run(code: CodeType, parameter: str) -> list[str]:
-    """Return the text of each shell script that code which is given a path may start.
+def _scripts_run(
+    code: CodeType, parameter: str, kind: re.Pattern[str] = _SHELL_SCRIPT
+) -> list[str]:
+    """Return the text of each script of a kind that code which is given a path may start.
 
     If it names none, as when the name is a global's, those are all that its file names.
     """
@@ -269,14 +277,14 @@ def _scripts_run(code: CodeType, parameter: str) -> list[str]:
     if _STARTING.isdisjoint(verb(node) for node in nodes if isinstance(node, ast.expr)):
         return []
     own = " ".join(_texts(nodes))
-    found = _scripts_in(own if _SHELL_SCRIPT.search(own) else sources.text_of(code.co_filename))
+    found = _scripts_in(own if kind.search(own) else sources.text_of(code.co_filename), kind)
     return [_SHELL_COMMENT.sub("", text) for text in found]
 
 
-def _scripts_in(text: str) -> list[str]:
-    """Return the text of each shell script that is named."""
+def _scripts_in(text: str, kind: re.Pattern[str] = _SHELL_SCRIPT) -> list[str]:
+    """Return the text of each script that is named."""
     texts = []
-    for name in filter(os.path.isfile, set(_SHELL_SCRIPT.findall(text))):
+    for name in filter(os.path.isfile, set(kind.findall(text))):
         with suppress(OSError):
             texts.append(Path(name).read_text(errors="replace"))
     return texts

@@ -64,7 +64,7 @@ class Collector:
         #: Of the call to collect: the folders that it has dated, and whether it has set owners.
         self.dated: list[str] = []
         self.has_owners = False
-        self.reopened: set[str] = set()  #: See `preload/stand_ins.c`.
+        self.reopened: set[str] = set()  #: See `preload/stand_ins.c`. Or given its older file.
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
@@ -132,7 +132,7 @@ class Collector:
 
     def _check(self, use: Use) -> str | None:
         """Say what is wrong if the task changed a path that it may only read."""
-        root, written = self._root, self._layout.written
+        root, written = self._root, self._layout.written | use.joined
         path, catalog, items = root + use.real, use.catalog, {}
         with suppress(ValueError, PermissionError):
             changes, items = catalog.census.update(path), catalog.census.items

@@ -40,7 +40,7 @@ from tessel.worker.files.mentions import SCRATCH
 from tessel.worker.files.moves import Moves
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.stamps import Pins, Stamper
-from tessel.worker.files.table import GUARDED, SHARED
+from tessel.worker.files.table import FORBIDDEN, GUARDED, SHARED
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -77,6 +77,7 @@ class Use:
         "is_checked",
         "is_held",
         "is_linked",
+        "joined",
         "mode",
         "pins",
         "real",
@@ -99,6 +100,8 @@ class Use:
         self.is_held = False  #: It is the only copy here of an earlier call's output.
         self.is_linked = False  #: It is the store's own file.
         self.twin = ""  #: Another name, in a pending folder, of a file that it may write.
+        #: In a folder that it reads: the private paths of files that it writes by other names.
+        self.joined: frozenset[str] = frozenset()
         self.blank: int | None = None  #: A descriptor of the empty folder that it was given.
 
 
@@ -147,6 +150,7 @@ class Layout:
         self.links: dict[str, str] = {}  #: Those that the spellings go through, with their targets.
         self._passed: set[str] = set()  # Folders that a spelling goes through.
         self._protected: list[str] = []
+        self._forbidden: list[str] = []
         self._twins = [each[1:] for each in arguments if type(each) is list and each[0] == "twin"]
         versions = iter(call.inputs)
         for argument in arguments:
@@ -157,13 +161,16 @@ class Layout:
         if replacing := REPLACING_DIGITS.search(description):
             written = (use for use in self.uses if use.mode & WRITE)
             sizes = iter(replacing[2].split(b" ")[1:])
-            for use, digit in zip(written, replacing[1].decode(), strict=True):
-                use.mode |= REPLACES * (int(digit) & 1)
-                size = next(sizes, b"") if int(digit) & 2 else None
+            digits = (int(digit, 16) for digit in replacing[1].decode())
+            for use, digit in zip(written, digits, strict=True):
+                use.mode |= REPLACES * (digit & 1)
+                size = next(sizes, b"") if digit & 2 else None
                 if size is not None and not is_protected(use.mode):
                     self.occupied[use.real] = int(size) if size else None
-                if int(digit) & 4:
+                if digit & 4:
                     self._open.add(use.real)
+                if digit & 8:
+                    self._forbidden.append(use.real)
         #: Whether files' times tell the task which of its inputs was made first.
         self.shows_order = len(call.inputs) > 1 and any(use.mode & DATED for use in self.uses)
         self.values = [_value(argument) for argument in arguments]  #: Of the path parameters.
@@ -187,6 +194,8 @@ class Layout:
         self._view.declare(paths, folders, missing)
         for path in self._protected:
             self._view.table.mark(path, GUARDED)
+        for path in self._forbidden:
+            self._view.table.mark(path, FORBIDDEN)
         #: The folders that the task has to make for its outputs.
         self.missing = missing
         for use in sorted(uses, key=lambda use: use.real) if self.is_nested else uses:
@@ -199,14 +208,22 @@ class Layout:
         for use in uses:
             self._take_census(use, root + use.real)
         self.moves = [Moves(root, path) for path in sorted(self._open)]
-        for read, written, name in () if self.is_nested else self._twins:
-            self._join(uses[read], root + uses[written].real + name)
+        for read, written, name, *inner in () if self.is_nested else self._twins:
+            self._join(uses[read], root + uses[written].real + name, *inner)
+        for use in (use for use in uses if use.joined):
+            use.catalog.census = Census(use.joined)
+            use.catalog.census.update(root + use.real)
 
-    def _join(self, use: Use, other: str) -> None:
+    def _join(self, use: Use, other: str, inner: str = "") -> None:
         """Make a file that the call reads another name for one that it writes."""
-        os.unlink(path := self._view.root + use.real)
+        path = self._view.root + use.real + inner
+        mode = os.stat(folder := os.path.dirname(path)).st_mode
+        os.chmod(folder, mode | S_IWUSR)
+        os.unlink(path)
         os.link(other, path)
-        use.is_checked, use.catalog.key = False, None
+        os.chmod(folder, mode)
+        use.is_checked, use.catalog.key = bool(inner), None
+        use.joined |= {path} if inner else set()
 
     def _take_census(self, use: Use, path: str) -> None:
         catalog, census = use.catalog, use.catalog.census

@@ -236,6 +236,7 @@ class Sandbox:
             self._collector.dated = [path for path, entry in dated if entry.flags & DATED]
             self._collector.has_owners = bool(state & HAS_OWNERS)
             self._collector.reopened = {p for p, entry in entries.items() if entry.flags & REOPENED}
+            self._collector.reopened.update(read.path for read in self._old_reads)
             is_open = bool(self._open_files.unfinished)
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open

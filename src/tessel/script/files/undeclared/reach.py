@@ -29,7 +29,7 @@ _CHANGING = re.compile(
 )
 _OPENING = re.compile(r"open|Dataset$|\w*File$|memmap|HDFStore")  # Those take a mode.
 _MODE = re.compile(r"[bt]?([wax]|r[bt]?\+)[bt+]{0,2}([:|]\w*|-|s)?")
-_WORD = re.compile(r"(?:^(?=\w+$)|\$\{?)(\w+)", re.ASCII)  # A whole text, or as in a shell.
+_VARIABLE, _PATH = re.compile(r"\$\{?(\w+)"), re.compile(r"[\w./-]{1,255}")
 _TEMPORARY_FOLDERS = {"TMPDIR", "TMP", "TEMP"}  # Tasks make files of their own in those.
 _HOLDERS = {"argparse", "functools", "tempfile", "types"}
 _CONTAINERS = list, tuple, dict, set, frozenset
@@ -40,7 +40,7 @@ class Reach(NamedTuple):
     texts: list[str]
     changes: bool
     is_whole: bool  #: Whether all was looked at.
-    words: set[str]  #: In the texts of its code, any of which may name a variable.
+    words: set[str]  #: In the texts of its code, any of which may name a variable or a folder.
 
 
 class _Code(NamedTuple):
@@ -73,9 +73,13 @@ def reach_of(items: Iterable[Any]) -> Reach:
 
 def variables_of(reach: Reach) -> list[str]:
     """Return the values of the environment's variables that a call can name."""
-    names = reach.words.union(*map(_WORD.findall, reach.texts)) - _TEMPORARY_FOLDERS
+    names = reach.words.union(*map(_words_in, reach.texts)) - _TEMPORARY_FOLDERS
     values = (os.environb.get(name.encode()) for name in names)  # Unlike `environ`, unwatched.
     return [os.fsdecode(value) for value in values if value]
+
+
+def _words_in(text: str) -> list[str]:
+    return text.split("/") if _PATH.fullmatch(text) else _VARIABLE.findall(text)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -85,7 +89,7 @@ def _survey(code: CodeType) -> _Code:
     opens = any(map(_OPENING.match, names))
     texts = [text for each in codes for text in each.co_consts if type(text) is str]
     changes = any(map(_CHANGING.match, names)) or (opens and any(map(_MODE.fullmatch, texts)))
-    return _Code(names, changes, opens, frozenset().union(*map(_WORD.findall, texts)))
+    return _Code(names, changes, opens, frozenset().union(*map(_words_in, texts)))
 
 
 def _named(function: FunctionType, names: tuple[str, ...]) -> list[Any]:

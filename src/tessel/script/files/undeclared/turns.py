@@ -6,6 +6,7 @@ folder is not removed or write-protected while a task may have yet to write in i
 """
 
 import os
+import re
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable
 from pathlib import PosixPath
@@ -24,6 +25,7 @@ from tessel.values.untracked import is_untracked
 
 _FIRST_SWEEP, _MAX_PATH = 4096, 4096
 _MAX_HANDED_ON, _MAX_RESULTS = 16, 65536
+_NUMBERING = re.compile(r"\d.*")
 Submitted = TypeVar("Submitted", bound=tuple[Any, ...])  #: Its first item is the ticket.
 
 
@@ -85,6 +87,8 @@ class Turns:
         # By ticket, oldest first: the paths that a call's result may name.
         self._handed_on: OrderedDict[int, list[list[str]]] = OrderedDict()
         self._last_unbound = 0  # Of the calls that write, and declare no output.
+        # Of the other calls that write, by the words in their code.
+        self._last_naming: dict[frozenset[str], int] = {}
 
     def taken_by(
         self, submit: Callable[[Any, Any], Submitted], function: object, shape: Shape
@@ -93,15 +97,17 @@ class Turns:
         temporaries, declared = self._temporaries, {use.key for use in shape.paths}
         has_outputs = any("Write" in use.mode.value for use in shape.paths)
         changes: bool | None = None
+        words: frozenset[str] = frozenset()
 
         def submit_in_turn(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Submitted:
-            nonlocal changes
+            nonlocal changes, words
             if changes is False and not temporaries.folders:
                 return submit(args, kwargs)
             given = (*enumerate(args), *kwargs.items())
             others = [value for key, value in given if key not in declared]
             if changes is None:
-                changes = reach_of([function, *others]).changes
+                reach = reach_of([function, *others])
+                changes, words = reach.changes, frozenset(reach.words)
             if temporaries.folders:
                 paths = [value for key, value in given if key in declared]
                 submitted = self._submit(lambda: submit(args, kwargs), function, others, paths)
@@ -109,6 +115,7 @@ class Turns:
                 submitted = submit(args, kwargs)
             if changes:
                 self._note_filler(submitted[0], others, has_outputs=has_outputs)
+                self._last_naming[words] = submitted[0]
             return submitted
 
         return submit_in_turn
@@ -129,7 +136,11 @@ class Turns:
                 path = os.path.realpath(text)
                 self._fillers.add([path, *parents(path)], use, ticket)
         last = self._fillers.last([folder, *parents(folder)], use, is_deep=True)
-        return max(last, self._last_unbound * is_own)
+        names = (name := os.path.basename(folder)), _NUMBERING.sub("", name) or name
+        naming = (
+            at for words, at in self._last_naming.copy().items() if not words.isdisjoint(names)
+        )
+        return max(last, max([self._last_unbound, *naming]) * is_own)
 
     def _note_filler(self, ticket: int, arguments: list[Any], *, has_outputs: bool) -> None:
         if not has_outputs:
