@@ -8,7 +8,17 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from tessel.ambient import data, exits, figures, generators, libraries, patches, state, variables
+from tessel.ambient import (
+    data,
+    exits,
+    figures,
+    generators,
+    libraries,
+    logged_warnings,
+    patches,
+    state,
+    variables,
+)
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
 from tessel.ambient.handed import Taken, streams_in
@@ -67,6 +77,7 @@ class Guest:
             guard.expect_same(generators.untouched, True)
             guard.expect_empty(figures.managers)
             guard.expect_empty(exits.handlers)
+            guard.expect_empty(logged_warnings.told)
             guard.expect_attribute(self, "_taken", None)
             self._input.lay(contents.has_input, guard)
             self._streams = [
@@ -83,6 +94,7 @@ class Guest:
         if (taken := self._taken) is not None:
             self.state = self._taken = None
             taken.hand_back()
+        logged_warnings.end_task()
         self._check_generators()
         self._input.check()
         exits.end_task()

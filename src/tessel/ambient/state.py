@@ -11,6 +11,7 @@ from tessel.ambient import (
     generators,
     handed,
     libraries,
+    logged_warnings,
     logs,
     patches,
     process,
@@ -89,6 +90,7 @@ def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) ->
     variables.take_on(wanted.unseen)
     time.tzset()
     logs.restore(*wanted.loggers)
+    logged_warnings.watch()
     warned.forward(wanted.is_recording)
     return wanted
 
@@ -125,6 +127,7 @@ def _capture() -> State:
         handed.current,
     )
     variables.watch(contents.watched)
+    logged_warnings.watch()
     try:
         encoding = codec.Encoding([contents])
     except CannotTravel as error:

@@ -1,10 +1,12 @@
 """Warnings of tasks, while the script collects them with `catch_warnings(record=True)`."""
 
 import warnings
+from collections.abc import Iterator
 from typing import Any
 
 from tessel.values import hooks
 
+ALWAYS = frozenset({"always", "all"})
 _module: Any = warnings
 _show = _module._showwarnmsg_impl
 
@@ -23,6 +25,15 @@ def forward(is_wanted: bool) -> None:
     hooks.before_update = _tell_update if is_wanted else lambda *where: None
 
 
+def actions_for(warning: warnings.WarningMessage) -> Iterator[str]:
+    """Yield those of the filters that match its class and text."""
+    for action, pattern, category, *_ in warnings.filters:
+        if issubclass(warning.category, category) and (
+            pattern is None or pattern.match(str(warning.message))
+        ):
+            yield action
+
+
 def _tell_update(*where: int) -> None:
     hooks.tell("update", *where)
 
@@ -33,11 +44,6 @@ def _tell(warning: warnings.WarningMessage) -> None:
 
     text = str(warning.message)
     message = warning.message if can_travel(warning.message) else warning.category(text)
-    actions = (
-        action
-        for action, pattern, category, *_ in warnings.filters
-        if issubclass(warning.category, category) and (pattern is None or pattern.match(text))
-    )
-    is_repeated = next(actions, "") in ("always", "all")
+    is_always = next(actions_for(warning), "") in ALWAYS
     encoded = b"".join(codec.encode([message]))
-    hooks.tell("warning", encoded, warning.filename, warning.lineno, is_repeated)
+    hooks.tell("warning", encoded, warning.filename, warning.lineno, is_always)

@@ -21,6 +21,7 @@ from tessel.ambient import logs
 from tessel.script.files import hooks
 from tessel.script.gating import looks
 from tessel.script.printing.output import Output
+from tessel.script.printing.repeats import Repeats
 from tessel.script.printing.streams import Guarded
 from tessel.values import hooks as value_hooks
 from tessel.values.modules import is_user_class
@@ -42,6 +43,7 @@ class Logs:
         self._files: list[tuple[logging.Handler, Any]] = []  # That the script opened for handlers.
         #: The context variables at the latest call, and at that of the task whose turn it is.
         self._latest = self._context = contextvars.Context()
+        self._repeats = Repeats(output, self._follow_calls)
         output.on_close = self._end
         output.listeners["log"] = self._take_records
 
@@ -64,6 +66,13 @@ class Logs:
             with hooks.unwatched:
                 type(handler).handle(handler, record)
 
+    def _follow_calls(self) -> None:
+        self._output.on_call = self._before_call
+
+    def _before_call(self) -> None:
+        self._repeats.before_call()
+        self._note_context()
+
     def _note_context(self) -> None:
         """A filter or format may read the variables, on any thread and at a later time."""
         now, old = contextvars.copy_context(), self._latest
@@ -72,7 +81,7 @@ class Logs:
             self._output.in_turn(functools.partial(setattr, self, "_context", now))
 
     def _adopt(self, handler: logging.Handler) -> None:
-        self._output.on_call = self._note_context
+        self._follow_calls()
         self._note_context()
         in_turn, looks.before_log_use = self._output.in_turn, self._output.before_use
         held = [value for name, value in vars(handler).items() if name != "filters"]
