@@ -1,5 +1,6 @@
 """Heads that have restarted, or lost records, take no job for less than it is."""
 
+import shutil
 import signal
 import socket
 
@@ -83,3 +84,42 @@ def test_a_job_that_a_recovery_lost_does_not_silently_start_again(etcd, tmp_path
             assert outcome.status == 0, str(outcome)
             assert way_out == "fresh" or outcome.stdout.split()[1] == "x"
             assert cluster.runner.run(work).status == 0
+
+
+def test_a_lost_job_is_recognised_by_nodes_that_start_after_its_script(etcd, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: COUNTER, "state": b""})
+    with running_cluster(tmp_path / "c", 2, 1, ["--heads", "3"]) as cluster:
+        heads, there = members(cluster), ["--cluster", cluster.folder]
+        kill(heads["head2"])
+        assert "stop here" in cluster.runner.run(work).stderr
+        for name in "head0", "head1", "node0", "node1":
+            kill(heads[name])
+        (work / "go").touch()
+        with Command([TESSEL, "head", *there, "--name", "head2"]):
+            wait_until(lambda: "recover" in members(cluster)["head2"]["problem"], "the head")
+            tessel("recover", *there, "--from", "head2")
+            wait_until(lambda: members(cluster)["head2"]["ready"], "the recovery")
+            with Command([TESSEL, "run", *there, SCRIPT], folder=work) as script:
+                script.wait_for(lambda: "waiting for" in script.stderr, "a notice")
+                nodes = [[TESSEL, "node", *there, "--name", name] for name in ("node0", "node1")]
+                with Command(nodes[0]), Command(nodes[1]):
+                    assert script.wait() and "lost the records" in script.stderr, str(script)
+
+
+def test_a_job_that_old_disks_lack_does_not_silently_start_again(etcd, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: COUNTER, "state": b""})
+    with running_cluster(tmp_path / "c", 2, 1, ["--heads", "3"]) as cluster:
+        disks = [members(cluster)[f"head{number}"]["data_dir"] for number in range(3)]
+        cluster.down()
+        old = [shutil.copytree(disk, f"{disk}.old") for disk in disks]
+        cluster.up()
+        assert "stop here" in cluster.runner.run(work).stderr
+        cluster.down()
+        for disk, copy in zip(disks, old, strict=True):
+            shutil.rmtree(disk)
+            shutil.move(copy, disk)
+        cluster.up()
+        (work / "go").touch()
+        outcome = cluster.runner.run(work)
+        assert outcome.status and "lost the records" in outcome.stderr, str(outcome)
+        assert cluster.runner.run(work, options=["--fresh"]).status == 0

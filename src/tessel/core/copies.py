@@ -26,6 +26,7 @@ THIRD_COPY_SECONDS = 120.0
 _REPAIRS_A_NODE = 4  # As source or target.
 _RETRY_SECONDS, _REREAD_SECONDS = 0.5, 2.0
 _CHEAP_TO_REVIEW = 64  # Packs. More than these wait for the next tick.
+_EXTENTS_A_MESSAGE = 65536
 FEW_READERS = 4
 
 
@@ -73,7 +74,7 @@ class Copies:
         self.room: dict[Host, int] = {}  #: Outside their reserves, less what they are to copy.
         self._most_room = math.inf  # On one host, at the last tick.
         self._position = Position()  # The ledger's.
-        self.caretaker = origin is None  #: It erases nothing, except from a drained node.
+        self.caretaker = origin is None  #: It erases only third copies, and from drained nodes.
         self._extents, self._outbox, self._origin = extents, outbox, origin
         self._changed: dict[Pack, None] = {}
         self._packs_of: defaultdict[Host, dict[Pack, None]] = defaultdict(dict)
@@ -246,12 +247,28 @@ class Copies:
         cramped = [host for host in self.hosts.values() if host.low_on_space and not host.load]
         for host in sorted(cramped, key=lambda host: -host.stored_bytes):
             for pack in self.packs_of(host):
-                whole = [h for h in self._complete(pack) if h is not host and not pack.copies[h]]
-                if len(whole) >= 2 and pack.sealed and not (pack.asked or pack.doubted):
+                if self._can_spare(pack, host):
                     self._to_free[host].packs.append(pack.number)
                     self._forget(pack, host)
                 pack.wanted, self._to_review[pack] = 3, None
         self._send_frees()
+
+    def give_way(self) -> None:
+        """With no master, take one spare copy of each pack from a host that is in its reserve.
+
+        Only what the ledger has is erased, since a paused master may yet commit the rest.
+        """
+        spare: defaultdict[Host, list[Extent]] = defaultdict(list)
+        for pack in self.packs.values():
+            cramped = [h for h in self._complete(pack) if self.room.get(h, 0) < 0]
+            if able := [h for h in cramped if self._can_spare(pack, h, keeps_apart=True)]:
+                host = able[pack.number % len(able)]
+                spare[host] += self._live(pack)
+                self._forget(pack, host)
+        for host, extents in spare.items():
+            for start in range(0, len(extents), _EXTENTS_A_MESSAGE):
+                some = extents[start : start + _EXTENTS_A_MESSAGE]
+                self._outbox.send(host, Free(some, [], self._position, are_spare=True))
 
     def free(self, extent: int) -> None:
         """The ledger has recorded that the extent is dead."""
@@ -401,6 +418,13 @@ class Copies:
         """Return the staying hosts that have all of the pack that anyone has."""
         absent = set.intersection(*pack.copies.values()) if pack.copies else set()
         return [h for h, lacks in pack.copies.items() if lacks <= absent and not h.member.draining]
+
+    def _can_spare(self, pack: Pack, host: Host, *, keeps_apart: bool = False) -> bool:
+        """Whether two other hosts have all of a pack, and if asked, on two machines."""
+        whole = [h for h in self._complete(pack) if h is not host and not pack.copies[h]]
+        if keeps_apart and len({h.member.machine for h in whole}) < min(2, len(self.machines)):
+            return False
+        return len(whole) >= 2 and pack.sealed and not (pack.asked or pack.doubted)
 
     def _short(self, pack: Pack, complete: list[Host]) -> bool:
         if len(complete) < 2 or len(complete) < pack.wanted <= len(self.hosts):

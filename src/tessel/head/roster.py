@@ -7,6 +7,7 @@ changed. None of this is stored: after a restart the nodes say it again.
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -17,6 +18,7 @@ SETTLING_SECONDS = 4.0  #: Several times a node's longest wait between attempts 
 _BATCH_SECONDS = 0.05
 _PROBE_SECONDS = 1.0
 _DEPARTED_LIMIT = 2000
+_CRAMPED_SECONDS = 20.0  # A busy job may take a node in and out of its reserve many times a second.
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +33,7 @@ class _Node:
 
 class Roster:
     def __init__(self) -> None:
-        self.changes = 0  #: Rises whenever the members change.
+        self.changes = 0  #: Rises whenever the members change, and when nodes run low on room.
         self.on_change: Callable[[], None] = lambda: None
         #: Rises when a node leaves, and twice at the start for any that left while we were down.
         self.departures = 1
@@ -43,6 +45,8 @@ class Roster:
         self._unannounced: set[str] = set()
         self._announcing = self.settled = False
         self._probes = 0
+        self._paired_at = self._cramped_at = -math.inf
+        self._newly_cramped = False
         self._probe_answered = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._loop.call_later(SETTLING_SECONDS, self._settle)
@@ -57,6 +61,8 @@ class Roster:
         if node is None:
             log.info("%s joined from %s", name, presence.member.machine)
             self._live[name] = _Node(presence, connection)
+            if len(self._live) == 2:
+                self._paired_at = self._loop.time()
         elif node.presence.started == presence.started:
             del self._names[node.connection]
             node.presence, node.connection = presence, connection
@@ -70,7 +76,11 @@ class Roster:
     def report(self, connection: Connection, report: wire.NodeReport) -> None:
         if connection in self._names:
             node = self._live[self._names[connection]]
+            self._newly_cramped |= report.status.room < 0 <= node.status.room
             node.status = report.status
+            if self._newly_cramped and self._loop.time() - self._cramped_at > _CRAMPED_SECONDS:
+                self._newly_cramped, self._cramped_at = False, self._loop.time()
+                self.changes += 1
             if report.probe:
                 node.probe = report.probe
                 self._probe_answered.set()
@@ -103,6 +113,11 @@ class Roster:
     @property
     def live_count(self) -> int:
         return len(self._live)
+
+    @property
+    def has_gathered(self) -> bool:
+        """Whether enough nodes for a job are up, and any that started with them have had time."""
+        return len(self._live) >= 2 and self._loop.time() - self._paired_at > SETTLING_SECONDS
 
     def working_cores(self) -> dict[str, int]:
         members = (node.presence.member for node in self._live.values())

@@ -169,19 +169,25 @@ class Head:
         return self._jobs
 
     async def _check_not_forgotten(self, request: wire.OpenJob) -> None:
-        """A recovery may have lost a whole job. Its done tasks must not just run again."""
+        """A recovery or old disks may have lost a whole job. Its done tasks must not run again."""
         records = await self._records()
-        if self._keeper is None or not self._keeper.standing.generation:
+        if self._keeper is None:
             return
-        if not self._roster.settled:
-            raise StoreUnavailable("the nodes have yet to say which jobs they hold")
-        for job_id in await records.forgotten(request, self._roster.stored_jobs()):
+        roster, will_run = self._roster, request.runner is not None
+        if self._keeper.standing.generation and not (
+            roster.has_gathered if will_run else roster.settled
+        ):
+            raise StoreUnavailable(
+                "the heads have been recovered, and the nodes have yet to say which jobs they hold;"
+                f" {roster.live_count} are up"
+            )
+        for job_id in await records.forgotten(request, roster.stored_jobs()):
             if not request.fresh:
                 raise wire.Fenced(
-                    "the heads have lost the records of this job in a recovery, and the nodes still"
-                    " hold its results. Going on would run done tasks again. Restore the heads'"
-                    f" latest records, or run `tessel discard --any-user {job_id[:8]}` and then the"
-                    " same command."
+                    "the heads have lost the records of this job, and the nodes still hold its"
+                    " results. Going on would run done tasks again. Restore the heads' latest"
+                    f" records, or run `tessel discard --any-user {job_id[:8]}` and then the same"
+                    " command."
                 )
             await records.cancel(job_id, 0, discard=True)
 

@@ -1,7 +1,7 @@
 """One pass of repair for a job that has no master: `python -m tessel.master.caretaker DIR JOB`.
 
-It only reads the ledger and adds copies, so it needs no epoch, and can't disturb a master that was
-merely paused or that starts meanwhile.
+It only reads the ledger, adds copies and gives up third ones, so it needs no epoch. It can't
+disturb a master that was merely paused or that starts meanwhile, which checks all copies anew.
 """
 
 import asyncio
@@ -45,7 +45,7 @@ class Caretaker:
         self._members: set[str] = set()
         for batch in read_batches(entries):
             load_packs(batch, extents, self._copies, now)
-        # What a job leaves behind lives long, but it has no master to give third copies up.
+        # What a job leaves behind lives long, so it leaves most of the room to others.
         spare = sum(max(0, one) for one in room.values()) // _ROOM_PARTS if room else math.inf
         for pack in self._copies.packs.values():
             pack.wanted, pack.born = 3 if self._copies.live_bytes <= spare else 2, math.inf
@@ -55,6 +55,10 @@ class Caretaker:
         """Whether all of the job is on two of the nodes in reach."""
         packs = (pack for pack in self._copies.packs.values() if pack.live)
         return all(sum(not lacks for lacks in pack.copies.values()) >= 2 for pack in packs)
+
+    def give_way(self) -> None:
+        """Call when the pass has ended."""
+        self._copies.give_way()
 
     def on_members(self, members: list[Member]) -> None:
         self._members = {member.name for member in members}
@@ -85,7 +89,7 @@ class Caretaker:
         return not copies.at_rest() and self.now - self._heard_at < _IDLE_SECONDS
 
 
-async def repair(cluster: Cluster, job: str) -> bool:
+async def repair(cluster: Cluster, job: str, *, gives_way: bool = False) -> bool:
     """Return whether the job now has two copies of all that it needs."""
     # It is fenced if the job has ended.
     with contextlib.closing(HeadClient(cluster)) as heads, contextlib.suppress(Fenced):
@@ -106,6 +110,8 @@ async def repair(cluster: Cluster, job: str) -> bool:
         while working:
             caretaker.now = time.monotonic()
             working = caretaker.tick()
+            if gives_way and not working:
+                caretaker.give_way()
             for host, message in caretaker.outbox.take().to_nodes:
                 dialer.send(host, message)
             await asyncio.sleep(_TICK_SECONDS)
@@ -116,7 +122,7 @@ async def repair(cluster: Cluster, job: str) -> bool:
 
 
 async def main(cluster: Cluster, job: str) -> None:
-    await repair(cluster, job)
+    await repair(cluster, job, gives_way=True)
 
 
 if __name__ == "__main__":

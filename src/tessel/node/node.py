@@ -89,7 +89,9 @@ class Node:
         elif line in self._caretakers and isinstance(message, wire.Hold):
             self._caretakers[line].hold(message, line.send, trim=False)
         elif line in self._caretakers and isinstance(message, wire.Free):
-            self._caretakers[line].free(message)
+            data = self._caretakers[line]
+            if not message.are_spare or list(self._caretakers.values()).count(data) == 1:
+                data.free(message)
         elif line in self._caretakers and isinstance(message, wire.Vacate):
             self._caretakers[line].released = True
         else:

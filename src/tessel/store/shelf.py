@@ -66,6 +66,13 @@ class Shelf:
             self._pages += len(pages(extent))
         self.disk.spare(extent)
 
+    def enter_inherited(self, extent: Extent) -> None:
+        """The same, for one that was found in its pack's files, so its pages were counted."""
+        before = self._pages
+        self.enter(extent)
+        if unaccounted := self.inherited.get(extent.pack):
+            self.inherited[extent.pack] = max(0, unaccounted - (self._pages - before) * PAGE_BYTES)
+
     def doubt(self, extent: Extent) -> None:
         """Take an extent off the shelf, but leave its bytes to be checked again."""
         if self._forget(extent):

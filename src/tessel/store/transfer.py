@@ -162,7 +162,7 @@ class Transfers:
             self._checking = [other for other in self._checking if other is not unchecked]
             for extent in intact:
                 if extent in unchecked and extent not in self._pulls:
-                    shelf.enter(extent)
+                    shelf.enter_inherited(extent)
             self._pull_all([want for want in absent if want.extent not in shelf], done, urgent)
 
         self._checking.append(unchecked)

@@ -154,6 +154,8 @@ class Free(Message):
     extents: list[Extent]
     packs: list[int]
     position: Position = Position()
+    #: They are live, and two other nodes have them. A second caretaker may be counting on these.
+    are_spare: bool = False
 
 
 class Vacate(Message):
