@@ -292,7 +292,10 @@ class Dispatcher:
         return self._failures[task] <= self._graph.kinds[self._graph.tasks.kind[task]].retries
 
     def _locate(self, plan: Plan) -> bool:
+        unstored = len(plan.body.unstored)
         self._forwarding.prepare(plan, self._lineage.revived)
+        if len(plan.body.unstored) < unstored:
+            self._planner.weigh_again(plan)
         self._planner.locate(plan)
         return all(map(self._copies.reachable_by_nodes, plan.fetched))
 

@@ -97,6 +97,7 @@ class Master:
         self.writers = Writers(job.epoch, self.copies, outbox)
         self.order = order = Order(self.graph)
         forwarding = Forwarding(self.graph, self.copies, order)
+        self._reserve = forwarding.reserve
         self.dispatcher = Dispatcher(
             self.graph,
             self.copies,
@@ -420,6 +421,8 @@ class Master:
                 " kept while it may be read, or if the script has synced it. Make room or add"
                 " nodes, then run the same command to resume."
             )
+        if self._setbacks.are_lasting:
+            self._reserve.give_way()
 
     def _is_stuck(self, sent_at: float) -> bool:
         """Note a setback. Return whether they keep coming, with nothing done or under way."""

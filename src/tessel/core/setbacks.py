@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from tessel.core.attempts import Unit
 
 STUCK_SECONDS = 60.0
-_GRACE_SECONDS = 10.0
+_GRACE_SECONDS, _LASTING_SECONDS = 10.0, 5.0
 
 
 class Setbacks:
@@ -22,6 +22,11 @@ class Setbacks:
             self._first, self._longest = now, 0.0
         self._last, self._executed = now, executed
         self._longest = max(self._longest, now - sent_at)
+
+    @property
+    def are_lasting(self) -> bool:
+        """Whether the gentler remedies have had their time."""
+        return self._last - self._first > _LASTING_SECONDS
 
     def are_hopeless(self, underway: Iterable[Unit]) -> bool:
         """A unit that is older than they are, or has far outlasted them all, may yet succeed."""

@@ -218,14 +218,22 @@ class Planner:
         if seconds > _SHORT_UNIT_SECONDS and len(members) > 1:
             read = graph.versions.last_edge
             unstored = [v for v in unstored if not (read[v] and self._fuser.worth_storing(v))]
-        sizes, producer = self._estimates.output_bytes, graph.versions.producer
-        kept = outside.keys() - unstored - set(tickets) if any(sizes) else ()
-        storing = {producer[version] for version in kept}
-        output_bytes = sum([sizes[kind[task]] for task in storing])
+        has_sizes = any(self._estimates.output_bytes)
+        output_bytes = self._weigh(outside.keys() - unstored - set(tickets)) if has_sizes else 0
         body = Body(calls, unstored, {}, {}, patience(seconds))
         if checked:
             body.expected = {version: checked[version] for version in checked.keys() & outside}
         return Plan(members, seconds, output_bytes, body, needed)
+
+    def weigh_again(self, plan: Plan) -> None:
+        """The unit is to store more of its outputs than was planned."""
+        made = chain.from_iterable(map(self._graph.outputs, plan.tasks))
+        plan.output_bytes = self._weigh(set(made).difference(plan.body.unstored))
+
+    def _weigh(self, stored: set[int]) -> int:
+        graph, sizes = self._graph, self._estimates.output_bytes
+        storing = set(gather(graph.versions.producer, stored))
+        return sum([sizes[kind] for kind in gather(graph.tasks.kind, storing)])
 
     def locate(self, plan: Plan) -> None:
         """Find the inputs, all of which must be available."""
