@@ -86,6 +86,7 @@ class Graph:
         self.remade: dict[int, int] = {}
         self.has_grounds = False  #: Whether calls may have any; see `tessel.wire.ground`.
         self.unburdened: set[int] = set()  #: Failed tasks that have let go of their inputs.
+        self.last_raised: set[int] = set()  #: Those that keep them, since they may end the script.
         self._settled = 1
         # These two are for the ready queue to take.
         self.readied: list[int] = []  #: Tasks that became ready, other than by being submitted.
@@ -285,7 +286,7 @@ class Graph:
 
     def shed_inputs(self, causes: set[int]) -> None:
         """Let go of the inputs of these failed tasks, and of those that they kept from running."""
-        todo = list(causes - self.unburdened)
+        todo = list(causes - self.unburdened - self.last_raised)
         while todo:
             if self.tasks.state[task := todo.pop()] == FAILED and task not in self.unburdened:
                 self.unburdened.add(task)

@@ -53,7 +53,7 @@ class Lineage:
         self._graph, self._copies, self._ledger, self._outbox = graph, copies, ledger, outbox
         self.has_given_up = self._has_lost = False
         self.may_revoke = True
-        self._trouble = ""
+        self._trouble, self._lost_failure = "", 0
         self.revived: dict[int, _Group] = {}
         self.expected: dict[int, int] = {}  #: Checksums, by version.
         self._first_tries: dict[int, int] = {}  # The same, where only this run has one.
@@ -145,6 +145,11 @@ class Lineage:
             )
 
     def on_recorded(self, batch: Batch) -> None:
+        if (task := self._lost_failure) and self._graph.tasks.fingerprint[task] in batch.revoked:
+            raise Halt(
+                f"{self._graph.describe(task)} has failed, and no node in reach has its error or"
+                " what it had written. Run the same command again: it will be tried anew."
+            )
         if batch.varying:
             raise Halt(
                 f"{self._trouble} Run the same command again: it will be done anew, and so will all"
@@ -246,6 +251,10 @@ class Lineage:
         graph = self._graph
         task = graph.versions.producer[version]
         if graph.tasks.state[task] == FAILED:
+            if not (graph.tasks.record[task] and task in graph.reporting):
+                self._lose_failure(task)
+                return
+            # An earlier run's, of which this one has told the script nothing. It is tried again.
             graph.extents.release(graph.versions.extent[version])
             graph.versions.extent[version] = graph.versions.size[version] = 0
             graph.crashes.setdefault(task, "failed, and the nodes that held its error were lost")
@@ -253,6 +262,12 @@ class Lineage:
             self._replaced[version], self._has_lost = graph.withdraw(version), True
             self.need(version)
         # Otherwise its task is on its way to the ledger, and we shall be asked again.
+
+    def _lose_failure(self, task: int) -> None:
+        """A task that failed has no checksums to be made again by, so only a new run can try it."""
+        if not self.has_given_up:
+            self.has_given_up, self._lost_failure = True, task
+            self._ledger.batch.revoked.append(self._graph.tasks.fingerprint[task])
 
     def redo(self, first: int) -> None:
         """Revive a task, if it is done, and whatever that takes."""

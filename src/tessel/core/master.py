@@ -136,6 +136,7 @@ class Master:
         )
         self._measures: list[int] = []  # Requests.
         self._taken = 0  # Bytes of the window.
+        self._raised_at = 0  # The next task's number, when a failure was last raised in the script.
         self._progress = script.Progress(1, [], 0)
         self._appended_at = self._reported_at = self._ticked_at = self._cramped_at = now
         self._setbacks = Setbacks()
@@ -182,6 +183,8 @@ class Master:
                 self.ledger.batch.notes[key] = value
                 self.ledger.answer_when_durable(request)
             case script.Raising(request, tickets):
+                graph.last_raised = {graph.versions.producer[ticket] for ticket in tickets}
+                self._raised_at = graph.count
                 self._answer(request, when_durable=self.resume.note_seen(tickets))
             case script.Retry(request):
                 self._answer(request, when_durable=self.resume.retry_failures())
@@ -288,7 +291,8 @@ class Master:
         self.copies.tick(self.now)
         self.commits.review_packs()
         self.dispatcher.space.tick()
-        if self.dispatcher.space.tight:
+        # With no capacity, the nodes would be as low if the job gave up all that it has.
+        if self.dispatcher.space.tight and self.dispatcher.space.capacity:
             self.resume.shed()
             self._say_cramped()
         if self.keeping:
@@ -410,6 +414,8 @@ class Master:
     def _on_full_disk(self, detail: str, sent_at: float) -> None:
         self._say_cramped()
         self.dispatcher.space.make_room()
+        if self.graph.count > self._raised_at:
+            self.graph.last_raised.clear()
         self.resume.shed()
         if self.keeping:
             self.keeping.make_room(self.now)

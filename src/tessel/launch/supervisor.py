@@ -1,5 +1,6 @@
 """Forks members from one process, which costs far less than starting Python for each."""
 
+import contextlib
 import fcntl
 import os
 import signal
@@ -18,7 +19,8 @@ STARTED = "members started"  #: What each task of a Slurm step prints.
 _POLL_SECONDS = 0.05
 _STOP_SECONDS = 2.0
 _SURPLUS_SECONDS = 1.0
-_MOST_FAILURES = 3
+_NOTICED_FAILURES = 3
+_PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS = 0.2, 2.0  # Before a restart, for each failure so far.
 _WATCHED = {signal.SIGCHLD, signal.SIGTERM}
 
 
@@ -46,18 +48,25 @@ def supervise(cluster: Cluster, names: list[str], run: Callable[[str], None], ow
         fcntl.flock(shared, fcntl.LOCK_EX)
         children: dict[int, str] = {}
         failures: Counter[str] = Counter()
-        missing, looked_at = names, time.monotonic()
+        due, looked_at = dict.fromkeys(names, 0.0), time.monotonic()
         while os.getppid() == owner:
-            children |= {_fork_member(run, name): name for name in missing}
+            for name in [name for name in due if due[name] <= time.monotonic()]:
+                children[_fork_member(run, name)] = name
+                del due[name]
             caught = signal.sigtimedwait(_WATCHED, _POLL_SECONDS)
             if caught is not None and caught.si_signo == signal.SIGTERM:
                 break
             if time.monotonic() > looked_at + _SURPLUS_SECONDS:
                 embedded.drop_surplus()  # Kept jobs give way as this one fills the disk.
                 looked_at = time.monotonic()
-            ended = _reap(children)
-            failures.update(name for name, status in ended if status > 0)
-            missing = [name for name, _ in ended if _worth_restarting(cluster, name, failures)]
+            for name, status in _reap(children):
+                due[name] = 0.0
+                if status > 0:  # The cause may pass, as a full disk does, so none is given up.
+                    pause = min(failures[name] * _PAUSE_SECONDS, _LONGEST_PAUSE_SECONDS)
+                    due[name] = time.monotonic() + pause
+                    failures[name] += 1
+                    if failures[name] == _NOTICED_FAILURES:
+                        _tell_of_failures(cluster, name)
         _stop(children)
 
 
@@ -87,16 +96,13 @@ def _fork_member(run: Callable[[str], None], name: str) -> int:
     return fork(member)
 
 
-def _worth_restarting(cluster: Cluster, name: str, failures: Counter[str]) -> bool:
-    if failures[name] < _MOST_FAILURES:
-        return True
-    last_words = logs.tail(cluster, name, 1)
-    print(
-        f"tessel: {name} keeps failing, so the job cannot go on: {''.join(last_words)}"
-        f" (see {cluster.log_file(name)})",
-        file=sys.stderr,
-    )
-    return False
+def _tell_of_failures(cluster: Cluster, name: str) -> None:
+    with contextlib.suppress(OSError):
+        print(
+            f"tessel: {name} keeps failing, and the job waits until it can start:"
+            f" {''.join(logs.tail(cluster, name, 1))} (see {cluster.log_file(name)})",
+            file=sys.stderr,
+        )
 
 
 def _reap(children: dict[int, str]) -> list[tuple[str, int]]:

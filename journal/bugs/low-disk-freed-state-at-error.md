@@ -1,0 +1,14 @@
+# On a low disk, an error that ended the script freed its task's inputs
+
+**Found by** a model-run test of the core under faults.
+
+**It showed as** a resume that ran 20 done years of a model again. The job stored a few kB, on a disk that others had nearly filled.
+
+**Cause.** The inputs of a failure that has been raised in the script give way when disks run low. But it may not have been caught.
+
+**Fix.** The latest failures keep theirs until the script has called another task and a write has failed. And low disks make a job
+give nothing up if they would be as low without all of it; a failed write still does.
+
+**Test.** Two in `tests/runtime/test_after_failures.py`.
+
+**Cost.** A job may run one task at a time for longer, while its last caught failure's inputs fill the room.
