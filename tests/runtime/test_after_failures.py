@@ -44,11 +44,11 @@ def test_the_loss_of_what_a_failed_task_wrote_stops_the_job(tmp_path):
             for node in nodes:
                 kill(node)
             for node in nodes:
-                shutil.rmtree(node["data_dir"])
+                shutil.rmtree(node["data_dir"] + "/packs-1")
             cluster.up()
             (job.control / "hold").unlink()
             assert script.wait() and "it will be tried anew" in script.stderr, str(script)
-        assert job.finish()[0].stdout == "blew up\n200001\n"
+        assert job.run()[0].stdout == "blew up\n200001\n"
 
 
 YEARS = """
