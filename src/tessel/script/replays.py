@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-from tessel.script import slabs
+from tessel.script import slabs, spent
 from tessel.script.declared.updates import UNKNOWN
 from tessel.script.link import Link
 from tessel.script.printing.output import Output
@@ -93,6 +93,14 @@ class Replays:
                 if cell.parts and cell.parts.versions:
                     self._join(cell, cell.parts)
                 self._replay_whole(cell, len(cell.logs))
+
+    def submit_unspent(self) -> None:
+        """The run has failed, and replays only to find an earlier error.
+
+        Logs that are freed have none: an earlier run has replayed them, with those that followed.
+        """
+        freed = spent.freed(self._link, (log for cell in self._waiting for log in cell.logs))
+        self.submit([cell for cell in self._waiting if freed.isdisjoint(cell.logs)])
 
     def mend(self, cell: Cell, ticket: int) -> None:
         """The latest call has raised, and its replay failed with it. Apply what it had added.

@@ -275,17 +275,26 @@ class Session(engine.Engine):
         link, failures = self._link, self._failures
         last = failures.ticket_of(error)
         self._note_survival(but=last)
+
+        def wait() -> None:
+            while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
+                link.wait(link.settled)
+
         if self._waiter is not None:
-            self._waiter.submitter.replays.submit()
+            replays = self._waiter.submitter.replays
+            if replays.has_logs and not is_success(error) and link.ready().epoch > 1:
+                wait()
+                replays.submit_unspent()
+            else:
+                replays.submit()
             self.unwind(error)  # The next run may add more logs to these, and replay them together.
-        while link.settled <= (last or link.next_ticket - 1) and not failures.earliest_unseen():
-            link.wait(link.settled)
+        wait()
         ticket, error = failures.earliest_fatal(error) or (None, error)
         if self._waiter is not None:
             self._waiter.ambient.run_exit_handlers()
         if ticket is None and self._waiter is not None and not isinstance(error, Exception):
             self._open().check_shared_state()
-        self._files.publish_all(ticket)
+        self._files.publish_all(ticket, has_failed=not is_success(error))
         self._files.flush(has_raised=not isinstance(error, TaskMisuse))
         return error
 

@@ -10,6 +10,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from tessel.script import spent
 from tessel.script.files import databases, grounds, hooks
 from tessel.script.files.describe import Describer, Paths
 from tessel.script.files.guards import Guards
@@ -84,6 +85,7 @@ class Files:
         self._held_back: dict[int, dict[str, tree.Signature]] = {}
         self._publish_at = _MAX_PENDING
         self._stopped_at = 0
+        self._spent: dict[str, int] = {}  # See `spent.paths_to_remake`.
         self._fault: str | None = None
         self._checked = False
         self._listings: dict[str, bytes] = {}  # Hashes of the names in folders.
@@ -303,8 +305,11 @@ class Files:
         """Of the inputs that it has only read, for their checksums."""
         return self._snapshots.hashed_bytes
 
-    def publish_all(self, before: int | None = None) -> None:
-        """Put every pending file but scratch on disk, if its task is earlier than `before`."""
+    def publish_all(self, before: int | None = None, *, has_failed: bool = False) -> None:
+        """Put every pending file but scratch on disk, if its task is earlier than `before`.
+
+        A run that `has_failed` leaves those that must be made again until it is flushed.
+        """
         with self._lock, unwatched:
             root = self._scratch.root
             paths = [path for path in self._table.entries if not path.startswith(root)]
@@ -312,6 +317,9 @@ class Files:
                 self._describer.vigils.settle()
             if before is None and self._fault:
                 self._catch_up()
+            if has_failed:
+                self._spent = spent.paths_to_remake(self._link, self._table, paths, before)
+                paths = [path for path in paths if path not in self._spent]
             self._publisher.publish(paths, before)
             self._stopped_at = before or 0
 
@@ -334,7 +342,13 @@ class Files:
             paths, rewound = self._history.rewind(failure, left, root)
             if rewound:
                 self._publisher.publish(paths)
-            elif paths:
+                paths = []
+            if late := [path for path in self._spent if path in self._table.entries]:
+                if spent.are_remade(self._link, list(filter(None, self._spent.values()))):
+                    self._publisher.publish(late, failure or None)
+                else:
+                    paths += late
+            if paths:
                 more = f" and {len(paths) - 3} more" * (len(paths) > 3)
                 print(
                     f"tessel: {', '.join(paths[:3])}{more} not updated: the versions from before "
