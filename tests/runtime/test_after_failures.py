@@ -69,15 +69,16 @@ UNCAUGHT = """
     forcing = spin_up(13 * 10**6)
     barrier()
     try:
-        year(spin_up(9000))
+        sync(year(spin_up(9000)))
     finally:
         time.sleep(1)  # Ten of the master's looks at the disks.
 """
 COUNTED = """
     failures = 0
     for _ in range(3):
+        result = year(spin_up(9000))
         try:
-            year(spin_up(9000))
+            sync(result)
         except AssertionError:
             failures += 1
             time.sleep(0.5)
