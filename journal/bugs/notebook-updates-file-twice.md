@@ -24,3 +24,11 @@ first call.
 that made no call and shuts down cleanly now gives up the originals of the files that it changed, and of no others. A cell may also
 rewrite a file that only tasks had updated, which was refused as a second update. The test is
 `test_what_a_kernel_with_no_call_writes_stands`. If that kernel is killed too, its writes go back, as any killed kernel's do.
+
+A model-run test of the clients then showed two of the cases left. A file that cells read and write anew before the first call is now
+copied, up to 256 MB in all, and the copy becomes its original once a call starts the job. A listing starts the job if the flag names
+an input that has gone. The test is `test_a_restarted_kernel_lists_and_converts_its_inputs_as_the_first_did`.
+
+**Still left.** Appends and databases that are opened before the first call, and new stores and datasets. Starting the job at a cell's
+first write was rejected: the edits of a kernel that never calls a task would go back after a kill. So was taking a cell's new paths
+away on a resume. Cells have no lines to be known by, so one that only reads yesterday's store would not find it either.

@@ -256,6 +256,37 @@ def test_what_a_kernel_with_no_call_writes_stands(tmp_path, look):
     assert [file.read_text() for file in files] == ["56", "9", "3!"]
 
 
+@pytest.mark.parametrize(
+    "setting_up",
+    [
+        'names = sorted(glob.glob("inbox/*"))',
+        'a = pathlib.Path("inbox/a"); a.write_text(a.read_text() * 2); names = [str(a)]',
+    ],
+)
+def test_a_restarted_kernel_lists_and_converts_its_inputs_as_the_first_did(tmp_path, setting_up):
+    (tmp_path / "inbox").mkdir()
+    for name in "ab":
+        (tmp_path / "inbox" / name).write_text(name)
+    results = []
+    for _ in range(2):
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+            notebook.run(SETUP)
+            notebook.run(f"import glob, os; {setting_up}")
+            cell = notebook.run("""
+                @task
+                def load(path: tessel.ReadFile):
+                    return open(path).read()
+                texts = [load(name) for name in names]
+                for name in names[1:]:
+                    os.rename(name, "done")
+                tessel.barrier()
+                tessel.sync(texts)
+            """)
+            results.append(cell.result)
+        wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+    assert results in (["['a', 'b']"] * 2, ["['aa']"] * 2)
+
+
 def test_the_cell_that_imports_tessel_sees_values(tmp_path, monkeypatch):
     monkeypatch.setenv("TESSEL_PROGRESS", "off")  # On a busy machine the cell would show some.
     with kernel(tmp_path) as notebook:

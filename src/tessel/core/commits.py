@@ -387,9 +387,18 @@ class Commits:
         )
         if redone:
             done.revived = [(columns.fingerprint[t], columns.ticket[t]) for t, _ in redone]
-        if unit.outcome and unit.outcome.placed:
-            placed = set(gather(self._graph.versions.producer, unit.outcome.placed))
-            done.contexts = [(t, self._graph.context(t)) for t in unit.tasks if t in placed]
+        if unit.outcome and (unit.outcome.placed or unit.outcome.rooted):
+            graph, producers = self._graph, self._graph.versions.producer
+            placed = set(gather(producers, unit.outcome.placed))
+            rooted = set(gather(producers, unit.outcome.rooted))
+            done.contexts = [
+                (
+                    task,
+                    (graph.context(task) if task in placed else 0) ^ graph.root * (task in rooted),
+                )
+                for task in unit.tasks
+                if task in placed or task in rooted
+            ]
         if self._graph.extents.bases:
             done.bases = self._bases_of(unit)
         if self._graph.has_grounds:

@@ -72,6 +72,7 @@ class Graph:
         self.arguments = Arguments()
         self.extents, self.blobs = extents, blobs
         self.fingerprints = Fingerprints(self.tasks, self.versions, self.edges, blobs)
+        self.root = 0  #: A hash of the job's folder. It is the context of a task that names that.
         self.kinds: list[Kind] = []
         self.sites: list[str] = []
         self.count = 1  #: The next task's number.

@@ -32,6 +32,7 @@ from tessel.master.observer import Observer
 from tessel.master.staging import Staging
 from tessel.master.stderr import StderrRelay
 from tessel.store.disk import Disk
+from tessel.store.parts import checksum
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Answer, Transfers
@@ -201,6 +202,7 @@ class MasterProcess:
         master = await asyncio.to_thread(
             Master, job, _consume(entries), start.window, spool, time.monotonic(), start.keep
         )
+        master.graph.root = checksum(start.job.folder.path)
         environment = start.setup.environment | start.job.software
         verdict = variables.compare(environment, job.id, master.notes)
         self._salt, self._environment, notes, notice = verdict

@@ -27,7 +27,7 @@ from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
-from tessel.script.start import exits
+from tessel.script.start import exits, half_written
 from tessel.script.start.options import RunOptions
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -156,6 +156,9 @@ class Session(engine.Engine):
 
     def scratch(self, name: str) -> Path:
         return self._files.scratch(name)
+
+    def saw_earlier_rewrite(self, path: str, copy: str) -> None:
+        self._files.saw_earlier_rewrite(path, copy)
 
     def end_cell(self) -> None:
         """Show all that a notebook cell's tasks print, and raise the first unseen failure."""
@@ -388,6 +391,7 @@ class Session(engine.Engine):
         """From here on tasks run inline, and nothing pending can be had."""
 
         def refuse(*_: object, **__: object) -> Any:
+            half_written.note_refusal()
             raise RuntimeError(f"a task's result or write was never synced, and {reason}")
 
         self._link.fetch = refuse  # type: ignore[method-assign]

@@ -209,6 +209,8 @@ class Outcome(Record):
     #: For each part that is a recipe, its bases. All are named by their extents' checksums.
     bases: dict[int, list[int]] = msgspec.field(default_factory=dict)
     is_doubtful: bool = False  #: The last call's outcome may be the node's doing.
+    #: Versions that hold the text of the job's folder; see `worker.rooting`.
+    rooted: list[int] = msgspec.field(default_factory=list)
 
 
 class Finished(Message):

@@ -157,6 +157,7 @@ class Worker:
 def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.reports = unit.body.reports(outcome.stored)
     outcome.placed = unit.outputs.placed[:]
+    outcome.rooted = unit.outputs.rooted[:]
     outcome.raised = unit.outputs.raised[:]
     outcome.is_doubtful = unit.outputs.is_doubtful and not outcome.continuing
     outcome.bases = unit.outputs.bases.copy()

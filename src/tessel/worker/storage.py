@@ -199,6 +199,7 @@ class Outputs:
 
     def __init__(self, folder: str) -> None:
         self.placed: list[int] = []  #: As in an `Outcome`.
+        self.rooted: list[int] = []
         self.raised: list[int] = []
         self.is_doubtful = False
         self.bases: dict[int, list[int]] = {}

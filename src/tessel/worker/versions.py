@@ -15,6 +15,7 @@ from tessel.values.errors import CannotTravel, refuse
 from tessel.values.marks import Apply
 from tessel.values.snapshot import Mapped, Snapshot
 from tessel.wire.work import LARGE_BYTES, Call
+from tessel.worker import rooting
 from tessel.worker.storage import Inputs, Outputs
 
 _MAX_KEPT = 64
@@ -138,9 +139,13 @@ class Versions:
         readers = self._readers.get(version, 0)
         if readers == 1:
             self._live[version] = group
+            if rooting.in_value(group):
+                self._outputs.rooted.append(version)
         return readers <= 1
 
     def add(self, version: int, pieces: list[codec.Buffer], *, store: bool = False) -> None:
+        if rooting.in_pieces(pieces):
+            self._outputs.rooted.append(version)
         if store or version not in self.unstored:
             self._outputs.add(version, pieces)
             self.unstored.discard(version)

@@ -220,8 +220,9 @@ class Resume:
             return "an earlier run found its result to be out of date"
         if not self._read_the_same([record], [inputs]):
             return "a task that it depends on has run again"
-        if records.context[record] and records.context[record] != graph.context(task):
-            return "its scratch paths, or the order of its files, have changed"
+        context = records.context[record]
+        if context not in (0, graph.root) and context ^ graph.context(task) not in (0, graph.root):
+            return "its scratch paths, the order of its files, or the job's folder have changed"
         if not self._suits(record, graph.ground(task) if graph.has_grounds else Ground()):
             return "a path that it writes holds something else now, or has lost its folder"
         if records.may_be_needed_in_vain(record, graph.kinds[graph.tasks.kind[task]].name):

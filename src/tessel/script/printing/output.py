@@ -484,7 +484,7 @@ class Output:
         try:
             with hooks.unwatched:
                 action()
-        except Exception as error:
+        except (Exception, SystemExit) as error:  # A log handler may end the script.
             self.object_to(error, self.site)
         finally:
             self._replayer = None

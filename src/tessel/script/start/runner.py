@@ -9,6 +9,7 @@ import sys
 import threading
 import types
 from collections.abc import Callable
+from contextlib import suppress
 from typing import NoReturn
 
 import tessel
@@ -95,17 +96,25 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
     engine.get().unwind(error)
     if os.getpid() == process and not isinstance(error, KeyboardInterrupt):
         try:
-            # The script's threads and exit handlers may still call tasks.
-            threading._shutdown()  # type: ignore[attr-defined]
-            atexit._run_exitfuncs()
+            _run_exit_handlers()  # The script's threads and exit handlers may still call tasks.
         except KeyboardInterrupt as interrupt:
             error = interrupt
     status = report(engine.get().finish(error))
 
     from tessel.script.start import teardown
 
+    if os.getpid() == process and isinstance(error, KeyboardInterrupt):
+        from tessel.script.start import half_written
+
+        with suppress(KeyboardInterrupt), half_written.put_back():
+            _run_exit_handlers()
     teardown.arrange()
     sys.exit(status)
+
+
+def _run_exit_handlers() -> None:
+    threading._shutdown()  # type: ignore[attr-defined]
+    atexit._run_exitfuncs()
 
 
 def report(error: BaseException | None) -> int | str | None:

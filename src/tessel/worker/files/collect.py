@@ -12,6 +12,7 @@ from tessel.values.census import Changes
 from tessel.values.tree import DIRECTORY, PERMISSIONS_SHIFT, READ, REPLACES, WRITE, Packed, Tree
 from tessel.wire.peeks import FOLLOWED
 from tessel.wire.work import LARGE_BYTES, Call
+from tessel.worker import rooting
 from tessel.worker.files import linking, mentions, patching
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.footprint import is_inside
@@ -191,6 +192,8 @@ class Collector:
         is_stored = failed or version not in self._unstored
         try:
             changes = self._review(use, path, thoroughly=is_stored or self._is_open)
+            if any(rooting.in_file(path + name) for name in changes):
+                self._outputs.rooted.append(version)
             fault = None if failed else self._check_whole(use, version, changes, overlaid)
             is_sound = not (failed or fault or is_appended)
             if (is_stored or fault) and not (is_sound and self._patch(version, path, catalog)):

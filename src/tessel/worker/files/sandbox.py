@@ -11,6 +11,7 @@ from tessel.values.codec import Encoding
 from tessel.values.sights import UNSTEADY
 from tessel.values.uses import Read, name_of
 from tessel.wire.work import Call
+from tessel.worker import rooting
 from tessel.worker.files import footprint, mentions, stand_ins
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
@@ -273,6 +274,8 @@ class Sandbox:
     def _hand_over(self, call: Call, entries: dict[str, Entry], failed: bool) -> None:
         found = footprint.take(self.view, entries)
         found.changes.extend(self._open_files.follow(found.changes))
+        if any(rooting.in_file(each.private) for each in found.changes if each.kind is Kind.FILE):
+            self._outputs.rooted.append(call.ticket)
         for change in found.changes if self._layout and self.has_scratch else ():
             for content in tree.Packed(change.private) if change.kind is Kind.FILE else ():
                 self._name(mentions.in_file(content))

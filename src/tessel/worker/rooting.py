@@ -1,0 +1,55 @@
+"""Finding the text of the job's folder in what a task made, which is then of no use in another.
+
+Only what is small is searched: namelists, links, paths and settings.
+"""
+
+import os
+import re
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache
+from itertools import islice
+from pathlib import PurePath
+from stat import S_ISLNK, S_ISREG
+
+from tessel.values import origin
+from tessel.wire import reading
+
+_MOST_BYTES = 64 * 1024
+_MOST_ITEMS, _DEPTH = 64, 3
+
+
+@cache
+def _pattern(folder: str) -> re.Pattern[bytes]:
+    return re.compile(re.escape(os.fsencode(folder)) + rb"(?![\w.-]+/)")  # Not a sibling.
+
+
+def in_pieces(pieces: Iterable[object]) -> bool:
+    """Arrays' buffers are passed over."""
+    search = _pattern(origin.directory).search
+    for piece in pieces:
+        if type(piece) is bytes and len(piece) <= _MOST_BYTES and search(piece):
+            return True
+    return False
+
+
+def in_file(path: str) -> bool:
+    """Or in a link's text."""
+    with suppress(OSError):
+        status = os.lstat(path)
+        if S_ISLNK(status.st_mode):
+            return in_pieces([os.readlink(os.fsencode(path))])
+        if S_ISREG(status.st_mode) and len(origin.directory) <= status.st_size <= _MOST_BYTES:
+            with reading.opened(path) as descriptor:
+                return in_pieces([os.read(descriptor, _MOST_BYTES)])
+    return False
+
+
+def in_value(value: object, depth: int = _DEPTH) -> bool:
+    """For one that is never encoded, since only the next task reads it."""
+    if isinstance(value, str | PurePath):
+        return origin.directory in str(value)
+    if not (depth and (type(value) is list or type(value) is tuple or type(value) is dict)):
+        return False
+    items = value.values() if isinstance(value, dict) else value
+    return any(in_value(item, depth - 1) for item in islice(items, _MOST_ITEMS))
