@@ -3,7 +3,7 @@
 - **Found by** a model-run test of the operator's tools.
 - **Showed:** `MEMBER=1` was killed, `MEMBER=2` ran to its end, and `MEMBER=1` then updated its file on top of its first half.
 - **Cause:** They are one job, and finishing it deleted every original, also those that the finishing run never came to.
-- **Fix:** A journal notes a digest of the variables that its script names. Originals, new paths and files' ends that a run with other
+- **Fix:** A journal notes a digest of the variables that its script names, but for an allocation's. Originals, new paths and files' ends that a run with other
   values left, and that the finishing run has not touched, stay in the journal (`script/files/unrepeated.py`). The next run of the
   command finds it as it would a lost job's. A file that has changed since is dropped from it, so it stops no other member.
 - **Rejected:** A job for each set of values. A variable may only say where to stop, and the run without it has to resume.

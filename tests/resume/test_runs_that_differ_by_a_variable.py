@@ -2,6 +2,7 @@
 
 import pytest
 
+from tessel.script.start.software import digest_of_variables
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 SOURCE = """
@@ -58,3 +59,14 @@ def test_a_stopped_members_file_that_has_changed_since_stops_no_other(run, tmp_p
     (tmp_path / "work/state1").write_text("+ and more")
     assert run(3) == ("++", "01")
     assert (tmp_path / "work/state1").read_text() == "+ and more"
+
+
+def test_an_allocation_makes_no_other_member(tmp_path, monkeypatch):
+    names = "SLURM_JOB_ID", "UNNAMED", "MEMBER", "SLURM_ARRAY_TASK_ID"
+    (script := tmp_path / SCRIPT).write_text("# SLURM_JOB_ID MEMBER SLURM_ARRAY_TASK_ID")
+    counts = []
+    for name in names:
+        before = digest_of_variables(script)
+        monkeypatch.setenv(name, "another")
+        counts.append(digest_of_variables(script) != before)
+    assert counts == [False, False, True, True]
