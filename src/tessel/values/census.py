@@ -16,10 +16,10 @@ from stat import S_ISDIR, S_ISREG
 from tessel.values import tree
 from tessel.values.tree import Item
 
-_MODIFY, _ATTRIB, _CLOSE_WRITE, _OPEN = 0x2, 0x4, 0x8, 0x20
-_MOVED_FROM, _MOVED_TO, _CREATE, _DELETE = 0x40, 0x80, 0x100, 0x200
-_OVERFLOW, _ENDED, _FOLDER = 0x4000, 0x8000, 0x40000000
-_WRITES = _MODIFY | _ATTRIB | _CLOSE_WRITE | _MOVED_FROM | _MOVED_TO | _CREATE | _DELETE
+_MODIFY, _ATTRIB, CLOSE_WRITE, CLOSE_READ, _OPEN = 0x2, 0x4, 0x8, 0x10, 0x20
+MOVED_FROM, MOVED_TO, CREATE, DELETE = 0x40, 0x80, 0x100, 0x200
+_OVERFLOW, _ENDED, FOLDER = 0x4000, 0x8000, 0x40000000
+_WRITES = _MODIFY | _ATTRIB | CLOSE_WRITE | MOVED_FROM | MOVED_TO | CREATE | DELETE
 _EVENT = struct.Struct("iI4xI")  # Watch, mask, length of the name.
 _libc = ctypes.CDLL(None)
 
@@ -131,40 +131,65 @@ def _item_at(path: str, name: str) -> Item | None:
 
 
 def _alters_folders(mask: int) -> bool:
-    return bool(mask & _FOLDER and mask & _WRITES)
+    return bool(mask & FOLDER and mask & _WRITES)
+
+
+class Queue:
+    """One of inotify's. If the user has none left, nothing can be watched."""
+
+    def __init__(self) -> None:
+        self.descriptor: int = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+
+    def watch(self, folder: str, mask: int) -> int:
+        """Return a negative number if that fails."""
+        return int(_libc.inotify_add_watch(self.descriptor, os.fsencode(folder or "/"), mask))
+
+    def unwatch(self, watch: int) -> None:
+        _libc.inotify_rm_watch(self.descriptor, watch)
+
+    def events(self) -> Iterator[tuple[int, int, str]]:
+        """Yield each one's watch, mask and name."""
+        with suppress(BlockingIOError):
+            while self.descriptor >= 0 and (data := os.read(self.descriptor, 2**16)):
+                end = 0
+                while end < len(data):
+                    watch, mask, length = _EVENT.unpack_from(data, end)
+                    end += _EVENT.size + length
+                    yield watch, mask, os.fsdecode(data[end - length : end].rstrip(b"\0"))
 
 
 class _Watches:
     """A process has one queue, since a user may have few, and closing one takes milliseconds."""
 
     def __init__(self) -> None:
-        self._queue, self._owner = -1, 0
+        self._queue: Queue | None = None
+        self._owner = 0
         self._listeners: dict[int, weakref.WeakKeyDictionary[Census, str]] = {}
 
     def add(self, folder: str, census: Census, name: str) -> bool:
-        if self._owner != os.getpid() or self._queue < 0:
+        if self._owner != os.getpid() or not self._queue or self._queue.descriptor < 0:
             self._lose(*self._listeners)
-            self._queue = _libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)
+            self._queue = Queue()
             self._owner = os.getpid()
         # Opening counts too, for writes through a mapping are not reported.
-        watch = _libc.inotify_add_watch(self._queue, os.fsencode(folder or "/"), _WRITES | _OPEN)
+        watch = self._queue.watch(folder, _WRITES | _OPEN)
         if watch >= 0:
             self._listeners.setdefault(watch, weakref.WeakKeyDictionary())[census] = name
-        return bool(watch >= 0)
+        return watch >= 0
 
     def deliver(self) -> None:
-        if self._owner != os.getpid():
+        if self._owner != os.getpid() or not self._queue:
             self._lose(*self._listeners)
             return
-        for watch, mask, name in self._events():
+        for watch, mask, name in self._queue.events():
             if mask & _OVERFLOW:
                 self._lose(*self._listeners)
             elif mask & _ENDED:
                 self._lose(watch)
             elif not (listeners := self._listeners.get(watch)):
                 self._listeners.pop(watch, None)
-                _libc.inotify_rm_watch(self._queue, watch)
-            elif mask != _OPEN | _FOLDER:
+                self._queue.unwatch(watch)
+            elif mask != _OPEN | FOLDER:
                 for census, folder in listeners.items():
                     if (news := census.news) is not None:
                         place = f"{folder}/{name}" if name else folder
@@ -174,15 +199,6 @@ class _Watches:
         for watch in watches:
             for census in self._listeners.pop(watch, ()):
                 census.news = None
-
-    def _events(self) -> Iterator[tuple[int, int, str]]:
-        with suppress(BlockingIOError):
-            while data := os.read(self._queue, 2**16):
-                end = 0
-                while end < len(data):
-                    watch, mask, length = _EVENT.unpack_from(data, end)
-                    end += _EVENT.size + length
-                    yield watch, mask, os.fsdecode(data[end - length : end].rstrip(b"\0"))
 
 
 _watches = _Watches()

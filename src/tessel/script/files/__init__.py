@@ -21,6 +21,9 @@ guards     which of the script's own changes go back, and which stand
 creations  its new paths that no guard covers
 branches   the lines that a look at a path can skip
 rewrites   those changes, in the journal
+reruns     programs that run again, though the job has used up their inputs
+works      what each read and left
+sights     how that is seen
 databases  the files beside an SQLite database
 firsts     what first happened to each path
 placing    a version's files, built and made durable

@@ -20,6 +20,7 @@ from tessel.script.files.names import Name, Names, parents
 from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.repeats import Describe, Repeats
+from tessel.script.files.reruns import Reruns
 from tessel.script.files.run import Run
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.showing import Shower
@@ -126,9 +127,10 @@ class Files:
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
-        self._watcher = Watcher(
-            self._lock, table, names, snapshots, scratch, disk, publisher, describer, looks, guards
-        )
+        with unwatched:
+            reruns = Reruns(link, disk.originals, disk.usage, guards.rewrites, snapshots, cluster)
+        parts = table, names, snapshots, scratch, disk, publisher, describer, looks, guards, reruns
+        self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
         hooks.listen(self._closing)
         self._handlers = self._watcher.handlers()

@@ -6,8 +6,10 @@ made to raise the same events, by `_compiled`.
 """
 
 import _imp
+import functools
 import os
 import re
+import subprocess
 import sys
 import threading
 from collections.abc import Callable
@@ -138,7 +140,20 @@ def _watch_and_run(module: Any, run: Any = _imp.exec_dynamic) -> Any:
     return run(module)
 
 
+def _reporting_end(wait: Callable[..., int]) -> Any:
+    @functools.wraps(wait)
+    def waiting(process: subprocess.Popen[Any], *args: Any, **kwargs: Any) -> int:
+        was_running, status = process.returncode is None, wait(process, *args, **kwargs)
+        if was_running:
+            _report("tessel.ended", (status,))
+        return status
+
+    return waiting
+
+
 def _install() -> None:
+    _compiled.report_ends(os.system)
+    subprocess.Popen.wait = _reporting_end(subprocess.Popen.wait)  # type: ignore[method-assign]
     _audit.install(_report)
     _compiled.watch()
     _imp.exec_dynamic = _watch_and_run

@@ -64,6 +64,7 @@ class Journal(Log):
         #: Files that had no rows of an earlier run when the script began to add to them.
         self.appended_anew: set[str] = set()
         self.unappended: set[str] = set()  #: Those whose originals are kept, without its rows.
+        self.former: dict[str, str] = {}  #: Where the originals are of files that have changed.
 
     def temporary(self, folder: str) -> str:
         """Return a free path in `folder`, which is removed if the run dies."""
@@ -141,7 +142,7 @@ class Journal(Log):
             item = next(self._places(path))
             if not leaving and has_links(path):
                 self.record("linked", path)
-            copy_tree(path, item, link_or_copy if leaving else shutil.copy2)
+            copy_tree(self.former.pop(path, path), item, link_or_copy if leaving else shutil.copy2)
             sync_tree(item)
         self.record("original", path, item)
         if path in self.unappended and path in self.ends:
@@ -207,6 +208,48 @@ class Journal(Log):
         self.sync()
         for leftover in due:
             tree.remove(leftover.item)  # Only folders remain, and files that the original has too.
+
+    def spare(self, path: str, *, is_due: bool) -> None:
+        """Keep a copy of a file, which goes back if it `is_due` and the run dies."""
+        if path in self.spares:
+            item = self.spares[path][0]
+        else:
+            stash = os.path.dirname(next(self._places(path)))
+            shutil.copy2(path, draft := self.temporary(stash))
+            sync_tree(draft)
+            os.rename(draft, item := f"{stash}/{item_name(path)}.first")
+        self.record("spare", path, [item, is_due])
+        self.sync()
+
+    def overwrite(self, item: str, path: str) -> None:
+        """Give a file a copy's content, and save its own."""
+        if exists(path):
+            shutil.copy2(path, draft := self.temporary(os.path.dirname(next(self._places(path)))))
+            self.save(draft, path)
+        os.makedirs(os.path.dirname(path), exist_ok=True)
+        if not access(path, os.W_OK):
+            tree.remove(path)
+        shutil.copyfile(item, path)
+        with suppress(PermissionError):  # Only a file's owner can set its time.
+            shutil.copystat(item, path)
+        sync_tree(path)
+
+    def save_spare(self, path: str) -> None:
+        if path in self.spares:
+            self.save(self.spares[path][0], path)
+
+    def release_spare(self, path: str) -> None:
+        tree.remove(self.spares[path][0])
+        self.record("no-spare", path)
+
+    def settle_spares(self, *, finished: bool) -> None:
+        for path, (item, is_due) in list(self.spares.items()):
+            if exists(item) and differs(item, path):
+                if not finished and (is_due or not exists(path) or not lstat(path).st_size):
+                    self.overwrite(item, path)
+                else:
+                    self.save_spare(path)
+            self.release_spare(path)
 
     def place_for_tail(self, path: str) -> str:
         return f"{os.path.dirname(next(self._places(path)))}/{item_name(path)}.tail"

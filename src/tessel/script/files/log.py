@@ -27,6 +27,7 @@ from tessel.script.files.stashes import (
 )
 from tessel.script.files.tails import End, Span, Tail
 from tessel.script.files.uses import Use
+from tessel.script.files.works import Work
 from tessel.wire.durable import sync_path
 from tessel.wire.locks import lock_if_supported, no_locks
 
@@ -99,6 +100,9 @@ class Log:
         self.apart: set[str] = set()  #: Those that others have added to between its runs.
         self.has_own_progress = False  #: A resumed script may skip lines that appended.
         self.sizes: dict[str, int | None] = {}  #: When the run ended.
+        self.works: dict[str, Work] = {}  #: By key. See `tessel.script.files.reruns`.
+        #: Copies of their outputs, and whether the program is running again.
+        self.spares: dict[str, tuple[str, bool]] = {}
         self._saved = 0
         self.is_idle = True  #: It has changed no file, as when it refuses to resume.
         self.stashes: list[str] = []
@@ -218,7 +222,8 @@ class Log:
 
     def needed(self) -> bool:
         """Whether a resumed run would have any use for this journal."""
-        return bool(self.originals or self.created or self.made or self.applied or self.ends)
+        tables = self.originals, self.created, self.made, self.applied, self.ends, self.works
+        return any(tables)
 
     def _close(self) -> None:
         assert self._log is not None
@@ -316,6 +321,12 @@ class Log:
                 self.apart.add(path)
             case "size":
                 self.sizes[path] = detail
+            case "work":
+                self.works[path] = Work.decoded(detail)
+            case "spare":
+                self.spares[path] = detail[0], detail[1]
+            case "no-spare":
+                self.spares.pop(path, None)
             case "applied":
                 self.applied.setdefault(path, set()).add(detail)
             case "ticket":

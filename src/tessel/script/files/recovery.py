@@ -23,6 +23,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from stat import S_IMODE, S_ISREG
 
+import msgspec
+
 from tessel.script.files import appends, databases
 from tessel.script.files.flags import Flag, Superseded
 from tessel.script.files.homes import EndMark, home_of, locked, remove_if_unused
@@ -331,6 +333,8 @@ class Recovery:
             self.parents_made.add(path)
             self._journal.record("made", path)
         appends.inherit(self._journal, earlier)
+        for key, work in earlier.works.items():
+            self._journal.record("work", key, msgspec.to_builtins(work))
         for path, tasks in earlier.applied.items():
             for task in tasks:
                 self._journal.record("applied", path, task)

@@ -32,7 +32,7 @@ _SHARE_OF_ROOM = 4  # An original may take a quarter of what its disk has free.
 _SYNCED_SINGLY, _SYNCED_TOGETHER = 16, 256  # Folders. A line that is lost costs no wrong answer.
 
 
-def _fits(size: int, path: str) -> bool:
+def fits(size: int, path: str) -> bool:
     return size * _SHARE_OF_ROOM < shutil.disk_usage(os.path.dirname(path)).free
 
 
@@ -108,7 +108,7 @@ class Rewrites:
     def affords(self, path: str, *, at_any_size: bool) -> bool:
         """Whether an update of a path is to keep its original. If not, it may not be repeated."""
         size = sum(status.st_size for _, status in tree.walk(path))
-        is_cheap = (at_any_size or size <= _FREELY_COPIED_BYTES) and _fits(size, path)
+        is_cheap = (at_any_size or size <= _FREELY_COPIED_BYTES) and fits(size, path)
         if not (is_cheap or self._originals.is_kept(path)):
             self._uncopied.add(path)
         return path not in self._uncopied
@@ -237,7 +237,7 @@ class Rewrites:
             is_cheap = size <= _FREELY_COPIED_BYTES or self._uses.writes_sql()
             if not (is_cheap and databases.settle(path)):
                 return False
-        return _fits(size, path)
+        return fits(size, path)
 
     def _has_earlier(self, path: str) -> bool:
         """Whether this run began by putting the path's original back."""

@@ -60,6 +60,7 @@ def _seal(journal: Journal, *, taking_over: bool, finished: bool) -> None:
         journal.record("behind", behind[0])
     for path in reversed(list(journal.aside)):
         journal.put_back(path)
+    journal.settle_spares(finished=finished)
     journal.give_tails_back(journal.tails)
     journal.drop_repeats(journal.uncut, is_cut_short=True)
     for path in unedited:

@@ -25,6 +25,7 @@ from tessel.script.files.hooks import SPAWNS, Handler, is_asked_by_tooling
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names
 from tessel.script.files.publish import Publisher
+from tessel.script.files.reruns import Reruns
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists
@@ -55,15 +56,18 @@ def _is_there(text: str) -> bool:
     return text.isprintable() and exists(text)
 
 
-def _words(command: object) -> list[str]:
-    """Return what may be paths in a program's arguments, or in a line of the shell."""
+def _words(command: object, *, whole: bool = True) -> list[str]:
+    """Return what may be paths in a program's arguments, or in a line of the shell.
+
+    With `whole`, each is taken unsplit too. Otherwise only one that is a file's name is.
+    """
     if isinstance(command, list | tuple):
-        return [word for each in command for word in _words(each)]
+        return [word for each in command for word in _words(each, whole=whole)]
     if not isinstance(command, str | bytes | PurePath) or type(command) is ScratchPath:
         return []
     text = os.fsdecode(command)
     words = re.findall(r"""[^\s"'<>|;&=()]+""", text)
-    return words if text in words else [text, *words]
+    return words if text in words or not (whole or _is_there(text)) else [text, *words]
 
 
 class Watcher:
@@ -81,12 +85,13 @@ class Watcher:
         describer: Describer,
         looks: Looks,
         guards: Guards,
+        reruns: Reruns,
     ) -> None:
         self._lock, self._table, self._names, self._snapshots = lock, table, names, snapshots
         self._scratch, self._disk, self._publisher = scratch, disk, publisher
         self._describer, self._looks, self._hidden = describer, looks, Hidden(table, disk)
         self._usage = disk.usage
-        self._guards = guards
+        self._guards, self._reruns = guards, reruns
 
     def handlers(self) -> dict[str, Handler]:
         def on(action: Callable[..., object], *positions: int) -> Handler:
@@ -119,6 +124,9 @@ class Watcher:
             **{f"tessel.{name}": on(look, 0, 1) for name in ("readlink", "open")},
             "import": on(self._import, 0),
             **dict.fromkeys(SPAWNS, self._spawn),
+            "subprocess.Popen": lambda arguments: self._run(arguments, *arguments[1:]),
+            "os.system": lambda arguments: self._run(arguments, *arguments),
+            "tessel.ended": on(self._reruns.saw_end, 0),
         }
 
     def sync(self, paths: Iterable[object], *, explicit: bool = False) -> None:
@@ -248,6 +256,7 @@ class Watcher:
 
     def _open(self, path: object, flags: int) -> None:
         if name := self._look(ITSELF, path):
+            self._reruns.saw_other_work()
             if flags & _WRITING:
                 if os.path.isdir(name.real):
                     return  # It fails, or `tempfile` is about to make a file in there.
@@ -387,6 +396,7 @@ class Watcher:
         self._names.forget()
 
     def _rename(self, source: object, target: object, source_folder: int, folder: int) -> None:
+        work = goal = None
         if name := self._look(CONTENTS, source, source_folder):
             self._note(How.REMOVE, moved := self._unfollowed(source, source_folder))
             self._stop_if_replaced(name.real)
@@ -395,12 +405,15 @@ class Watcher:
                 self._changing(name.real, leaving=False)
             if moved and (goal := self._unfollowed(target, folder)):
                 self._looks.before_move(moved.real, goal.real)
+                work = self._reruns.follow(moved.real, goal.real)
                 if self._is_own(moved.real):
                     self._guards.saw_move(moved.real, goal.real, is_input=is_input)
                 if not is_input and is_folder(moved.real) and self._is_own(goal.real):
                     self._placing_folder(moved.real, goal.real)
             self._changing(name.real, leaving=False)
         self._remove(target, folder, how=How.WRITE)
+        if work and goal and self._is_own(goal.real):
+            self._reruns.undo_conversion(work, goal.real)
 
     def _placing_folder(self, source: str, target: str) -> None:
         """As with a new folder, the same line would go wrong if it found the target there."""
@@ -424,6 +437,7 @@ class Watcher:
         self._names.forget()
 
     def _changing(self, path: str, *, leaving: bool, is_append: bool = False) -> None:
+        self._reruns.saw_change(path, is_append=is_append)
         if self._disk.loans.has(path):
             with self._lock:
                 self._snapshots.reclaim(path)
@@ -487,3 +501,15 @@ class Watcher:
             self._guards.saw_lasting_work()
         self._usage.saw_change("")
         self._names.forget()
+
+    def _run(
+        self, arguments: tuple[Any, ...], command: object, folder: Any = None, env: object = None
+    ) -> None:
+        """The script starts a program whose end will be heard of."""
+        self._spawn(arguments)
+        if not uses.is_importing() and (start := self._name(folder or ".")):
+            words = _words(command, whole=False)
+            paths = (_plain_part(os.path.join(start.real, word)) for word in words[:_MAX_PASSED])
+            named = [name.real for name in map(self._name, paths) if name and exists(name.real)]
+            named = [path for path in named if not path.startswith(self._scratch.root)]
+            self._reruns.saw_start(words, named, start.real, env)
