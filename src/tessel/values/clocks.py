@@ -41,6 +41,10 @@ def lead(folder: str, other: str = "") -> int:
     return _lead(folder, 1) - (_lead(other, -1) if other else 0)
 
 
+def least_lead(folder: str) -> int:
+    return _lead(folder, -1)
+
+
 def _lead(folder: str, doubt: int) -> int:
     with suppress(OSError):
         if (key := doubt * (os.stat(folder).st_dev + 1)) not in _leads:

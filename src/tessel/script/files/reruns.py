@@ -15,7 +15,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
@@ -35,11 +35,14 @@ from tessel.script.files.works import Stamp, Work
 from tessel.script.link import JobStopped, Link
 from tessel.store.parts import checksum_all
 from tessel.values import clocks, tree
+from tessel.values.modules import library_folders
 from tessel.values.untracked import is_untracked
 
 _MOST_RECENT, _SYNCED_SINGLY = 1024, 64  # Works.
 _MOST_HASHED_BYTES = 2**22  # Of one program's inputs.
 _TICK_NS = 20 * 10**6  # Files' times lag behind the clock by less.
+_MOST_FRESH = 64  # Of the paths that were written last, whose times say little.
+_SYSTEM = "/bin", "/dev", "/etc", "/proc", "/sys", "/usr/bin", "/usr/lib", "/usr/local", "/usr/sbin"
 _ENVIRONMENTS = "environment."  # The ledger has such a note for each that the job has run in.
 
 
@@ -69,16 +72,19 @@ class Reruns:
         self._rewrites, self._snapshots, self._firsts = rewrites, snapshots, originals.firsts
         tessels = os.path.dirname(os.path.dirname(originals.home)), cluster, tempfile.gettempdir()
         here = originals.receipts.directory
-        self._hidden = [f for f in map(os.path.realpath, tessels) if not is_within(here, f)]
+        hidden = map(os.path.realpath, (*tessels, *_SYSTEM, *library_folders()))
+        self._hidden = tuple({f"{folder}/" for folder in hidden if not is_within(here, folder)})
         self._sight = Sight(self._is_hidden)
         self._start: _Start | None = None
         self._variables, self._started_ns = dict(os.environb), time.time_ns()
         self._recent: deque[Work] = deque(maxlen=_MOST_RECENT)
         self._made: set[int] = set()  # Hashes of the paths that the script or its programs wrote.
+        self._fresh: deque[str] = deque(maxlen=_MOST_FRESH)
         self._undone: set[str] = set()  # Programs' changes that go back.
         self._restored: set[str] = set()  # First outputs that have gone back.
         self._only_output = ""  # Of the last program, if it did nothing else.
         self._recorded = 0
+        self._turns = Counter[str]()  # How many programs each stack of lines has started.
         self._earlier = list(originals.journal.works.values()) if originals.has_journal else []
         self._due = {work.key for work in self._earlier}
         self._by_word: defaultdict[str, list[Work]] = defaultdict(list)
@@ -95,15 +101,16 @@ class Reruns:
             self._cancel(self._undone)
             return
         words = sorted({*words, folder + "/"})
-        if earlier := self._find(words):
+        self._turns[by := self._uses.lines()] += 1
+        if earlier := self._find(words, by):
             self._due.remove(earlier.key)
             for path, output in earlier.outputs.items():
                 if path == output.place and path not in earlier.undone:
                     self._spare(path, is_due=True, is_needed=path in named)
-        now_ns = time.time_ns() + clocks.lead(folder) - _TICK_NS
+        now_ns = time.time_ns() + clocks.least_lead(folder) - _TICK_NS
         ticket, self._only_output = self._link.next_ticket, ""
         self._start = _Start(words, named, self._settings(env), ticket, now_ns, earlier)
-        self._sight.open(named, folder)
+        self._sight.open(named, folder, self._fresh)
 
     def saw_other_work(self) -> None:
         """A program that is running now can no longer be told from the script."""
@@ -128,10 +135,12 @@ class Reruns:
         edited = self._edited_inputs(deeds.written) if not status else set()
         is_alone = not (status or deeds.removed or work.is_built_on_spent)
         self._made.update(map(hash, deeds.written))
+        self._fresh.extend(deeds.written)
         if len(deeds.written) == 1 and is_alone:
             (self._only_output,) = deeds.written
         if edited and self._uses.is_always_reached():
             work.old |= edited
+            work.has_edited_input = True
             if is_alone and deeds.written <= edited | self._undone:
                 work.undone |= set(filter(self._undo_edit, edited - self._undone))
             self._record(work)
@@ -149,6 +158,7 @@ class Reruns:
                 self._spare(path, is_due=False, is_needed=False)
             self._spend([path])
         self._made.add(hash(path))
+        self._fresh.append(path)
 
     def follow(self, source: str, target: str) -> Work | None:
         """The script moves a file. Return the work whose output it is, if that converts `target`."""
@@ -173,8 +183,7 @@ class Reruns:
                 self._record(work)
 
     def _is_hidden(self, path: str) -> bool:
-        is_tessels = "/.tessel-" in path or any(is_within(path, f) for f in self._hidden)
-        return is_tessels or is_untracked(path)
+        return "/.tessel-" in path or f"{path}/".startswith(self._hidden) or is_untracked(path)
 
     def _settings(self, env: object) -> str:
         """Return a digest of what the script has changed in a program's environment."""
@@ -186,7 +195,7 @@ class Reruns:
 
     def _work_of(self, start: _Start, deeds: Deeds, *, is_whole: bool) -> Work:
         work = Work(start.words, self._uses.lines(), start.settings, self._uses.digest, start.ticket)
-        work.is_whole, room = is_whole, _MOST_HASHED_BYTES
+        work.turn, work.is_whole, room = self._turns[work.by], is_whole, _MOST_HASHED_BYTES
         for path in sorted(deeds.read):
             size, time_ns = size_and_time(path) or (None, None)
             known, checksum = self._snapshots.known.get(path), None
@@ -272,7 +281,7 @@ class Reruns:
                 journal.sync()
             self._recorded = recorded + 1
 
-    def _find(self, words: list[str]) -> Work | None:
+    def _find(self, words: list[str], by: str) -> Work | None:
         """A command that is made from a listing has lost the words for the files that have gone."""
         if not self._due:
             return None
@@ -280,9 +289,12 @@ class Reruns:
         for work in min((self._by_word.get(word, []) for word in words), key=len):
             if work.key in self._due and given.issubset(work.words) and self._is_spent(work):
                 return work
-        edited = (work for work in self._earlier if not all(self._uses.numbers_of(work.by)))
-        for work in (work for work in edited if work.key in self._due and work.missing()):
-            if 2 * len(given.intersection(work.words)) > len(given):
+        if not self._uses.is_always_reached():
+            return None
+        for work in (work for work in self._earlier if work.turn == self._turns[by]):
+            is_edited = not all(self._uses.numbers_of(work.by))
+            is_edited = is_edited and 2 * len(given.intersection(work.words)) > len(given)
+            if (work.by == by or is_edited) and work.key in self._due and work.missing():
                 return work
         return None
 
@@ -333,6 +345,8 @@ class Reruns:
         )
         if earlier.undone:
             is_same = is_same and is_sure and earlier.script == work.script and bool(changed)
+        elif earlier.has_edited_input and not earlier.old.isdisjoint(changed):
+            is_same = False  # A task has found it changed.
         else:
             is_same &= is_sure or not changed or (earlier.is_named and not updated)
         if is_same:
@@ -340,9 +354,10 @@ class Reruns:
             self._restored.update(places.values())
         elif not earlier.undone:
             is_new = any(path in work.old for path in work.inputs.keys() - earlier.inputs.keys())
-            is_own = [path for path in updated if places[path] in earlier.old and makers[path]]
-            lost = sorted(changed.keys() - updated if earlier.missing() else is_own)
-            if lost and earlier.is_whole and not is_new:
+            twice = [path for path in changed if places[path] in earlier.old and makers[path]]
+            lost = sorted(changed.keys() - updated if earlier.missing() else twice)
+            largest = max(firsts, key=lambda path: os.path.getsize(firsts[path]), default="")
+            if lost and (lost == sorted(twice) or largest in lost) and earlier.is_whole and not is_new:
                 if is_sure or (earlier.has_inputs_of(work) and not updated):
                     self._put_back(firsts, changed)
                     self._release_spares(earlier)

@@ -8,7 +8,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import filterfalse, islice
 from stat import S_ISREG
 
 from tessel.script.files.merge import open_paths
@@ -33,20 +33,24 @@ class Sight:
         self._is_hidden = is_hidden
         self._queue: census.Queue | None = None
         self._folders: dict[int, str] = {}  # By watch.
-        self._inherited: dict[str, tuple[int, int] | None] = {}  # Files that the script has open.
+        self._inherited: list[str] = []  # Files that the script has open to write.
+        self._before: dict[str, tuple[int, int] | None] = {}
 
-    def open(self, named: list[str], directory: str) -> None:
+    def open(self, named: list[str], directory: str, fresh: Iterable[str]) -> None:
+        """The `fresh` files may have been written within a tick of the clock."""
         queue = self._queue = self._queue or census.Queue()
         for _ in queue.events():  # They tell of the last program's watches.
             pass
+        named = list(filterfalse(self._is_hidden, named))
         folders = dict.fromkeys([directory, *map(os.path.dirname, named)])
         folders |= dict.fromkeys(self._folders_under([*named, directory]))
         for folder in islice(folders, _MOST_FOLDERS):
             if (watch := queue.watch(folder, _HEARD)) >= 0:
                 self._folders[watch] = folder
         watched = set(self._folders.values())
-        inherited = (path for path in open_paths(to_write=True) if os.path.dirname(path) in watched)
-        self._inherited = {path: size_and_time(path) for path in inherited}
+        written = open_paths(to_write=True) - {os.path.realpath(f"/dev/fd/{n}") for n in (1, 2)}
+        self._inherited = [path for path in written if os.path.dirname(path) in watched]
+        self._before = {path: size_and_time(path) for path in (*self._inherited, *list(fresh))}
 
     def close(self, since_ns: int) -> Deeds:
         """The program started at this time, by the files' clock."""
@@ -72,11 +76,12 @@ class Sight:
                 deeds.read.add(path)
         for path in opened:  # Fortran opens a file to write, though it only reads.
             now = size_and_time(path)
-            (deeds.written if now and now[1] >= since_ns else deeds.read).add(path)
+            is_written = now and now[1] >= since_ns and now != self._before.get(path)
+            (deeds.written if is_written else deeds.read).add(path)
         for path in new:
             files = (name for name, status in tree.walk(path) if S_ISREG(status.st_mode))
             deeds.written.update(path + name for name in files)
-        deeds.written.update(p for p, then in self._inherited.items() if size_and_time(p) != then)
+        deeds.written.update(p for p in self._inherited if size_and_time(p) != self._before[p])
         deeds.removed -= deeds.written
         for paths in deeds.read, deeds.written, deeds.removed:
             paths -= set(filter(self._is_hidden, paths))

@@ -43,6 +43,8 @@ class Work(msgspec.Struct):
     script: str  #: and one of the script's text.
     ticket: int  #: Of the next call.
     key: str = msgspec.field(default_factory=lambda: os.urandom(8).hex())
+    turn: int = 1  #: Among the programs of those lines.
+    has_edited_input: bool = False  #: One that a task had read.
     is_whole: bool = True  #: Its exit status was 0.
     is_named: bool = False  #: Its command names one of `old`, or an output.
     is_recorded: bool = False
