@@ -227,7 +227,8 @@ class MasterProcess:
         for key, value in master.notes.items():
             for piece in script.note_pieces(key, value):
                 self.to_script(piece)
-        self.to_script(script.Ready(job.id, name, job.epoch, {}, str(self._folder), job.since))
+        folder = str(self._folder)
+        self.to_script(script.Ready(job.id, name, job.epoch, {}, folder, job.since, self._salt))
         while self._early:
             self._on_script(self._early.pop(0))
         await self._tick_forever(master, max(start.window // 4, _MIN_MAPPED_BYTES))

@@ -199,6 +199,7 @@ class Ready(Message):
     notes: dict[str, bytes]  #: Empty on the way. The script joins the pieces here.
     spool: str  #: A folder for the files of large blobs.
     since: int = 1  #: The first epoch since the job last finished.
+    salt: int = 0  #: It tells apart the environments that the job has run in.
 
 
 class Report(Record, tag=True):

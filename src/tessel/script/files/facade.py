@@ -129,6 +129,7 @@ class Files:
         self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
         with unwatched:
             reruns = Reruns(link, disk.originals, disk.usage, guards.rewrites, snapshots, cluster)
+        self._reruns = reruns
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, guards, reruns
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
@@ -410,6 +411,7 @@ class Files:
         self.active = False
         with unwatched:
             self.temporaries.close()
+            self._reruns.close()
             self._run.close(finished)
 
     def _doubt_watches(self, _: tuple[Any, ...]) -> None:

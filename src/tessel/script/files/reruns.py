@@ -1,6 +1,6 @@
 """Programs that a resumed run starts again, though the job has used up what they were given.
 
-Nothing is assumed of a program. `Sight` tells what it did, and that is its *work*. A work is *spent*
+Nothing is assumed of a program. `Sight` tells what it did, which is its *work*. A work is *spent*
 once an input that the job began with has been removed or replaced. It then goes in the journal.
 
 - If all that it did was to change such inputs, on a line that is sure to run again, they go back.
@@ -19,6 +19,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from types import ModuleType
 
 import xxhash
 
@@ -43,7 +44,7 @@ _MOST_HASHED_BYTES = 2**22  # Of one program's inputs.
 _TICK_NS = 20 * 10**6  # Files' times lag behind the clock by less.
 _MOST_FRESH = 64  # Of the paths that were written last, whose times say little.
 _SYSTEM = "/bin", "/dev", "/etc", "/proc", "/sys", "/usr/bin", "/usr/lib", "/usr/local", "/usr/sbin"
-_ENVIRONMENTS = "environment."  # The ledger has such a note for each that the job has run in.
+_MOST_INHERITED = 64  # Of the old files that have gone into an input.
 
 
 @dataclass
@@ -54,6 +55,16 @@ class _Start:
     ticket: int
     time_ns: int
     earlier: Work | None  #: The spent work that it may repeat.
+
+
+def _own_modules(paths: set[str]) -> set[str]:
+    """Tessel's threads and workers read those at any time."""
+    if not (sources := {path for path in paths if path.endswith(".py")}):
+        return sources
+    names = (vars(each) for each in list(sys.modules.values()) if type(each) is ModuleType)
+    files = {file for each in names if type(file := each.get("__file__")) is str}
+    bases = set(map(os.path.basename, sources))
+    return sources & {os.path.realpath(file) for file in files if os.path.basename(file) in bases}
 
 
 class Reruns:
@@ -68,7 +79,12 @@ class Reruns:
         snapshots: Snapshots,
         cluster: str,
     ) -> None:
-        self._link, self._originals, self._usage, self._uses = link, originals, usage, originals.uses
+        self._link, self._originals, self._usage, self._uses = (
+            link,
+            originals,
+            usage,
+            originals.uses,
+        )
         self._rewrites, self._snapshots, self._firsts = rewrites, snapshots, originals.firsts
         tessels = os.path.dirname(os.path.dirname(originals.home)), cluster, tempfile.gettempdir()
         here = originals.receipts.directory
@@ -78,6 +94,7 @@ class Reruns:
         self._start: _Start | None = None
         self._variables, self._started_ns = dict(os.environb), time.time_ns()
         self._recent: deque[Work] = deque(maxlen=_MOST_RECENT)
+        self._maker: dict[str, Work] = {}  # Of those, by where their outputs are.
         self._made: set[int] = set()  # Hashes of the paths that the script or its programs wrote.
         self._fresh: deque[str] = deque(maxlen=_MOST_FRESH)
         self._undone: set[str] = set()  # Programs' changes that go back.
@@ -128,17 +145,18 @@ class Reruns:
             self.saw_other_work()
             return
         self._start, deeds = None, self._sight.close(start.time_ns)
+        deeds.read -= _own_modules(deeds.read)
         work = self._work_of(start, deeds, is_whole=not status)
         if start.earlier and self._judge(start.earlier, work, deeds):
             work = start.earlier
-        self._recent.append(work)
+        self._remember(work, deeds.written)
         edited = self._edited_inputs(deeds.written) if not status else set()
         is_alone = not (status or deeds.removed or work.is_built_on_spent)
         self._made.update(map(hash, deeds.written))
         self._fresh.extend(deeds.written)
         if len(deeds.written) == 1 and is_alone:
             (self._only_output,) = deeds.written
-        if edited and self._uses.is_always_reached():
+        if edited and self._is_sure():
             work.old |= edited
             work.has_edited_input = True
             if is_alone and deeds.written <= edited | self._undone:
@@ -152,6 +170,8 @@ class Reruns:
     def saw_change(self, path: str, *, is_append: bool) -> None:
         """The script writes, moves or removes a path."""
         self.saw_other_work()
+        if path in self._undone and not self._is_sure():
+            self._cancel([path])
         if not is_append:
             due = (work for work in self._by_place.get(path, ()) if work.key in self._due)
             if any(path not in work.undone and self._is_spent(work) for work in due):
@@ -161,12 +181,14 @@ class Reruns:
         self._fresh.append(path)
 
     def follow(self, source: str, target: str) -> Work | None:
-        """The script moves a file. Return the work whose output it is, if that converts `target`."""
-        work = next((work for work in reversed(self._recent) if work.move(source, target)), None)
-        if work and work.is_recorded:
-            self._record(work)
+        """The script moves a file. Return the work that made it, if that converts `target`."""
+        work = self._maker.pop(source, None)
+        if work := work if work and work.move(source, target) else None:
+            self._maker[target] = work
+            if work.is_recorded:
+                self._record(work)
         is_sole = source == self._only_output and not self._firsts.is_task_input(target)
-        if work and is_sole and target in work.inputs and self._uses.is_always_reached():
+        if work and is_sole and target in work.inputs and self._is_sure():
             return work
         self._cancel([target])
         return None
@@ -175,26 +197,47 @@ class Reruns:
         """The script replaces a program's input by its output, and no other rule covers that."""
         rewrites = self._rewrites
         is_judged = path in rewrites.kept or path in rewrites.stood
-        if path in self._undone or (not is_judged and rewrites.is_first(path)):
-            if rewrites.affords(path, at_any_size=True):
-                rewrites.update(path, leaving=True)
-                self._undone.add(path)
-                work.undone.add(path)
-                self._record(work)
+        is_due = path in self._undone or (not is_judged and rewrites.is_first(path))
+        if is_due and rewrites.affords(path, at_any_size=True):
+            rewrites.update(path, leaving=True)
+            self._undone.add(path)
+            work.undone.add(path)
+            self._record(work)
+
+    def close(self) -> None:
+        """A program that has been interrupted may have removed some of its inputs."""
+        if (start := self._start) and not start.earlier:
+            work = self._work_of(start, deeds := self._sight.close(start.time_ns), is_whole=False)
+            if not work.old.isdisjoint(deeds.removed):
+                self._originals.journal.record("work", work.key, work.encoded())
+        self._sight.end()
+
+    def _remember(self, work: Work, written: set[str]) -> None:
+        if len(self._recent) == _MOST_RECENT:
+            for output in (oldest := self._recent[0]).outputs.values():
+                if self._maker.get(output.place) is oldest:
+                    del self._maker[output.place]
+        self._recent.append(work)
+        self._maker |= dict.fromkeys(written, work)
+
+    def _is_sure(self) -> bool:
+        """Whether a resumed run comes to this line again, for each file that is still there."""
+        return self._uses.is_always_reached(for_each_listed=True)
 
     def _is_hidden(self, path: str) -> bool:
         return "/.tessel-" in path or f"{path}/".startswith(self._hidden) or is_untracked(path)
 
     def _settings(self, env: object) -> str:
-        """Return a digest of what the script has changed in a program's environment."""
+        """Return a digest of what counts in a program's environment."""
         given = env.items() if isinstance(env, dict) else os.environb.items()
         items = {(os.fsencode(name), os.fsencode(value)) for name, value in given}
-        environments = sum(key.startswith(_ENVIRONMENTS) for key in self._link.ready().notes)
-        changes = sorted(items - self._variables.items()), max(1, environments)
+        changes = sorted(items - self._variables.items()), self._link.ready().salt
         return xxhash.xxh3_64_hexdigest(ascii(changes).encode())
 
     def _work_of(self, start: _Start, deeds: Deeds, *, is_whole: bool) -> Work:
-        work = Work(start.words, self._uses.lines(), start.settings, self._uses.digest, start.ticket)
+        work = Work(
+            start.words, self._uses.lines(), start.settings, self._uses.digest, start.ticket
+        )
         work.turn, work.is_whole, room = self._turns[work.by], is_whole, _MOST_HASHED_BYTES
         for path in sorted(deeds.read):
             size, time_ns = size_and_time(path) or (None, None)
@@ -208,10 +251,10 @@ class Reruns:
             work.inputs[path] = Stamp(size, time_ns, checksum)
             if self._is_old(path):
                 work.old.add(path)
-        for maker in self._recent:
-            if not deeds.read.isdisjoint(output.place for output in maker.outputs.values()):
-                work.old |= maker.old
-                work.is_built_on_spent |= maker.is_recorded and not maker.undone
+        makers = {maker.key: maker for maker in map(self._maker.get, deeds.read) if maker}
+        for maker in makers.values():
+            work.old.update(sorted(maker.old, key=exists)[:_MOST_INHERITED])
+            work.is_built_on_spent |= maker.is_recorded and not maker.undone
         work.add_outputs(deeds.written)
         work.is_named = not (work.old | deeds.written).isdisjoint(start.named)
         return work
@@ -242,7 +285,9 @@ class Reruns:
             if not isinstance(value := self._link.fetch([snapshot.version])[0], bytes | memoryview):
                 return False
             with originals.changing():
-                former = originals.journal.former[path] = originals.journal.temporary(originals.home)
+                former = originals.journal.former[path] = originals.journal.temporary(
+                    originals.home
+                )
                 tree.Tree(value).extract(former, time_ns=time_ns)
                 originals.keep([path])
                 os.unlink(former)
@@ -260,14 +305,14 @@ class Reruns:
             self._undone.remove(path)
             if path not in self._firsts.updated:
                 self._rewrites.let_stand(path)
-                for work in self._recent:
+                for work in list(self._recent):
                     if path in work.undone:
                         work.undone.remove(path)
                         self._record(work)
 
     def _spend(self, paths: Iterable[str]) -> None:
         for path in paths:
-            for work in [work for work in self._recent if path in work.old and work.outputs]:
+            for work in [each for each in list(self._recent) if path in each.old and each.outputs]:
                 if not work.is_recorded:
                     self._record(work)
                 if path not in work.undone and all(o.place != path for o in work.outputs.values()):
@@ -339,7 +384,7 @@ class Reruns:
             if is_reproduced or (path in added and not makers[path]):  # As to another's log.
                 del changed[path], firsts[path]
         updated = {path for path in changed if path in added or places[path] in deeds.read}
-        is_sure = self._uses.is_always_reached() or not self._restored.isdisjoint(deeds.read)
+        is_sure = self._is_sure() or not self._restored.isdisjoint(deeds.read)
         is_same = earlier.has_inputs_of(work) and all(
             any(maker.ticket == earlier.ticket for maker in makers[path]) for path in changed
         )
@@ -357,11 +402,12 @@ class Reruns:
             twice = [path for path in changed if places[path] in earlier.old and makers[path]]
             lost = sorted(changed.keys() - updated if earlier.missing() else twice)
             largest = max(firsts, key=lambda path: os.path.getsize(firsts[path]), default="")
-            if lost and (lost == sorted(twice) or largest in lost) and earlier.is_whole and not is_new:
-                if is_sure or (earlier.has_inputs_of(work) and not updated):
-                    self._put_back(firsts, changed)
-                    self._release_spares(earlier)
-                    raise self._refusal(earlier, places[lost[0]])
+            is_loss = bool(lost) and (lost == sorted(twice) or largest in lost)
+            is_repeat = is_sure or (earlier.has_inputs_of(work) and not updated)
+            if is_loss and is_repeat and earlier.is_whole and not is_new:
+                self._put_back(firsts, changed)
+                self._release_spares(earlier)
+                raise self._refusal(earlier, places[lost[0]])
             for path in lost:
                 if places[path] not in self._originals.journal.spares:
                     self._spare(places[path], is_due=False, is_needed=False)

@@ -11,8 +11,8 @@ from dataclasses import dataclass, field
 from itertools import filterfalse, islice
 from stat import S_ISREG
 
-from tessel.script.files.merge import open_paths
-from tessel.values import census, tree
+from tessel.script.files.merge import is_folder, open_paths
+from tessel.values import census
 
 _MOST_FOLDERS, _MOST_NAMES = 256, 4096  # That are watched, and that are listed to find them.
 _ARRIVES, _LEAVES = census.CREATE | census.MOVED_TO, census.DELETE | census.MOVED_FROM
@@ -79,13 +79,19 @@ class Sight:
             is_written = now and now[1] >= since_ns and now != self._before.get(path)
             (deeds.written if is_written else deeds.read).add(path)
         for path in new:
-            files = (name for name, status in tree.walk(path) if S_ISREG(status.st_mode))
-            deeds.written.update(path + name for name in files)
+            inside = (f"{top}/{name}" for top, _, names in os.walk(path) for name in names)
+            room = max(0, _MOST_NAMES - len(deeds.written)) * is_folder(path)
+            deeds.written.update(filter(size_and_time, (path, *islice(inside, room))))
         deeds.written.update(p for p in self._inherited if size_and_time(p) != self._before[p])
         deeds.removed -= deeds.written
         for paths in deeds.read, deeds.written, deeds.removed:
-            paths -= set(filter(self._is_hidden, paths))
+            paths -= {path for path in paths if self._is_hidden(path)}
         return deeds
+
+    def end(self) -> None:
+        if self._queue and self._queue.descriptor >= 0:
+            os.close(self._queue.descriptor)
+        self._queue = None
 
     def _folders_under(self, tops: Iterable[str]) -> Iterator[str]:
         folders, room = list(dict.fromkeys(filter(os.path.isdir, tops))), _MOST_NAMES

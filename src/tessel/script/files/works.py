@@ -90,7 +90,11 @@ class Work(msgspec.Struct):
         """Whether a later run of the command was given nothing new, but this one's outputs."""
         places = {output.place for output in self.outputs.values()}
         is_alike = self.is_whole and self.settings == later.settings
-        return is_alike and set(later.words) <= set(self.words) and all(
-            path in self.inputs and (path in places or stamp.is_same(self.inputs[path]))
-            for path, stamp in later.inputs.items()
+        return (
+            is_alike
+            and set(later.words) <= set(self.words)
+            and all(
+                path in self.inputs and (path in places or stamp.is_same(self.inputs[path]))
+                for path, stamp in later.inputs.items()
+            )
         )
