@@ -21,6 +21,7 @@ guards     which of the script's own changes go back, and which stand
 creations  its new paths that no guard covers
 branches   the lines that a look at a path can skip
 rewrites   those changes, in the journal
+rotations  the logs that handlers rotate
 reruns     programs that run again, though the job has used up their inputs
 works      what each read and left
 sights     how that is seen

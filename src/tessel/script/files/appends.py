@@ -15,9 +15,9 @@ import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager
 
-from tessel.script.files import uses
+from tessel.script.files import rotations, uses
 from tessel.script.files.journal import Journal
-from tessel.script.files.merge import open_paths
+from tessel.script.files.merge import is_held, open_paths
 from tessel.script.files.replay import twice
 from tessel.script.files.stashes import sync_trees
 from tessel.script.files.tails import ABSENT, Appenders, End, size_of
@@ -64,6 +64,7 @@ class Appends:
             journal.record("end", path, End.of(path, size))
             Appenders(path, journal.file).join()
         if use.kind == uses.APPEND:
+            rotations.watch(journal)
             self._unused.discard(path)
             self._appended.add(path)
         elif path in self._appended and journal.ends[path].has_additions(path):
@@ -127,6 +128,10 @@ class Appends:
 
     def _cut(self, path: str, *, may_remove: bool) -> None:
         journal, end = self._journal, self._journal.ends[path]
+        is_rotated = path in self._unused and path in journal.rotations
+        if is_rotated and not (Appenders(path, journal.file).are_mixed() or is_held(path)):
+            with self._changing():
+                rotations.undo(journal, path)
         if path not in self._unused or not end.is_passed(path) or path in open_paths(to_write=True):
             return
         self._unused.remove(path)
@@ -166,6 +171,8 @@ def inherit(journal: Journal, earlier: Journal) -> None:
         if is_apart or (is_same and path not in earlier.apart):
             journal.record("end", path, earlier.ends[path])
             journal.record("append-uses", path, sorted(earlier.append_uses.get(path, ())))
+            if path in earlier.rotations and not is_apart:
+                journal.record("rotated", path, earlier.rotations[path])
             if path in earlier.marked:
                 journal.record("last-marked", path, earlier.marked[path])
         elif earlier.ends[path].is_passed(path):

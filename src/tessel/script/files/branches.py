@@ -25,6 +25,7 @@ _COLLECTING = {"write", "writelines", "writerow", "writerows", "insert", "setdef
 _OBJECT_MODES = {"Write", "ReadWrite", "Accumulate"}
 _APPENDING = {"a", "ab", "at", "a+"}
 _LISTING = {"glob", "iglob", "rglob", "iterdir", "listdir", "sorted", "list", "enumerate", "Path"}
+_ASKING, _MAKING = {"exists", "isdir", "is_dir"}, {"mkdir", "makedirs"}
 _SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
 #: Calls that find out nothing but their arguments, and the command line.
 _BLIND = {*dir(builtins), "ArgumentParser", "add_argument", "parse_args", "product", "items"}
@@ -54,6 +55,7 @@ class Branches:
         self._catching: dict[tuple[int, str], bool] = {}
         self._stopping: dict[tuple[frozenset[int], int], bool] = {}
         self._skippable: dict[bool, frozenset[int]] = {}
+        self._ensuring: dict[int, bool] = {}
         self._gathering: dict[frozenset[int], bool] = {}
         self._locals = {
             (self._scope(node), node.arg if isinstance(node, ast.arg) else node.id)
@@ -111,6 +113,20 @@ class Branches:
             if is_plain and is_whole and (is_named or isinstance(statement, ast.For)):
                 lines.update(call.lineno for call in calls)
         return lines
+
+    def only_ensures_folder(self, line: int) -> bool:
+        """Whether a line asks for a folder, makes it if it is missing, and does nothing else."""
+        if line not in self._ensuring:
+            statements = self._at([line])
+            nodes = [node for each in statements for node in ast.walk(each)]
+            calls = [node for node in nodes if isinstance(node, ast.Call)]
+            asked, made = _subjects(calls, _ASKING), _subjects(calls, _MAKING)
+            is_bare = _words([call.func for call in calls]) <= _ASKING | _MAKING | _SETTINGS
+            is_bare &= all(
+                isinstance(node, ast.If | ast.Expr) for node in nodes if isinstance(node, ast.stmt)
+            )
+            self._ensuring[line] = is_bare and bool(asked) and asked == made
+        return self._ensuring[line]
 
     def catches(self, line: int, error: str) -> bool:
         """Whether the function that has this line deals with a kind of OSError from it."""
@@ -354,6 +370,12 @@ def _may_bind_object(statement: ast.stmt, head: list[ast.AST]) -> bool:
     if "open" in words:
         return texts.isdisjoint(_APPENDING)
     return words.isdisjoint(_SETTINGS)
+
+
+def _subjects(calls: list[ast.Call], names: set[str]) -> set[str]:
+    """Return what the functions or methods of these names are called on."""
+    named = (call for call in calls if _words([call.func]) & names)
+    return {ast.dump(c.args[0] if c.args else getattr(c.func, "value", c)) for c in named}
 
 
 def _height(statement: ast.stmt) -> int:

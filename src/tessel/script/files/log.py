@@ -96,6 +96,8 @@ class Log:
         self.found: dict[str, int] = {}  #: The same, also once their repeats have been dropped.
         self.marked: dict[str, int] = {}  #: Their sizes when a marker that stands was last written.
         self.last_marked: dict[str, int] = {}  #: The same, of the run before.
+        #: What each rotation of a log moved away, and the backups that the first one found.
+        self.rotations: dict[str, tuple[list[str], dict[str, str]]] = {}
         self.spans: dict[str, list[Span]] = {}  #: What the job's ended runs added to them.
         self.apart: set[str] = set()  #: Those that others have added to between its runs.
         self.has_own_progress = False  #: A resumed script may skip lines that appended.
@@ -297,6 +299,11 @@ class Log:
                 self.uses.setdefault(path, set()).update(Use(*use) for use in detail)
             case "end":
                 self.ends[path] = End(*detail)
+                self.rotations.pop(path, None)
+            case "rotated":
+                self.rotations.setdefault(path, ([], detail[1]))[0].extend(detail[0])
+            case "unrotated":
+                self.rotations.pop(path, None)
             case "no-end":
                 for ended in self.ends, self.append_uses, self.spans, self.marked:
                     ended.pop(path, None)

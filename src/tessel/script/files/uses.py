@@ -178,6 +178,8 @@ class Uses:
         if not callers and "mkdir" not in names:  # It is compiled code's.
             return Found.GO_ON
         if frame.f_globals.get("__file__") == self._file:
+            if self.branches.only_ensures_folder(frame.f_lineno):
+                return Found.GO_ON
             return Found.BRANCH if self.catches("FileExistsError") else Found.FAIL
         is_uncaught = self._is_users(frame) and {"FileExistsError", "OSError"}.isdisjoint(names)
         return Found.FAIL if is_uncaught else Found.GO_ON

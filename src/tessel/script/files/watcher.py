@@ -16,7 +16,7 @@ from urllib.parse import unquote
 from tessel.ambient import workdir
 from tessel.script.files import uses
 from tessel.script.files.commands import converts, edited_by, packs
-from tessel.script.files.databases import SIDES
+from tessel.script.files.databases import SIDES, is_database
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
 from tessel.script.files.guards import Guards
@@ -260,6 +260,9 @@ class Watcher:
             if flags & _WRITING:
                 if os.path.isdir(name.real):
                     return  # It fails, or `tempfile` is about to make a file in there.
+                if self._is_attached(name.real, flags):
+                    self._guards.rewrites.saw_database(name.real)
+                    flags &= ~os.O_CREAT
                 self._stop_if_replaced(name.real)
             folder = name.real.rpartition("/")[0]
             is_above_pending = bool(flags & os.O_CREAT and folder) and folder in self._table.below
@@ -292,6 +295,13 @@ class Watcher:
                 self._changing(name.real, leaving=False, is_append=bool(flags & os.O_APPEND))
                 if flags & os.O_TRUNC and os.path.isfile(name.real) and self._is_own(name.real):
                     self._disk.originals.before_emptying(name.real)
+
+    def _is_attached(self, path: str, flags: int) -> bool:
+        """Whether SQLite opens a database that is there, and that no connection was made to."""
+        is_kept = flags & (_WRITING | os.O_APPEND | os.O_EXCL) == os.O_RDWR
+        if not (is_kept and flags & os.O_CREAT) or path in self._guards.rewrites.databases:
+            return False
+        return os.path.isfile(path) and os.access(path, os.R_OK) and is_database(path)
 
     def _rewriting(self, path: str, flags: int = 0) -> None:
         if self._is_own(path):

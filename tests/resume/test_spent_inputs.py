@@ -1,0 +1,150 @@
+"""A resume runs a program of the user's again, though the job has used up what that was given."""
+
+import pytest
+
+from tests.files.test_second_runs import BEFORE, Study
+from tests.support.scripts import write_files
+
+TOOLS = {
+    "../tools/merge": 'cat "$@" > merged',
+    "../tools/join": 'cat "$@"',
+    "../tools/add": "awk '{print $1 + 1}'",
+    "../tools/edit": "printf + >> balance",
+    "../tools/drain": "cat table ../far/away/* > new; rm -f ../far/away/*",
+}
+REMOVE = 'for part in glob.glob("part*"): os.remove(part)\n'
+PARTS = 'write("part2"); parts = sorted(glob.glob("part*"))\n'
+MERGE = PARTS + 'subprocess.run(["sh", "../tools/merge", *parts], check=True)\n'
+WHOLE = {"merged": "1\nwritten"}
+CONVERT = 'os.system("sh ../tools/add < table > new"); os.replace("new", "table")\n'
+
+
+@pytest.fixture
+def study(cluster, tmp_path):
+    write_files(tmp_path / "work", TOOLS | {"part1": "1\n", "table": "5\n"})
+    return Study(cluster.runner, tmp_path)
+
+
+def results(study):
+    before = BEFORE | {"table": "5\n"}
+    return {name: text for name, text in study.files().items() if before.get(name) != text}
+
+
+MERGES = {
+    "removed-by-the-script": MERGE + REMOVE,
+    "removed-by-the-program": PARTS + 'os.system("sh ../tools/merge part*; rm part*")',
+    "in-a-branch": MERGE.replace("subprocess", "if parts:\n    subprocess") + REMOVE,
+    "to-an-open-file": PARTS
+    + 'with open("merged", "w") as file:\n'
+    + '    subprocess.call(["sh", "../tools/join", *parts], stdout=file)\n'
+    + REMOVE,
+    "renamed": PARTS
+    + 'os.system("sh ../tools/join part* > new"); os.replace("new", "merged")\n'
+    + REMOVE,
+    "in-two-steps": PARTS
+    + 'os.system("sh ../tools/join part* > new"); os.system("sh ../tools/join new >> merged")\n'
+    + REMOVE,
+}
+
+
+@pytest.mark.parametrize("case", MERGES)
+def test_a_merge_keeps_the_parts_that_have_gone(case, study):
+    study.fail(MERGES[case])
+    if case == "removed-by-the-program":
+        study.crash(MERGES[case])
+    outcome = study.run(MERGES[case] + '\nprint(read("merged"))')
+    assert outcome.stdout == "1\nwritten\n", str(outcome)
+    assert study.files()["merged"] == "1\nwritten"
+
+
+def test_an_archive_keeps_the_folder_that_tar_removed(study):
+    lines = 'os.makedirs("m", exist_ok=True); write("m/new")\n'
+    lines += 'subprocess.run(["tar", "cf", "all", "--remove-files", "m"])\n'
+    study.fail(lines)
+    listing = study.run(lines + 'os.system("tar tf all | sort; rm all")').stdout
+    assert listing.split() == ["m/", "m/new", "m/restart"]
+
+
+@pytest.mark.parametrize("edit", ['write("part3")\n', 'os.environ["UNIT"] = "K"\n'])
+def test_a_merge_that_would_be_another_is_refused_and_undone(edit, study):
+    study.fail(MERGE + REMOVE)
+    assert "without" in study.run(edit + MERGE + REMOVE, status=1).stderr
+    assert study.files()["merged"] == WHOLE["merged"]
+    write_files(study.work, {"part1": "1\n"})
+    study.run(edit + MERGE + REMOVE)
+    assert study.files()["merged"].startswith(WHOLE["merged"])
+
+
+def test_what_a_program_overwrites_with_new_work_is_saved(study):
+    study.fail(MERGE + REMOVE)
+    write_files(study.work, {"part0": "0\n"})
+    study.run(MERGE + REMOVE)
+    assert study.saved() == ["merged=1\nwritten"]
+
+
+def test_a_loop_goes_on_with_the_inputs_that_are_left(study):
+    write_files(study.work, {"part2": "2\n", "part3": "3\n"})
+    lines = """for part in sorted(glob.glob("part*"))[:%d]:
+    os.system(f"sh ../tools/join {part} > new; cat new >> merged; rm {part}")\n"""
+    study.fail(lines % 1)
+    study.run(lines % 2)
+    assert (results(study), study.saved()) == ({"merged": "1\n2\n3\n", "new": "3\n"}, [])
+
+
+def test_a_conversion_starts_from_the_original(study):
+    lines = f"for _ in range(2):\n    {CONVERT}"
+    study.fail(lines)
+    study.crash(lines)
+    write_files(study.work, {"../tools/add": "awk '{print $1 + 2}'"})
+    study.run(lines)
+    assert study.files()["table"] == "9\n"
+
+
+def test_each_listed_file_is_converted_once(study):
+    write_files(study.work, {"part2": "2\n"})
+    lines = """for part in sorted(glob.glob("part*")):
+    subprocess.run(f"sh ../tools/add < {part} > new", shell=True); os.replace("new", part)
+    1 / %d"""
+    study.run(lines % 0, status=1)
+    study.fail(lines % 1)
+    study.run(lines % 1)
+    assert results(study) == {"part1": "2\n", "part2": "3\n"}
+
+
+def test_a_conversion_that_also_writes_a_log_is_made_once(study):
+    lines = CONVERT.replace("> new", "> new; date +%N > log")
+    study.fail(lines)
+    study.run(lines)
+    assert study.files()["table"] == "6\n"
+
+
+def test_a_conversion_that_uses_up_files_out_of_sight_keeps_their_rows(study):
+    write_files(study.work, {"../far/away/part": "1\n"})
+    lines = 'os.system("sh ../tools/drain"); os.replace("new", "table")\n'
+    lines += 'assert os.path.exists(untracked("../go"))'
+    study.run(lines, status=1)
+    write_files(study.work, {"../go": ""})
+    study.run(lines)
+    assert study.files()["table"] == "5\n1\n"
+
+
+def test_a_programs_change_to_a_tasks_input_goes_back(study):
+    lines = 'for _ in range(2):\n    print(sync(read("balance"))); os.system("sh ../tools/edit")'
+    study.fail(lines)
+    study.crash(lines)
+    assert study.run(lines).stdout == "0\n0+\n"
+    assert study.files()["balance"] == "0++"
+
+
+def test_but_is_refused_if_the_program_changes_other_files_too(study):
+    lines = 'sync(read("balance")); os.system("sh ../tools/edit; echo 6 >> table")'
+    study.fail(lines)
+    assert "twice" in study.run(lines, status=1).stderr
+    assert results(study) == {"balance": "0+", "table": "5\n6\n", "part1": "1\n"}
+
+
+def test_a_program_that_failed_goes_on_from_where_it_was(study):
+    lines = 'sync(read("balance")); os.system("sh ../tools/edit; grep -q ++ balance")'
+    study.fail(lines)
+    study.run(lines)
+    assert study.files()["balance"] == "0++"
