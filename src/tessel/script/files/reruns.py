@@ -16,7 +16,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from types import ModuleType
@@ -101,6 +101,8 @@ class Reruns:
         self._restored: set[str] = set()  # First outputs that have gone back.
         self._only_output = ""  # Of the last program, if it did nothing else.
         self._recorded = 0
+        #: Told what a program has written or removed, or None if that is not known.
+        self.on_changes: Callable[[set[str] | None], None] = lambda paths: None
         self._turns = Counter[str]()  # How many programs each stack of lines has started.
         self._earlier = list(originals.journal.works.values()) if originals.has_journal else []
         self._due = {work.key for work in self._earlier}
@@ -116,6 +118,7 @@ class Reruns:
         self.saw_other_work()
         if threading.current_thread() is not threading.main_thread():
             self._cancel(self._undone)
+            self.on_changes(None)
             return
         words = sorted({*words, folder + "/"})
         self._turns[by := self._uses.lines()] += 1
@@ -135,6 +138,7 @@ class Reruns:
             start, self._start = self._start, None
             self._sight.close(0)
             self._cancel(self._undone)
+            self.on_changes(None)
             self._release_spares(start.earlier)
 
     def saw_end(self, status: int) -> None:
@@ -145,6 +149,7 @@ class Reruns:
             self.saw_other_work()
             return
         self._start, deeds = None, self._sight.close(start.time_ns)
+        self.on_changes(deeds.written | deeds.removed)
         deeds.read -= _own_modules(deeds.read)
         work = self._work_of(start, deeds, is_whole=not status)
         if start.earlier and self._judge(start.earlier, work, deeds):
