@@ -91,6 +91,15 @@ def test_a_loop_goes_on_with_the_inputs_that_are_left(study):
     assert (results(study), study.saved()) == ({"merged": "1\n2\n3\n", "new": "3\n"}, [])
 
 
+def test_a_program_whose_input_is_still_whole_can_be_edited(study):
+    lines = """os.system("gzip -q part1")
+os.environ["UNIT"] = "%s"
+os.system("gzip -dc < part1.gz > new; echo $UNIT >> new")"""
+    study.fail(lines % "C")
+    study.run(lines % "K")
+    assert ((study.work / "new").read_text(), study.saved()) == ("1\nK\n", [])
+
+
 def test_a_conversion_starts_from_the_original(study):
     lines = f"for _ in range(2):\n    {CONVERT}"
     study.fail(lines)

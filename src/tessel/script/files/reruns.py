@@ -11,6 +11,7 @@ once an input that the job began with has been removed or replaced. It then goes
 
 import os
 import shutil
+import subprocess
 import sys
 import tempfile
 import threading
@@ -19,6 +20,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from traceback import walk_stack
 from types import ModuleType
 
 import xxhash
@@ -44,6 +46,7 @@ _MOST_HASHED_BYTES = 2**22  # Of one program's inputs.
 _TICK_NS = 20 * 10**6  # Files' times lag behind the clock by less.
 _MOST_FRESH = 64  # Of the paths that were written last, whose times say little.
 _SYSTEM = "/bin", "/dev", "/etc", "/proc", "/sys", "/usr/bin", "/usr/lib", "/usr/local", "/usr/sbin"
+_RUN = subprocess.run.__code__
 _MOST_INHERITED = 64  # Of the old files that have gone into an input.
 
 
@@ -55,6 +58,7 @@ class _Start:
     ticket: int
     time_ns: int
     earlier: Work | None  #: The spent work that it may repeat.
+    is_starved: bool  #: If not, that only read the output of another.
 
 
 def _own_modules(paths: set[str]) -> set[str]:
@@ -99,6 +103,7 @@ class Reruns:
         self._fresh: deque[str] = deque(maxlen=_MOST_FRESH)
         self._undone: set[str] = set()  # Programs' changes that go back.
         self._restored: set[str] = set()  # First outputs that have gone back.
+        self._lacking: set[str] = set()  # Those that could not, since they have gone.
         self._only_output = ""  # Of the last program, if it did nothing else.
         self._recorded = 0
         #: Told what a program has written or removed, or None if that is not known.
@@ -129,7 +134,8 @@ class Reruns:
                     self._spare(path, is_due=True, is_needed=path in named)
         now_ns = time.time_ns() + clocks.least_lead(folder) - _TICK_NS
         ticket, self._only_output = self._link.next_ticket, ""
-        self._start = _Start(words, named, self._settings(env), ticket, now_ns, earlier)
+        settings, is_starved = self._settings(env), bool(earlier and self._is_starved(earlier))
+        self._start = _Start(words, named, settings, ticket, now_ns, earlier, is_starved)
         self._sight.open(named, folder, self._fresh)
 
     def saw_other_work(self) -> None:
@@ -152,7 +158,7 @@ class Reruns:
         self.on_changes(deeds.written | deeds.removed)
         deeds.read -= _own_modules(deeds.read)
         work = self._work_of(start, deeds, is_whole=not status)
-        if start.earlier and self._judge(start.earlier, work, deeds):
+        if start.earlier and self._judge(start.earlier, work, deeds, start.is_starved):
             work = start.earlier
         self._remember(work, deeds.written)
         edited = self._edited_inputs(deeds.written) if not status else set()
@@ -233,10 +239,12 @@ class Reruns:
         return "/.tessel-" in path or f"{path}/".startswith(self._hidden) or is_untracked(path)
 
     def _settings(self, env: object) -> str:
-        """Return a digest of what counts in a program's environment."""
+        """Return a digest of what counts in a program's environment, and of its standard input."""
         given = env.items() if isinstance(env, dict) else os.environb.items()
         items = {(os.fsencode(name), os.fsencode(value)) for name, value in given}
-        changes = sorted(items - self._variables.items()), self._link.ready().salt
+        frames = (frame for frame, _ in walk_stack(sys._getframe()))
+        texts = [frame.f_locals.get("input") for frame in frames if frame.f_code is _RUN]
+        changes = sorted(items - self._variables.items()), self._link.ready().salt, texts
         return xxhash.xxh3_64_hexdigest(ascii(changes).encode())
 
     def _work_of(self, start: _Start, deeds: Deeds, *, is_whole: bool) -> Work:
@@ -344,13 +352,19 @@ class Reruns:
         for work in (work for work in self._earlier if work.turn == self._turns[by]):
             is_edited = not all(self._uses.numbers_of(work.by))
             is_edited = is_edited and 2 * len(given.intersection(work.words)) > len(given)
-            if (work.by == by or is_edited) and work.key in self._due and work.missing():
+            if (work.by == by or is_edited) and work.key in self._due and work.has_lost_input():
                 return work
         return None
 
     def _is_spent(self, work: Work) -> bool:
+        return self._is_starved(work) or not self._restored.isdisjoint(work.inputs)
+
+    def _is_starved(self, work: Work) -> bool:
+        """Whether an input of its own is not as it was, by the job's doing."""
+        if work.undone or work.has_lost_input() or not self._lacking.isdisjoint(work.inputs):
+            return True
         places = work.old.intersection(output.place for output in work.outputs.values())
-        return bool(work.undone or work.missing() or any(self._makers(p, p) for p in places))
+        return any(self._makers(place, place) for place in places)
 
     def _makers(self, place: str, content: str) -> list[Work]:
         """Return the earlier works that left at a place what is now at `content`."""
@@ -377,7 +391,7 @@ class Reruns:
                 with self._originals.changing():
                     self._originals.journal.release_spare(output.place)
 
-    def _judge(self, earlier: Work, work: Work, deeds: Deeds) -> bool:
+    def _judge(self, earlier: Work, work: Work, deeds: Deeds, is_starved: bool) -> bool:
         """Deal with what a second run of a program has done. Return whether it was a repeat."""
         firsts = self._first_outputs(earlier, deeds)
         changed = {path: first for path, first in firsts.items() if differs(first, path)}
@@ -389,11 +403,13 @@ class Reruns:
             if is_reproduced or (path in added and not makers[path]):  # As to another's log.
                 del changed[path], firsts[path]
         updated = {path for path in changed if path in added or places[path] in deeds.read}
-        is_sure = self._is_sure() or not self._restored.isdisjoint(deeds.read)
+        is_sure = self._is_sure()
         is_same = earlier.has_inputs_of(work) and all(
             any(maker.ticket == earlier.ticket for maker in makers[path]) for path in changed
         )
-        if earlier.undone:
+        if not is_starved:  # Its input is whole again, and it must not add that a second time.
+            is_same = is_same and (changed.keys() <= added or (is_sure and bool(updated)))
+        elif earlier.undone:
             is_same = is_same and is_sure and earlier.script == work.script and bool(changed)
         elif earlier.has_edited_input and not earlier.old.isdisjoint(changed):
             is_same = False  # A task has found it changed.
@@ -401,8 +417,8 @@ class Reruns:
             is_same &= is_sure or not changed or (earlier.is_named and not updated)
         if is_same:
             self._put_back(firsts, changed)
-            self._restored.update(places.values())
-        elif not earlier.undone:
+            self._restored.update(places[path] for path in changed)
+        elif is_starved and not earlier.undone:
             is_new = any(path in work.old for path in work.inputs.keys() - earlier.inputs.keys())
             twice = [path for path in changed if places[path] in earlier.old and makers[path]]
             lost = sorted(changed.keys() - updated if earlier.missing() else twice)
@@ -413,10 +429,13 @@ class Reruns:
                 self._put_back(firsts, changed)
                 self._release_spares(earlier)
                 raise self._refusal(earlier, places[lost[0]])
-            for path in lost:
+            for path in lost if earlier.missing() or is_repeat else ():
                 if places[path] not in self._originals.journal.spares:
                     self._spare(places[path], is_due=False, is_needed=False)
                 self._originals.journal.save_spare(places[path])
+        for path in deeds.written.intersection(earlier.outputs) - places.keys():
+            if is_starved and earlier.missing() and not earlier.outputs[path].is_like(path):
+                self._lacking.add(earlier.outputs[path].place)
         self._release_spares(earlier)
         return is_same and not earlier.undone
 

@@ -83,6 +83,9 @@ class Work(msgspec.Struct):
     def missing(self) -> list[str]:
         return sorted(path for path in self.old if not exists(path))
 
+    def has_lost_input(self) -> bool:
+        return any(path in self.inputs for path in self.missing())
+
     def has_left(self, place: str, state: str) -> bool:
         return any(output[:2] == (place, state) for output in self.outputs.values())
 
