@@ -20,12 +20,12 @@
 ## Temporary folders, and retries
 
 - **Found by** model-run reviews of that fix. Updates to a file in `/tmp` were still lost. And a task that retried a denied write on any error hung.
-- **Fix.** Files in temporary folders count too, but for what the call has made exclusively and for its owner alone, as `tempfile` does. After
+- **Fix.** Changes to files in temporary folders count too, but for what the call has made. Counting reads and new files put ordinary ensembles in order. After
   eight denials, the void attempt gets private copies of all such paths, so it ends. None of its uses is reported, but for the lock.
 - **Test.** The last four cases of `locks.txt`, and the first of `tests/undeclared/test_parallelism.py`.
-- **Cost.** A line whose tasks take locks, and then use a temporary file with a fixed name, runs in order.
+- **Cost.** A line whose tasks take locks, and then change a temporary file that is there already, runs in order.
 - **Rejected.** Private copies from the first denial: a task that awaits an answer to its write would hang, and large files would be copied.
   Counting `~/.cache`: libraries fill it on import, and remember a failure.
-- **Still unordered.** A call that has changed such a file, or opened it to write, before its lock.
+- **Still unordered.** A call that only reads such a file, creates it, or has changed one before its lock.
 - **Found on the way,** by repeating the new tests. The program `flock` opens its file only to read, so once that was on disk, its lock was real
   and did not count: a row came out of order, and twice. It now counts.

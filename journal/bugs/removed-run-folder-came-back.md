@@ -15,5 +15,5 @@ do all that write and declare no output.
 
 **Cost.** Such a loop runs a call at a time. A declared folder, or a `TemporaryDirectory`, does not wait.
 
-**Since.** A task that declares an output is waited for too, if a text in its code is the folder's name, or the part of it before a number.
+**Since.** A task that declares an output is waited for too, if a path or an f-string in its code has the folder's name, or the part of it before a number.
 Test: `script-removes-a-folder-that-a-task-names-itself`. Such a loop runs a call at a time. A name that comes from elsewhere is still refused.

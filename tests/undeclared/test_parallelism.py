@@ -36,6 +36,8 @@ SCRIPTS = {
                 Path(folder, "draft").write_text("under the lock")
                 with tempfile.NamedTemporaryFile() as file:
                     shutil.copyfile(f"{folder}/draft", file.name)
+                Path(named := f"{folder}.{member}").write_text("a name of its own choosing")
+                os.remove(named)
             os.rmdir(lock)
             return member
         @task(timeout=60)  # It gets a unit of its own.

@@ -22,7 +22,7 @@ from tessel.core import _fingerprints
 from tessel.core.blobs import Blobs
 from tessel.core.columns import Column, Table, write
 from tessel.core.tables import Edges, Tasks, Versions
-from tessel.wire.work import REPLACING_DIGITS, SCRATCH_FOLDER, SCRATCH_MARK
+from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, SCRATCH_FOLDER, SCRATCH_MARK
 
 _ROOT_LENGTH = re.compile(rb"_(\d+)/")  # A scratch folder's name says how long TMPDIR is.
 #: What `marshal` puts before a description of files, which starts with a umask and a directory.
@@ -36,6 +36,18 @@ def context(arguments: bytes, inputs: list[int]) -> int:
     versions = [version for version in inputs if version > 0]
     order = sorted(range(len(versions)), key=versions.__getitem__)
     return xxhash.xxh3_64_intdigest(arguments + str(order).encode()) or 1
+
+
+def _without_sizes(arguments: bytes) -> bytes:
+    """Take them out of the length that `marshal` puts before the description, too."""
+    if not (found := OLD_SIZES_FOUND.search(arguments)):
+        return arguments
+    start = found.start() - int(found[1])
+    length = int.from_bytes(arguments[start - 4 : start], "little") - len(found[0])
+    if start < 4 or length < int(found[1]):  # It is the user's own text.
+        return arguments
+    kept = arguments[start : found.start()], arguments[found.end() :]
+    return b"".join([arguments[: start - 4], length.to_bytes(4, "little"), *kept])
 
 
 def _renumbered(arguments: bytes) -> bytes:
@@ -80,7 +92,7 @@ class Fingerprints:
         """Give the next tasks their `fingerprint` and their `record`."""
         together = b"".join(arguments)
         if REPLACING_DIGITS.search(together):
-            arguments = [REPLACING_DIGITS.sub(b"", one) for one in arguments]
+            arguments = [REPLACING_DIGITS.sub(b"", _without_sizes(one)) for one in arguments]
         if SCRATCH_MARK in together:
             arguments = [_renumbered(one) if SCRATCH_MARK in one else one for one in arguments]
         write(

@@ -5,7 +5,7 @@
  * turn*: when all earlier tasks have retired. Otherwise its attempt is void, and may change none of
  * them. But an attempt that has changed one before its lock goes on, since that cannot be undone.
  *
- * The same holds for what is in a temporary folder, unless the task has made it for itself. A task
+ * The same holds for changing a file in a temporary folder, unless the call has made it. A task
  * that keeps trying what is denied is *diverted*: it gets private copies, so that its attempt ends.
  */
 #include "view.h"
@@ -88,12 +88,19 @@ static bool guards_temporaries(void) {
     return (add_state(0) & (HAS_LOCK | CHANGED_TEMPORARY)) == HAS_LOCK;
 }
 
-/* Before a path is made where nothing may be. With `mkstemp`'s permissions, it is the task's own. */
+static bool claim_if_new(const Place *place) {
+    bool is_new = is_shared_temporary(place) && !place->status.st_mode;
+    if (is_new && has_room())
+        add_flags(place->name, TEMPORARY, NULL);
+    return is_new;
+}
+
+/* Before a path is made where nothing may be. With `mkstemp`'s permissions, its name is taken to be
+ * one that another attempt would not use. */
 void claim_temporary(Place *place, int at, const char *path, mode_t mode) {
     int error = errno;
-    if (!(mode & 077) && resolve(place, at, path, NO_FOLLOW) == 0 && is_shared_temporary(place) &&
-        !place->status.st_mode && has_room())
-        add_flags(place->name, TEMPORARY, NULL);
+    if (!(mode & 077) && resolve(place, at, path, NO_FOLLOW) == 0)
+        claim_if_new(place);
     errno = error;
 }
 
@@ -101,14 +108,12 @@ void claim_temporary(Place *place, int at, const char *path, mode_t mode) {
 void note_untracked(const Place *place) {
     if (is_untracked(place) && add_state(0) & HAS_LOCK)
         need_turn();
-    else if (is_shared_temporary(place) && place->status.st_mode && guards_temporaries())
-        need_turn();
 }
 
 /* `state` says what a lock that is taken afterwards has to know. */
 int check_untracked_change(const Place *place, unsigned state) {
     if (is_shared_temporary(place)) {
-        if (guards_temporaries())
+        if (!claim_if_new(place) && guards_temporaries())
             return need_turn_to_change();
         add_state(CHANGED_TEMPORARY);
     }
@@ -125,6 +130,8 @@ int check_untracked_change(const Place *place, unsigned state) {
 /* A file may be opened first, and then read and changed under a lock. */
 int check_untracked_open(const Place *place, int flags) {
     if (!(flags & (O_ACCMODE | O_TRUNC | O_CREAT)))
+        return 0;
+    if (flags & O_TRUNC && claim_if_new(place)) /* Another attempt would do just the same. */
         return 0;
     bool is_update = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR;
     return check_untracked_change(place, is_update ? HAS_UNTRACKED_OPEN : CHANGED_UNTRACKED);

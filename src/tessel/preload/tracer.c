@@ -356,6 +356,21 @@ static struct sock_filter *add_stop(struct sock_filter *rule, int number) {
     return rule;
 }
 
+/* Spares a program two stops for each line that it prints, unless that goes to the node's disk. */
+static struct sock_filter *add_pass(struct sock_filter *rule, int file) {
+    struct stat status;
+    if (KERNEL(fstat, file, &status) < 0 || !is_viewing() || is_on_nodes_disk(&status))
+        return rule;
+    *rule++ = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 0, 4);
+    *rule++ = (struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS,
+                                           offsetof(struct seccomp_data, args));
+    *rule++ = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, file, 0, 1);
+    *rule++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+    *rule++ = (struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS,
+                                           offsetof(struct seccomp_data, nr));
+    return rule;
+}
+
 bool stop_at_path_calls(void) {
     struct sock_filter rules[MAX_RULES] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, arch)),
@@ -363,7 +378,8 @@ bool stop_at_path_calls(void) {
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
     };
-    struct sock_filter *end = add_stop(add_stop(rules + 4, SYS_getcwd), SYS_getdents64);
+    struct sock_filter *end = add_pass(add_pass(rules + 4, STDOUT_FILENO), STDERR_FILENO);
+    end = add_stop(add_stop(end, SYS_getcwd), SYS_getdents64);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
     for (const WriteCall *call = write_calls; call->number >= 0; call++)

@@ -25,10 +25,12 @@ SCRATCH_FOLDER = re.compile(rb"(%s\w+/\d{10})" % SCRATCH_MARK)
 #: This follows a call's description of its files, with a digit for each path that it writes: 1 if
 #: an earlier task has written there, plus 2 if an older file is there, which it is not given,
 #: plus 4 if the script has a file there open for writing, plus 8 if it is another's, and the script
-#: may not write it. The size of each of those older files follows, after a space, or nothing if it
-#: is still pending.
+#: may not write it.
 REPLACING = b"\0<replacing %s>"
-REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-9a-f]+)((?: \d*)*)>")
+REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-9a-f]+)>")
+#: If there are such older files, this comes next. It has the length of all before it, and then a
+#: space for each, with its size unless it is pending. Not even its own length is in a fingerprint.
+OLD_SIZES, OLD_SIZES_FOUND = b"\0<sizes %d%s>", re.compile(rb"\0<sizes (\d+)((?: \d*)+)>")
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
 

@@ -71,7 +71,7 @@ from tessel.values.tree import (
     item_of,
     walk,
 )
-from tessel.wire.work import REPLACING
+from tessel.wire.work import OLD_SIZES, REPLACING
 
 Paths = list[tuple[int | str, int]]  #: The position or keyword of each, and its mode.
 Write = tuple[int, Name, int]
@@ -221,9 +221,10 @@ class Describer:
         description = dumps((self._disk.umask, self._directory, arguments))
         if count and self._spares_replaces:
             digits = [_digit(mode, self._state(name, mode)) for name, mode in self._writes]
-            if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
-                digits += [self._old_size(self._writes[at][0].real) for at in occupied]
             description += (replacing := REPLACING % b"".join(digits))
+            if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
+                sizes = b"".join(self._old_size(self._writes[at][0].real) for at in occupied)
+                description += OLD_SIZES % (len(description), sizes)
             if (grounds := self._grounds).bare and not grounds.is_plain:
                 bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
                 description = grounds.attach(description, bare + replacing, self._inputs)

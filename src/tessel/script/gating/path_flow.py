@@ -55,7 +55,7 @@ _NO_CLOBBER = re.compile(r"\b(cp|mv)( +-\w+)* +-[a-zA-Z]*n|--no-clobber|\bset +-
 _SHELL_PERMITTING = re.compile(r"\b(umask +[0-7ugoa]|chmod +(?![ugoa]*\+x )|install +.*-m)")
 _SHELL_SCRIPT = re.compile(r"[\w./-]+\.(?:ba|k|c)?sh\b")
 _OTHER_SCRIPT = re.compile(r"[\w./-]+\.(?:pl|py|[Rr]|rb|jl|ncl|m|pro|tcl|tcsh|zsh)\b")
-_OTHER_PERMITTING = re.compile(r"\b(umask|f?chmod|file_chmod|setmode)\b(?! +[ugoa]*\+x )", re.I)
+_OTHER_PERMITTING = re.compile(r"""\b(umask\s*\(?\s*['"]?0|chmod\b.*\b0o?[46][04]0\b)""")
 _SHELL_COMMENT = re.compile(r"^\s*#.*", re.MULTILINE)
 _PERMITTING, _MAKING = words("chmod lchmod copymode"), words("mkdir makedirs touch")
 _PRIVATE_MAKING = words("umask fchmod")
@@ -271,13 +271,14 @@ def _scripts_run(
 ) -> list[str]:
     """Return the text of each script of a kind that code which is given a path may start.
 
-    If it names none, as when the name is a global's, those are all that its file names.
+    If it names no shell script, as when the name is a global's, those are all that its file names.
     """
     nodes = [node for node, _ in _nodes(code, parameter)]
     if _STARTING.isdisjoint(verb(node) for node in nodes if isinstance(node, ast.expr)):
         return []
     own = " ".join(_texts(nodes))
-    found = _scripts_in(own if kind.search(own) else sources.text_of(code.co_filename), kind)
+    is_elsewhere = kind is _SHELL_SCRIPT and not kind.search(own)
+    found = _scripts_in(sources.text_of(code.co_filename) if is_elsewhere else own, kind)
     return [_SHELL_COMMENT.sub("", text) for text in found]
 
 

@@ -204,8 +204,9 @@ class Collector:
             packed, fault = Packed(path), str(error).replace(self._root, "")
         if not catalog.census.items and not (failed or fault):
             self._notes.append(("absent", (use.real, version - self._ticket)))
-        elif (item := catalog.census.items.get("")) and S_ISREG(item[1]):  # noqa: SIM102
-            if (use.real in self.reopened or not item[2]) and mentions.SCRATCH not in use.real:
+        elif (item := catalog.census.items.get("")) and S_ISREG(item[1]):
+            is_told = use.real in self.reopened if item[2] else item[1] == self._layout.usual_mode
+            if is_told and mentions.SCRATCH not in use.real:
                 self._notes.append(("size", (use.real, version - self._ticket, item[2])))
         if failed or fault:
             self._unstored.discard(version)

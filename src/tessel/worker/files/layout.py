@@ -32,7 +32,7 @@ from tessel.values.tree import (
     WRITE,
     Tree,
 )
-from tessel.wire.work import REPLACING_DIGITS, Call
+from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, Call
 from tessel.worker.files import linking
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.footprint import is_inside
@@ -160,7 +160,8 @@ class Layout:
         self._open: set[str] = set()  # Outputs in which the script has a file open.
         if replacing := REPLACING_DIGITS.search(description):
             written = (use for use in self.uses if use.mode & WRITE)
-            sizes = iter(replacing[2].split(b" ")[1:])
+            found = OLD_SIZES_FOUND.match(description, replacing.end())
+            sizes = iter(found[2].split(b" ")[1:] if found else ())
             digits = (int(digit, 16) for digit in replacing[1].decode())
             for use, digit in zip(written, digits, strict=True):
                 use.mode |= REPLACES * (digit & 1)

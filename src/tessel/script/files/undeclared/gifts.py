@@ -180,6 +180,9 @@ class Gifts:
         if stale.old and self._past.replaces_nothing(folder, ticket):
             yield folder, Held(MISSING)
             return
+        if stale.old and not self._past.replaces_more(folder, ticket, 0):
+            yield folder, self._past.empty_file()  # Its task need not run again for that.
+            return
         held, paths = self._past.at(folder, ticket), {folder}
         if stale.old:
             is_at_hand = stale.old is Old.NEEDED or held.sight.size <= _MAX_GIVEN_BYTES

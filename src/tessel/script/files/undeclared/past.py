@@ -5,7 +5,7 @@ run ahead, so whatever it is about to change while tasks are unsettled is noted 
 """
 
 from collections import deque
-from stat import S_ISDIR
+from stat import S_IFREG, S_ISDIR
 from typing import NamedTuple
 
 from tessel.script.files.disk import Disk
@@ -165,6 +165,10 @@ class Past:
         """Whether that task left more bytes. One that has not said is taken to have left one."""
         version, old_size = self._history.sizes.get(path, (0, 1))
         return (old_size if version == self._history.replaced_by(ticket, path) else 1) > size
+
+    def empty_file(self) -> Held:
+        content = Tree(tree.pack_one(S_IFREG | 0o666 & ~self._disk.umask, b""))
+        return Held(sights.in_tree(content), None, content, "", True)
 
     def is_settled(self, path: str) -> bool:
         """Whether `at` gives the same for every task."""

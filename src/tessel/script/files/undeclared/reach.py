@@ -3,6 +3,7 @@
 Both are read from the user's own code and objects, without running any of it.
 """
 
+import dis
 import functools
 import gc
 import os
@@ -40,7 +41,8 @@ class Reach(NamedTuple):
     texts: list[str]
     changes: bool
     is_whole: bool  #: Whether all was looked at.
-    words: set[str]  #: In the texts of its code, any of which may name a variable or a folder.
+    words: set[str]  #: In the texts of its code, any of which may name a variable.
+    stems: set[str]  #: Those that look like a folder's name, or the start of one.
 
 
 class _Code(NamedTuple):
@@ -48,13 +50,14 @@ class _Code(NamedTuple):
     changes: bool
     opens: bool
     words: frozenset[str]  #: In its texts.
+    stems: frozenset[str]
 
 
 def reach_of(items: Iterable[Any]) -> Reach:
     """Take a task and its arguments."""
     found, texts, seen = list(items), list[str](), set[int]()
     changes = opens = False
-    words: set[str] = set()
+    words, stems = set[str](), set[str]()
     for item in islice(found, _MAX_ITEMS):  # The list grows as it is read.
         if (kind := type(item)) is str:
             texts.append(item)
@@ -65,10 +68,11 @@ def reach_of(items: Iterable[Any]) -> Reach:
                 changes, opens = changes or code.changes, opens or code.opens
                 found += _named(item, code.names)
                 words |= code.words
+                stems |= code.stems
             elif len(found) <= _MAX_ITEMS:
                 found += _inside(item, kind)
     changes = changes or (opens and any(map(_MODE.fullmatch, texts)))
-    return Reach(texts, changes, len(found) <= _MAX_ITEMS, words)
+    return Reach(texts, changes, len(found) <= _MAX_ITEMS, words, stems)
 
 
 def variables_of(reach: Reach) -> list[str]:
@@ -89,7 +93,21 @@ def _survey(code: CodeType) -> _Code:
     opens = any(map(_OPENING.match, names))
     texts = [text for each in codes for text in each.co_consts if type(text) is str]
     changes = any(map(_CHANGING.match, names)) or (opens and any(map(_MODE.fullmatch, texts)))
-    return _Code(names, changes, opens, frozenset().union(*map(_words_in, texts)))
+    paths = [text for text in texts if "/" in text] + [t for c in codes for t in _formatted(c)]
+    words, stems = (frozenset().union(*map(_words_in, each)) for each in (texts, paths))
+    return _Code(names, changes, opens, words, stems)
+
+
+def _formatted(code: CodeType) -> list[str]:
+    """Return the texts that a variable follows in an f-string."""
+    steps = list(dis.get_instructions(code))
+    return [
+        step.argval
+        for at, step in enumerate(steps)
+        if step.opname == "LOAD_CONST" and type(step.argval) is str
+        if steps[at + 1].opname.startswith("LOAD_")
+        if any(each.opname.startswith("FORMAT_") for each in steps[at + 2 : at + 4])
+    ]
 
 
 def _named(function: FunctionType, names: tuple[str, ...]) -> list[Any]:

@@ -107,7 +107,7 @@ class Turns:
             others = [value for key, value in given if key not in declared]
             if changes is None:
                 reach = reach_of([function, *others])
-                changes, words = reach.changes, frozenset(reach.words)
+                changes, words = reach.changes, frozenset(reach.stems)
             if temporaries.folders:
                 paths = [value for key, value in given if key in declared]
                 submitted = self._submit(lambda: submit(args, kwargs), function, others, paths)
