@@ -253,7 +253,7 @@ class Uses:
     def _frames(self) -> list[FrameType]:
         own = self._frames_from(sys._getframe(2))
         is_aside = not own and threading.current_thread() is not threading.main_thread()
-        return self._frames_from(_waiting_frame()) if is_aside else own
+        return self._frames_from(waiting_frame()) if is_aside else own
 
     def _frames_from(self, frame: FrameType | None) -> list[FrameType]:
         found = []
@@ -292,7 +292,7 @@ def _has_lines(use: Use) -> bool:
     return bool(use.by) and ":" not in use.by
 
 
-def _waiting_frame() -> FrameType | None:
+def waiting_frame() -> FrameType | None:
     """Return the main thread's frame if it is in Zarr, which does its work on other threads."""
     frame = sys._current_frames().get(threading.main_thread().ident or 0)
     while frame and frame.f_globals.get("__name__", "").partition(".")[0] != "zarr":

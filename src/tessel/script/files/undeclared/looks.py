@@ -30,6 +30,7 @@ from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.open_files import OpenFiles
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.turns import Turns
+from tessel.script.files.uses import waiting_frame
 from tessel.script.gating import sources
 from tessel.script.link import Link
 from tessel.values import origin, sights, tree
@@ -84,6 +85,7 @@ class Look:
     code: CodeType | None
     number: int
     patterns: set[str] | None = None  #: Of a listing that wants only the names that match one.
+    is_relayed: bool = False  #: A library's thread makes it, and many more, for the script's line.
 
     @property
     def line(self) -> str:
@@ -129,14 +131,17 @@ class Looks:
         is_repeated, self._last[line] = self._last.get(line) == path, path
         if link.settled >= link.next_ticket:
             if line not in self._lines:
-                self._lines[line] = _Line.EARLY if sights.status_of(path) else _Line.LENIENT
+                is_strict = look.is_relayed or sights.status_of(path)
+                self._lines[line] = _Line.EARLY if is_strict else _Line.LENIENT
             since, until = self._needless
             if until == link.next_ticket and self._came(how, path, look, since):
                 self._lines[line] = _Line.WAITS  # The look that waited for it will not next time.
             return self._lines[line] is _Line.WAITS
         if line not in self._lines and self._hints.is_in_loop(look.code, look.number):
             self._lines[line] = _Line.EARLY
+        is_first = line not in self._lines
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
+        is_wise |= may_wait and look.is_relayed and is_first and self._hints.has_writers
         is_at_stake = self._is_unwatched_input(how, path) or self._is_unfilled(how, path)
         if (is_wise or (may_wait and is_at_stake)) and _may_wait():
             since = link.settled
@@ -347,6 +352,10 @@ def _find_caller(how: How) -> tuple[How, Look] | None:
         frame = frame.f_back
     if how is How.LIST and (pattern := pattern_at(sys._getframe(2))):
         look.patterns = {pattern}
+    if not frame and not _is_main() and (frame := waiting_frame()):
+        look.is_relayed = True
+        while frame and not sources.is_users((code := frame.f_code).co_filename):
+            frame = frame.f_back
     if frame:
         look.code, look.number = code, frame.f_lineno
     return how, look
