@@ -227,6 +227,14 @@ class Log:
         tables = self.originals, self.created, self.made, self.applied, self.ends, self.works
         return any(tables)
 
+    def end_with_process(self) -> None:
+        """Leave it to the watching shell to note the files' states, as after a kill."""
+        if self._watcher and self._watcher.stdin:
+            os.dup(self._watcher.stdin.fileno())  # Only the exit closes this one.
+            self._watcher.stdin.close()
+            self._watcher.returncode = 0  # It outlives this process, and is not waited for.
+            self._watcher, self.ended_ns = None, 0
+
     def _close(self) -> None:
         assert self._log is not None
         os.close(self._log)

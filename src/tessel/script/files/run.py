@@ -83,9 +83,12 @@ class Run:
             return
         journal = originals.journal
         journal.on_sync = lambda lines: None  # The master may have gone.
-        if not finished and not open_paths(to_write=True).isdisjoint(journal.ends):
+        held = set() if finished else open_paths(to_write=True)
+        if not held.isdisjoint(journal.ends):
             flush_open_files()
         with originals.lock, locked(originals.home):
+            if not held.isdisjoint(journal.originals.keys() - journal.databases):
+                journal.end_with_process()  # The exit will close that file, and so change it.
             if kept := finished and self._unrepeated.of_other_variables():
                 self._unrepeated.keep_only(kept)
             seal(journal, finished=(is_over := finished and not kept))

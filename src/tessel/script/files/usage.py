@@ -18,6 +18,7 @@ from tessel.script.files.names import parents
 from tessel.script.files.originals import Originals
 from tessel.script.files.stashes import (
     exists,
+    state_of,
 )
 from tessel.script.files.uses import Use
 from tessel.values import clocks, tree
@@ -242,6 +243,15 @@ class Usage:
             affected.update(each for each in list(originals) if each.startswith(path + "/"))
         for each in affected - journal.touched:
             journal.record("touched", each)
+
+    def saw_replacement(self, path: str, source: str) -> None:
+        """The script moves a file onto a path. A journal that is never sealed must say so."""
+        if not self._originals.has_journal:
+            return
+        if path in (journal := self._originals.journal).originals and os.path.isfile(source):
+            journal.record("state", path, state_of(source))
+            journal.record("changed", path)
+            journal.sync()
 
     def keep_from_script(self, path: str, *, leaving: bool, is_append: bool) -> None:
         """Keep a file that tasks have read, and that running the script again would not remake."""
