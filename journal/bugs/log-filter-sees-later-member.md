@@ -19,10 +19,12 @@ line's first call.
 
 A model-run review found that a task's local of the same name, or a setting on `logging`, made calls wait. Neither counts.
 That mend left out every imported name, and a model-run test of the operator's tools found `config.member` wrong again.
-A part of what is imported now counts, `os.environ` too, unless one line outside any loop or function sets it.
+A part of what is imported now counts, `os.environ` too, unless one line sets it once.
 
 
 ## Since 0.3.1
 
 A record is handled in a copy of the context that its call had, so a `ContextVar` is right with no wait. The test is
 `tests/script/test_log_contexts.py`. While there is such a handler, each call compares the context with the last one.
+A review of that found `state.time += dt` taken for the module `time`, and two settings of different variables for a change.
+Attributes and globals are now told apart, and a setting counts only if it is made again.

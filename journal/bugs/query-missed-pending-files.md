@@ -6,7 +6,10 @@
 
 **Cause.** Text that a library gets was taken for one path. DuckDB finds the path inside it, and lists the folder unseen.
 
-**Fix.** In text that has the word `from`, each quoted part that looks like a path is synced too (`files/queries.py`).
+**Fix.** In text that looks like a query, each quoted name in the place of a table is synced too (`files/queries.py`).
+
+**Tried.** Taking every quoted part of any text with `from` in it made loops serial: a model-run review showed that with
+`where file = 'o3.nc'`, and with a data set's history.
 
 **Test.** `a-query-names-pending-outputs`, in `tests/libraries/cases/stores.txt`. A shell stands in for DuckDB there.
 

@@ -235,6 +235,8 @@ def test_what_the_user_is_asked_to_fill_stays(asking, study):
         'try:\n    open("once", "x")\nexcept FileExistsError:\n    pass\nelse:\n    os._exit(1)',
         'first = not os.path.isdir("once")\nos.makedirs("once", exist_ok=True)\n'
         "if first:\n    os._exit(1)",
+        'import re; n = sum(bool(re.match("try", name)) for name in os.listdir())\n'
+        'Path(f"try{n}").write_text("")\nif n == 0:\n    raise NameError',
         'n = len(glob.glob("try*"))\nPath(f"try{n}").write_text("")\n'
         "if n == 0:\n    raise NameError",
     ],

@@ -58,9 +58,13 @@ import logging, os, time, tessel
 began = time.time()
 logging.Formatter.converter = time.gmtime
 os.environ["SITE"] = "here"
+def main(state):
+    os.environ["QUEUE"] = "long"
+    state.time = 0
+main(logging.Filter())
 class Format(logging.Formatter):
     def format(self, record):
-        record.site = os.environ["SITE"]
+        record.site = os.environ["SITE"], time.time()
         return f"{record.created - began} {logging.getLevelName(record.levelno)}"
 handler = logging.StreamHandler()
 handler.setFormatter(Format())

@@ -22,7 +22,7 @@ def changing_variable(file: str) -> str | None:
     for code, names in _readers():
         text = text_with(code.co_filename, file)
         if found := names & _changing(code, text.nodes, text.imports.keys()):
-            return min(found)
+            return min(found).lstrip(".")
     return None
 
 
@@ -35,7 +35,7 @@ def _readers() -> Iterator[tuple[CodeType, set[str]]]:
                 if code and sources.is_users(code.co_filename):
                     outer = set(_globals_read(code))
                     own = set(code.co_names).intersection(getattr(owner, "__dict__", ()))
-                    yield code, outer | own | set(code.co_freevars)
+                    yield code, outer | {f".{name}" for name in own} | set(code.co_freevars)
 
 
 def _globals_read(code: CodeType) -> Iterator[str]:
@@ -50,7 +50,7 @@ def _globals_read(code: CodeType) -> Iterator[str]:
 def _changing(reader: CodeType, nodes: list[ast.AST], imported: Container[str]) -> set[str]:
     """What the reader itself changes is in turn already, and a constructor only begins.
 
-    A part of what is imported is a setting, if one line sets it once.
+    A part of what is imported is a setting, if one line sets it once. Attributes begin with a dot.
     """
     functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
     spared = (each for each in functions if each.name in (reader.co_name, "__init__"))
@@ -61,8 +61,12 @@ def _changing(reader: CodeType, nodes: list[ast.AST], imported: Container[str]) 
     skipped.update(node for node in inner if isinstance(node, ast.Name) and node.id not in shared)
     loops = (node for node in nodes if isinstance(node, ast.For | ast.While))
     repeated = {node for loop in loops for node in syntax.walk(loop)}
-    called = {node for function in functions for node in syntax.walk(function)}
-    stores = Counter[str]()
+    named = Counter[str]()
+    for node in nodes:
+        if isinstance(node, ast.Name | ast.Attribute):
+            named[node.id if isinstance(node, ast.Name) else node.attr] += 1 + (node in repeated)
+    again = {node for each in functions if named[each.name] > 1 for node in syntax.walk(each)}
+    stores, settings = Counter[str](), set[str]()
     for node in nodes:
         match None if node in skipped else node:
             case (
@@ -71,12 +75,14 @@ def _changing(reader: CodeType, nodes: list[ast.AST], imported: Container[str]) 
                 | ast.Attribute(ast.Attribute(ast.Name(name), part), _, ast.Store())
                 | ast.Attribute(ast.Attribute(ast.Name(name), part), "update")
             ) if name in imported:
-                changed = {f"{name}.{part}", part, getattr(node, "attr", part)}
-                stores.update([*changed] * (1 + (node in repeated or node in called)))
-            case ast.Name(name, ast.Store()):
+                if (text := ast.unparse(node)) in settings or node in repeated or node in again:
+                    stores.update([f"{name}.{part}", part, f".{getattr(node, 'attr', part)}"] * 2)
+                settings.add(text)
+            case ast.Name(name, ast.Store()) if name not in imported:
                 stores[name] += 1 + (node in repeated)
             case ast.Attribute(owner, name, ast.Store()):
-                stores.update([name, syntax.root_name(owner) or name] * 2)
+                root = syntax.root_name(owner) or ""
+                stores.update([f".{name}", "" if root in imported else root] * 2)
             case ast.Subscript(ast.Name(name), _, ast.Store()) | ast.Attribute(
                 ast.Name(name), "update"
             ):

@@ -7,6 +7,7 @@ and each branch or loop that tests such a name has a *reach*: the lines that it 
 import ast
 import builtins
 import os
+import re
 import sys
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
@@ -31,8 +32,9 @@ _SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
 _BLIND = {*dir(builtins), "ArgumentParser", "add_argument", "parse_args", "product", "items"}
 _BLIND -= {"open", "input", "eval", "exec"}
 #: Calls that find out no more than which paths there are.
-_LOOKING = {*_BLIND, *dir(os.path), *dir(Path), *dir(str), "Path", "iglob", "listdir", "scandir"}
-_LOOKING = _LOOKING - {"open", "read_text", "read_bytes"} | {"getcwd", "getenv", "get", "access"}
+_LOOKING = {n for each in (os.path, Path, str, list, set, dict, re, re.Match) for n in dir(each)}
+_LOOKING |= {"Path", "iglob", "listdir", "scandir", "walk", "fnmatch", "getcwd", "getenv", "access"}
+_LOOKING = (_LOOKING | _BLIND | {"size"}) - {"open", "read_text", "read_bytes"}
 
 _Name = tuple[ast.AST, str]  # With the function or module that binds it.
 
@@ -153,21 +155,31 @@ class Branches:
 
     def _stops_by(self, users: frozenset[int], line: int) -> bool:
         """A test of something computed from the finding checks a result, and is no such stop."""
-        helpers = {name for name, each in self._functions.items() if not each.decorator_list}
-        calls = (node for each in self._at(users) for node in self._heads[each])
-        computing = {
-            call.lineno
-            for call in calls
-            if isinstance(call, ast.Call) and _words([call.func]) - _LOOKING - helpers
-        }
-        users -= self._follow([computing], _VALUES, raises=False).users
+        computed = self._computed_in(users)
         return any(
             isinstance(last := test.body[-1], ast.Raise)
             or not _words(self._heads[last]).isdisjoint({*_EXITS, "kill", "abort"} - {"error"})
             for test in self._at(users)
             if isinstance(test, ast.If) and test.lineno > line
             if not any(isinstance(node, ast.Call) for node in self._heads[test])
+            if computed.isdisjoint(self._names(self._heads[test], ast.Load))
         )
+
+    def _computed_in(self, lines: frozenset[int]) -> set[_Name]:
+        """Return the names that these lines set from more than which paths there are."""
+        helpers = {name for name, each in self._functions.items() if not each.decorator_list}
+        computed: set[_Name] = set()
+        count, statements = -1, self._at(lines)
+        while count < (count := len(computed)):
+            for statement in statements:
+                head = self._heads[statement]
+                calls = _words([node.func for node in head if isinstance(node, ast.Call)])
+                is_built_on = not computed.isdisjoint(self._names(head, ast.Load))
+                if is_built_on or calls - _LOOKING - helpers:
+                    loops = (node.target for node in head if isinstance(node, ast.comprehension))
+                    inner = self._names([n for each in loops for n in ast.walk(each)], ast.Store)
+                    computed |= set(self._bound_by(statement)).difference(inner)
+        return computed
 
     def calls_task(self, lines: Collection[int]) -> bool:
         """Whether these lines name one of the script's tasks, or `sync`."""

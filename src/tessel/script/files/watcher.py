@@ -425,7 +425,7 @@ class Watcher:
         self._remove(target, folder, how=How.WRITE)
         if work and goal and self._is_own(goal.real):
             self._reruns.undo_conversion(work, goal.real)
-        if name and moved and (goal := self._unfollowed(target, folder)):
+        if goal and moved:
             self._usage.saw_replacement(goal.real, moved.real)
 
     def _placing_folder(self, source: str, target: str) -> None:
