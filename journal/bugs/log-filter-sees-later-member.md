@@ -27,4 +27,5 @@ A part of what is imported now counts, `os.environ` too, unless one line sets it
 A record is handled in a copy of the context that its call had, so a `ContextVar` is right with no wait. The test is
 `tests/script/test_log_contexts.py`. While there is such a handler, each call compares the context with the last one.
 A review of that found `state.time += dt` taken for the module `time`, and two settings of different variables for a change.
-Attributes and globals are now told apart, and a setting counts only if it is made again.
+An attribute with an imported name no longer counts, and a setting counts only if it is made again. Telling all attributes
+from globals was tried, and missed a filter that keeps the script's `context` as `self.context`.

@@ -43,6 +43,8 @@ def run(source, folder):
         ("config.now", "config.now = member"),
         ("config.shared['now']", "config.shared.update(now=member)"),
         ("self.now", "config.tag = tag; config.tag.now = member"),
+        ("self.context['now']", "tag.context = context; context['now'] = member"),
+        ("self.kept['now']", "vars(tag).setdefault('kept', dict()); tag.kept['now'] = member"),
         ("shared['now']", "shared['now'] = member"),
         ("os.environ.get('NOW')", "os.environ['NOW'] = str(member)"),
     ],

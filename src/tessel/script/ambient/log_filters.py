@@ -22,7 +22,7 @@ def changing_variable(file: str) -> str | None:
     for code, names in _readers():
         text = text_with(code.co_filename, file)
         if found := names & _changing(code, text.nodes, text.imports.keys()):
-            return min(found).lstrip(".")
+            return min(found)
     return None
 
 
@@ -35,7 +35,7 @@ def _readers() -> Iterator[tuple[CodeType, set[str]]]:
                 if code and sources.is_users(code.co_filename):
                     outer = set(_globals_read(code))
                     own = set(code.co_names).intersection(getattr(owner, "__dict__", ()))
-                    yield code, outer | {f".{name}" for name in own} | set(code.co_freevars)
+                    yield code, outer | own | set(code.co_freevars)
 
 
 def _globals_read(code: CodeType) -> Iterator[str]:
@@ -50,7 +50,7 @@ def _globals_read(code: CodeType) -> Iterator[str]:
 def _changing(reader: CodeType, nodes: list[ast.AST], imported: Container[str]) -> set[str]:
     """What the reader itself changes is in turn already, and a constructor only begins.
 
-    A part of what is imported is a setting, if one line sets it once. Attributes begin with a dot.
+    A part of what is imported is a setting, if one line sets it once.
     """
     functions = [node for node in nodes if isinstance(node, ast.FunctionDef)]
     spared = (each for each in functions if each.name in (reader.co_name, "__init__"))
@@ -76,13 +76,15 @@ def _changing(reader: CodeType, nodes: list[ast.AST], imported: Container[str]) 
                 | ast.Attribute(ast.Attribute(ast.Name(name), part), "update")
             ) if name in imported:
                 if (text := ast.unparse(node)) in settings or node in repeated or node in again:
-                    stores.update([f"{name}.{part}", part, f".{getattr(node, 'attr', part)}"] * 2)
+                    stores.update([f"{name}.{part}", part, getattr(node, "attr", part)] * 2)
                 settings.add(text)
             case ast.Name(name, ast.Store()) if name not in imported:
                 stores[name] += 1 + (node in repeated)
             case ast.Attribute(owner, name, ast.Store()):
-                root = syntax.root_name(owner) or ""
-                stores.update([f".{name}", "" if root in imported else root] * 2)
+                changed = name, syntax.root_name(owner) or name
+                stores.update([each for each in changed if each not in imported] * 2)
+            case ast.Subscript(ast.Attribute(_, name), _, ast.Store()) if name not in imported:
+                stores[name] += 2
             case ast.Subscript(ast.Name(name), _, ast.Store()) | ast.Attribute(
                 ast.Name(name), "update"
             ):
