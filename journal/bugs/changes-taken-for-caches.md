@@ -44,5 +44,6 @@ The tests are `arithmetic-on-cached-properties` in `tests/conformance/test_paral
 
 ## Since 0.3.1
 
-A global whose cached property the code changes is written too, as a further argument. Such calls run in order, with a
-notice, even if the property is only a work array. The test is `global-keeps-changes-in-cached-properties`.
+A global is written too, as a further argument, if the code draws from its cached property or updates items of it. Such
+calls run in order, with a notice. Counting every change was tried: a model-run review showed correct scripts made serial,
+and refused if the object also cached an open file. Other changes to a global's property are still lost. The test is `global-keeps-changes-in-cached-properties`.

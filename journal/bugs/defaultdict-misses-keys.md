@@ -30,3 +30,7 @@ list the table.
 A global table is covered by the same rule. The call passes it as a further `ReadWrite` argument, which the function does
 not get (`script/declared/written_globals.py`). The tests are in `tests/script/cases/written_globals.txt`. Left are a table
 that the code reaches only as `module.TABLE` or through an argument's method, and the other places above.
+
+A model-run review found that `TABLE[run["soil"]]` made calls serial though every key was there. Each call now looks at such
+parts of its arguments. A key that the text does not show counts for a global only if the table starts empty. Counting it
+always made correct ensembles serial, and refused some whose tasks return an entry.

@@ -12,15 +12,24 @@ from tessel import *
 TABLE = collections.defaultdict(float, known=1.0)
 np.random.seed(1)
 """
-#: The script goes on only if the last call does not wait, and the calls end only if it runs.
+#: The two calls end only if they run at once.
 MEETING = """
+class Grid:
+    @functools.cached_property
+    def weights(self):
+        return {}
+    def weight(self, key):
+        if key not in self.weights:
+            self.weights[key] = len(key)
+        return self.weights[key]
+GRID = Grid()
 def meet(name, other):
     open(name, "w").close()
     while not os.path.exists(other):
         time.sleep(0.01)
 first, second = (untracked(os.path.abspath(name)) for name in "12")
-for names in (first, first), (first, first), (first + "a", second), (second, first + "a"):
-    member("known", *names)
+for names in (first, second), (second, first):
+    member("known", {"soil": "known"}, *names)
 barrier()
 print(len(TABLE))
 """
@@ -49,13 +58,15 @@ print(drawn == list(np.random.RandomState(1).rand(5)), *TABLE)
     "body",
     [
         "TABLE[key]",
+        "TABLE[run['soil']]",
+        "GRID.weight(key)",
         "key == 'noisy' and np.random.rand()",
         "np.random.seed(1), np.random.rand()",
         "np.random.default_rng(1).random()",
     ],
 )
 def test_calls_that_leave_nothing_run_at_once(body, tmp_path):
-    task = f"@task\ndef member(key, name, other):\n    meet(name, other)\n    return {body}"
+    task = f"@task\ndef member(key, run, name, other):\n    meet(name, other)\n    return {body}"
     write_files(tmp_path, {SCRIPT: START + task + MEETING})
     assert EMBEDDED.run(tmp_path, env={"TESSEL_SLOTS": "2"}).stdout == "1\n"
 

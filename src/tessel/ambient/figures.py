@@ -12,7 +12,6 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.values import after_import, hooks
-from tessel.values.modules import is_user_file
 
 _GIVEN = "given"  # The token of a figure that came to a task as a value.
 
@@ -84,8 +83,7 @@ def _wrap(pyplot: Any) -> None:
     def told_get_fignums() -> Any:
         if _asker(2) == "plot":  # pandas draws a Series on the current figure, if there is one.
             _tell("using", manager := get_active(), _is_blank(manager))
-        is_users = elsewhere and is_user_file(sys._getframe(1).f_code.co_filename)
-        return sorted({*elsewhere, *managers}) if is_users else get_fignums()
+        return get_fignums()
 
     def told_clf(clear: Callable[[], None] = pyplot.clf) -> None:
         clear()

@@ -20,6 +20,7 @@ import numpy as np
 from tessel.script import native
 from tessel.script.future import Future
 from tessel.script.gating import sources
+from tessel.script.gating.path_flow import verb
 from tessel.script.gating.syntax import statements, walk
 from tessel.values import arrays, hooks
 from tessel.values.caches import Cache
@@ -28,6 +29,7 @@ from tessel.values.modules import is_user_module
 from tessel.values.nodes import ATOMS
 
 _TAKING_OVER = re.compile(r"(pandas|xarray|pint|scipy\.sparse|astropy\.units)\b")
+_PLAIN = {"array", "asarray", "ascontiguousarray"}
 _REDUCTIONS = {"mean", "median", "sum", "prod", "min", "max", "std", "var", "count"}
 #: Their operators such as `+=` change them in place, as an array's do.
 CONTAINERS = {list, set, dict, collections.deque, collections.Counter, collections.defaultdict}
@@ -142,17 +144,19 @@ def may_return_one_that_takes_over(function: Any, seen: set[object] | None = Non
         function = function.__wrapped__
     if type(function) is not FunctionType or (seen and function in seen):
         return False
+    names = _sources_of_result(function.__code__, seen is not None)
     seen = set() if seen is None else seen
     seen.add(function)
-    names = _sources_of_result(function.__code__)
     return leads_to_taking_over(names, function.__globals__, seen)
 
 
 @functools.lru_cache(maxsize=1024)
-def _sources_of_result(code: CodeType) -> set[str]:
+def _sources_of_result(code: CodeType, is_helper: bool) -> set[str]:
     definition = sources.definition_of(code)
     nodes = walk(definition) if definition else []
-    return _sources(nodes, [n.value for n in nodes if isinstance(n, ast.Return) and n.value])
+    results = [node.value for node in nodes if isinstance(node, ast.Return) and node.value]
+    plain = (each for each in results if isinstance(each, ast.Call) and verb(each.func) in _PLAIN)
+    return _sources(nodes, [*set(results).difference(plain)] if is_helper else results)
 
 
 def _may_take_over(cls: type) -> bool:

@@ -2,7 +2,7 @@
 
 Such a call is handed that state (`ambient.handed`), which is then in its fingerprint. It waits, and
 the script takes on what it left. Which calls those are is told from the text. If a task's first
-calls turn out to leave nothing, its later ones are handed nothing, and do not wait.
+call turns out to leave nothing, its later ones are handed nothing, and do not wait.
 """
 
 import collections
@@ -19,8 +19,7 @@ from tessel.script.sites import Site
 from tessel.values import hooks
 from tessel.values.errors import TaskMisuse
 
-#: The first member of an ensemble is often a control, which draws nothing.
-_TRIES = 2
+_PLOTTING = {"figure", "subplots", "gcf", "plot", "savefig"}
 _OWN_GENERATOR = "each task a seed, and use numpy.random.default_rng(seed) in it"
 
 Submit = Callable[[tuple[Any, ...], dict[str, Any]], tuple[int, Any, bool]]
@@ -30,23 +29,27 @@ Submit = Callable[[tuple[Any, ...], dict[str, Any]], tuple[int, Any, bool]]
 class _History:
     """Of one task's calls that were handed something."""
 
-    tries: int = 0  #: With streams.
+    had_streams: bool = False
     has_drawn: bool = False
     exports: int = 0  #: How many have set a variable.
     is_settled: bool = False  #: Whether one has set none, before two had.
 
 
 def may_export(sight: Sight) -> bool:
-    """Say whether a task's compiled code may set an environment variable."""
+    """Say whether a task's compiled code may set an environment variable for others.
+
+    A model that gives a result sets them for itself.
+    """
     used = (each for each in compiled.loaded() if each.functions & sight.words)
-    return bool(sight.exports) or any(library.sets_variables for library in used)
+    return bool(sight.exports) or (
+        sight.gives_nothing and any(each.sets_variables for each in used)
+    )
 
 
 def may_draw(sight: Sight, generator: generators.GlobalGenerator) -> bool:
     """Say whether a task's text shows that it goes on with a stream that the script has seeded."""
     is_replaced = generator.name == "numpy.random" and generators.REPLACED in generators.seeded
-    module = generator.name.partition(" ")[0]
-    return generator.seeded and module in sight.draws and not is_replaced
+    return generator.seeded and generator.name in sight.draws and not is_replaced
 
 
 class Relays:
@@ -58,17 +61,19 @@ class Relays:
         self._left: list[tuple[dict[str, Any], bool]] | None = None  # While a call waits.
         self._counted: object = None  # What held when the figures were last counted.
         self._numbers: list[int] = []
+        self._may_be_open = False  # Whether any task seems to leave figures.
         output.notices["handed back"] = self._hear
 
     def way(self, submit: Submit, site: Site, sight: Sight) -> Submit:
         """Return the function that submits a site's calls."""
         exports = may_export(sight)
+        self._may_be_open |= bool(sight.words & _PLOTTING) and "close" not in sight.words
         if not (sight.draws or exports or sight.counts_figures):
             return submit
         history = self._histories[getattr(site.function, "__code__", site)]
 
         def relay(args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[int, Any, bool]:
-            streams = self._streams(sight) if history.has_drawn or history.tries < _TRIES else {}
+            streams = self._streams(sight) if history.has_drawn or not history.had_streams else {}
             is_looked_at = exports and (any(sight.exports) or not history.is_settled)
             if not (streams or is_looked_at or sight.counts_figures) or not hooks.is_latest_job():
                 return submit(args, kwargs)
@@ -104,9 +109,11 @@ class Relays:
 
     def _count_figures(self, site: Site, sight: Sight) -> list[int]:
         """Calls in a row, of a task that closes its figures, all find the same."""
+        figures.watch()
+        if not (figures.managers or self._may_be_open):
+            return []
         is_same = self._counted == (site, self._next_ticket(), [*figures.managers])
         if not (is_same and "close" in sight.words):
-            figures.watch()
             self._output.drain_past_failure()
             self._numbers = self._figures.numbers()
         return self._numbers
@@ -118,14 +125,14 @@ class Relays:
         site: Site,
         history: _History,
     ) -> None:
-        history.tries += bool(streams)
+        history.had_streams |= bool(streams)
         left, has_drawn = told[-1] if told else ({}, False)
         for name, position in left.get(STREAMS, {}).items():
             handed.move(streams[name], position)
         variables.take_on(left.get(VARIABLES, {}))
         history.has_drawn |= has_drawn
         history.exports += VARIABLES in left
-        history.is_settled = VARIABLES not in left and history.exports < _TRIES
+        history.is_settled = VARIABLES not in left and history.exports < 2
         if has_drawn:
             site.advise_if_repeated(
                 f"each call of {site.name} waits, since it draws from a generator that the script"

@@ -145,7 +145,10 @@ def _steps(
             case ast.Attribute(part, "ctypes" | "__array_interface__") if is_it(part):
                 yield _Step.LENDS
             case ast.Dict() | ast.List() | ast.Tuple() if not isinstance(parent, ast.Return):
-                yield from [_Step.WRAPS] if any(map(is_it, children)) else ()
+                is_for_python = isinstance(parent, ast.For) and not any(
+                    _is_compiled(getattr(each, "attr", "")) for each in ast.walk(parent)
+                )
+                yield from [_Step.WRAPS] if any(map(is_it, children)) and not is_for_python else ()
             case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 pass
             case ast.BinOp() | ast.UnaryOp() | ast.Compare() | ast.AugAssign():

@@ -12,17 +12,19 @@ from collections.abc import Container, Iterator
 from types import CodeType, FrameType
 from typing import Any
 
-from tessel.script.declared.reads import root_of
+from tessel.script.declared.reads import field_uses, root_of
 from tessel.script.gating import path_flow, sources, syntax
 from tessel.script.gating.path_flow import verb, words
 
-#: ("constant", a value), or ("parameter" or "items", a name). None if the text does not show it.
+#: ("constant", a value), ("parameter" or "items", a name), or ("part", an expression such as
+#: `run.soil` or `run["soil"]`, of a parameter). None if the text does not show it.
 Key = tuple[str, Any] | None
 _CHANGING = words("""append appendleft extend insert add update setdefault pop popleft popitem
     remove discard clear sort reverse fill put""")
 _CHANGING_THEIR_FIRST = words("copyto put place putmask fill_diagonal at shuffle heappush heappop")
 _CONSTANTS = words("""int float complex str bytes tuple len Decimal Fraction Path date datetime
     timedelta Timestamp Timedelta datetime64 timedelta64 strptime fromisoformat""")
+_MAKES_DATA = re.compile(r"(np|numpy)\.(zeros|ones|full|array|arange|linspace)\w*\(.*|\{\}|\[\]")
 _MAKES_GENERATOR = re.compile(r"(default_rng|Random|RandomState|Generator|SeedSequence)$")
 
 
@@ -57,9 +59,7 @@ def _is_within(node: ast.AST, names: set[str]) -> bool:
     return (root := root_of(node)) is not None and root.id in names
 
 
-def changes_cached_property(
-    code: CodeType, parameter: str, *, is_wrapped: bool, spares_work: bool = False
-) -> bool:
+def changes_cached_property(code: CodeType, parameter: str, *, is_wrapped: bool) -> bool:
     """Say whether a function changes in place what a parameter keeps in a `cached_property`."""
     function = sources.definition_of(code)
     if not function or not any("cached_property" in text for text in _texts(code)):
@@ -68,20 +68,41 @@ def changes_cached_property(
     reached = [*_reached(function, {parameter}, helpers, set(), with_parts=True)]
     is_wrapped |= any(each is function for each, _ in reached[1:])  # A recursion has other objects.
     harmless = {} if is_wrapped else _sums(function, parameter, helpers)
+    changes = (_changes(each, names, helpers, harmless) for each, names in reached)
+    return any(itertools.chain.from_iterable(changes))
 
-    def named(name: str) -> list[ast.FunctionDef]:
-        found = [*filter(_is_cached, helpers(name))]
-        return [] if found and spares_work and _is_work_array(name, code) else found
 
-    return any(_changes(each, names, named, harmless) for each, names in reached)
+def builds_on_cached_property(code: CodeType, name: str) -> bool:
+    """Say whether a function updates items of what a global keeps so, or draws from it."""
+    function = sources.definition_of(code)
+    if not function or not any("cached_property" in text for text in _texts(code)):
+        return False
+    helpers = path_flow.helpers_of(code)
+    for each, names in _reached(function, {name}, helpers, set(), with_parts=True):
+        for node, maker in _changes(each, names, helpers, ()):
+            is_update = isinstance(node, ast.AugAssign) and isinstance(node.target, ast.Subscript)
+            if _makes_generator(maker) or (is_update and not _is_work_array(maker.name, code)):
+                return True
+    return False
+
+
+def caches_only_data(code: CodeType) -> bool:
+    """Say whether all the cached properties that a function may use make what can travel."""
+    helpers = path_flow.helpers_of(code)
+    makers = (each for name in field_uses(code).names for each in helpers(name) if _is_cached(each))
+    return all(
+        _makes_generator(maker)
+        or _makes_constant(maker)
+        or all(_MAKES_DATA.fullmatch(ast.unparse(each)) for each in _results(maker))
+        for maker in makers
+    )
 
 
 def _is_work_array(name: str, code: CodeType) -> bool:
     """Say whether only functions use an attribute, and each begins by overwriting all of it."""
     files = [*filter(sources.is_users, {code.co_filename, *sources.texts})]
-    uses = {
-        n for f in files for n in syntax.walk(sources.tree_of(f)) if getattr(n, "attr", "") == name
-    }
+    nodes = (node for file in files for node in syntax.walk(sources.tree_of(file)))
+    uses = {node for node in nodes if getattr(node, "attr", "") == name}
     for function in (each for file in files for each in sources.definitions(file).values()):
         own, alias = uses.intersection(syntax.walk(function)), None
         for statement in function.body if own else ():
@@ -126,8 +147,7 @@ def _sums(
     updates = {node.target: node for node in nodes if isinstance(node, ast.AugAssign)}
     stores = [n for n in nodes if isinstance(n, ast.Name) and type(n.ctx) is ast.Store]
     bound = [node.id for node in stores if node not in updates]
-    optional = [*signature.args[len(required) :], *signature.kwonlyargs, *signature.posonlyargs]
-    is_given = parameter not in (each.arg for each in optional)  # It may be a global.
+    is_given = parameter in (each.arg for each in required)
     found: dict[ast.AST, tuple[str, set[str]]] = {}
     for node in nodes if is_given and parameter not in bound else ():
         match node:
@@ -160,9 +180,10 @@ def _texts(code: CodeType) -> list[str]:
 def _changes(
     function: ast.FunctionDef,
     names: set[str],
-    properties: path_flow.Helpers,
+    helpers: path_flow.Helpers,
     harmless: Container[ast.AST],
-) -> bool:
+) -> Iterator[tuple[ast.AST, ast.FunctionDef]]:
+    """Yield each change, with the property whose value it is to."""
     statements = {node.value for node in syntax.walk(function) if isinstance(node, ast.Expr)}
     aliases: dict[str, list[ast.FunctionDef]] = {}
 
@@ -172,7 +193,7 @@ def _changes(
             case ast.Name(name):
                 return aliases.get(name, [])
             case ast.Attribute(owner, name):
-                own = properties(name) if _is_within(owner, names) else ()
+                own = filter(_is_cached, helpers(name) if _is_within(owner, names) else ())
                 return [*own, *makers(owner)]
             case ast.Subscript(owner):
                 return makers(owner)
@@ -202,9 +223,7 @@ def _changes(
                     is_sum = may_be_sum and verb(callee) == "add" and _makes_table(each)
                     is_change = verb(callee) in _CHANGING and not (is_sum or _is_memo(each))
                     changed += [each] if is_change or _makes_generator(each) else []
-        if changed:
-            return True
-    return False
+        yield from ((node, each) for each in changed)
 
 
 def _is_cached(function: ast.FunctionDef) -> bool:
@@ -271,6 +290,21 @@ def look_ups(code: CodeType, parameter: str) -> tuple[list[Key], bool]:
     return keys, does_more
 
 
+def as_callers(code: CodeType, helper: str, key: Key) -> list[Key]:
+    """Return what a helper's key is in terms of a function that calls it."""
+    function = sources.definition_of(code)
+    if not (function and key) or key[0] != "parameter":
+        return [key if key and key[0] == "constant" else None]
+    nodes = syntax.walk(function)
+    assigned = {n.id for n in nodes if isinstance(n, ast.Name) and not isinstance(n.ctx, ast.Load)}
+    calls = (node for node in nodes if isinstance(node, ast.Call) and verb(node.func) == helper)
+    helpers = path_flow.helpers_of(code)(helper)
+    given = (pair for call in calls for each in helpers for pair in path_flow.pairs(each, call))
+    return [
+        _key(value, set(code.co_varnames) - assigned) for to, value in given if to == key[1]
+    ] or [None]
+
+
 def _keys(node: ast.expr, table: str, nodes: list[ast.AST], parameters: set[str]) -> list[Key]:
     """Return what an index may be, which for a loop's variable is each of the items."""
     name = getattr(node, "id", None)
@@ -294,6 +328,8 @@ def _key(node: ast.expr, parameters: set[str]) -> Key:
             return "constant", value
         case ast.Name(name) if name in parameters:
             return "parameter", name
+        case ast.Attribute(owner) | ast.Subscript(owner, ast.Constant()) if _key(owner, parameters):
+            return "part", node
     return None
 
 

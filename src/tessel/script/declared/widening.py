@@ -1,6 +1,8 @@
 """Single calls that must act as `ReadWrite`, though their mode is right for other calls."""
 
+import ast
 import collections
+import contextlib
 import enum
 import functools
 import inspect
@@ -76,8 +78,7 @@ class Widening:
     def _may_change(self, place: Global, value: object, given: dict[Any, Any]) -> bool:
         if place.keys:
             return self._may_add(value, place.keys, given)
-        are_numbers = place.sums and all(_is_number(value, *each) for each in place.sums)
-        return not are_numbers and is_user_class(native.real_type(value))
+        return is_user_class(native.real_type(value))
 
     def _may_add(self, table: Any, keys: list[side_writes.Key], given: dict[Any, Any]) -> bool:
         return _makes_entries(table) and not all(self._has(table, key, given) for key in keys)
@@ -105,7 +106,9 @@ class Widening:
         if key is None or type(table) in native.real_types:
             return False
         kind, value = key
-        if kind != "constant":
+        if kind == "part":
+            value = self._part(value, given) if hooks.is_latest_job() else self
+        elif kind != "constant":
             if type(place := self._shape.keys.get(value)) not in (int, str):
                 return False
             value = unwrap(given[place])
@@ -113,6 +116,27 @@ class Widening:
             return False
         keys = value if kind == "items" else [value]
         return all(_is_plain(each) and dict.__contains__(table, each) for each in keys)
+
+    def _part(self, node: ast.expr, given: dict[Any, Any]) -> object:
+        """Return a part of an argument, or no plain key if a look would wait or run code."""
+        if isinstance(node, ast.Name):
+            place = self._shape.keys.get(node.id)
+            return unwrap(given[place]) if type(place) in (int, str) else self
+        owner: Any = (
+            self._part(node.value, given)
+            if isinstance(node, ast.Attribute | ast.Subscript)
+            else self
+        )
+        match None if owner is self or hooks.is_pending(owner) else node:
+            case ast.Attribute(_, name):
+                is_field = issubclass(type(owner), tuple) and name in getattr(owner, "_fields", ())
+                return unwrap(
+                    getattr(owner, name) if is_field else inspect.getattr_static(owner, name, self)
+                )
+            case ast.Subscript(_, ast.Constant(index)) if type(owner) in (dict, list, tuple):
+                with contextlib.suppress(LookupError, TypeError):
+                    return unwrap(owner[index])
+        return self
 
 
 def _is_number(owner: object, name: str, terms: set[str]) -> bool:

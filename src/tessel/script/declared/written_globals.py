@@ -8,10 +8,11 @@ from collections.abc import Iterator
 from types import FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
+from tessel.ambient.patches import can_travel
 from tessel.script import native
 from tessel.script.declared import side_writes
 from tessel.script.gating import sources
-from tessel.script.renaming.plan import is_fixed, unwrap
+from tessel.script.renaming.plan import unwrap
 from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.modules import is_user_class, is_user_module
@@ -21,37 +22,35 @@ class Global(NamedTuple):
     scope: dict[str, Any]
     name: str
     keys: list[side_writes.Key]  #: That the code looks up, if it is a `defaultdict`.
-    #: If the code changes only properties that may be numbers: see `summed_properties`.
-    sums: list[tuple[str, set[str]]]
 
 
 def written_globals(function: Any, caller: FrameType, task: str) -> Iterator[Global]:
     """Yield those that a function, or a helper that it names, may change in that way."""
-    for user in _users_of_globals(function):
-        code = hooks.original_code(user.__code__)
+    users = _users_of_globals(function)
+    for user in users:
+        code, first = (hooks.original_code(each.__code__) for each in (user, users[0]))
         for name in sorted(summarize(code).globals):
-            cls = native.real_type(unwrap(user.__globals__.get(name)))
+            cls = native.real_type(value := unwrap(user.__globals__.get(name)))
             if issubclass(cls, collections.defaultdict):
                 keys, does_more = side_writes.look_ups(code, name)
-                if user is not function:  # Its parameters are not the call's.
-                    keys = [key if key and key[0] == "constant" else None for key in keys]
-                if not _has_fixed_values(unwrap(user.__globals__[name])):
-                    # A task may return an entry, which a sync puts back only if none writes it.
-                    keys = [key for key in keys if key]
+                if user is not users[0]:
+                    keys = [
+                        k for key in keys for k in side_writes.as_callers(first, code.co_name, key)
+                    ]
+                # Most look-ups find their key, so one that the text does not show is taken to.
+                keys = (
+                    keys if hooks.is_pending(value) or not value else [key for key in keys if key]
+                )
                 if keys and (does_more or side_writes.global_may_be_listed(caller, task, name)):
-                    yield Global(user.__globals__, name, keys, [])
-            elif issubclass(cls, type) or not is_user_class(cls):
-                continue
-            elif side_writes.changes_cached_property(
-                code, name, is_wrapped=False, spares_work=True
+                    yield Global(user.__globals__, name, keys)
+            elif (
+                is_user_class(cls)
+                and not issubclass(cls, type)
+                and side_writes.builds_on_cached_property(code, name)
+                and side_writes.caches_only_data(first)
+                and (hooks.is_pending(value) or can_travel(value))
             ):
-                yield Global(user.__globals__, name, [], [])
-            elif sums := side_writes.summed_properties(code, name):
-                yield Global(user.__globals__, name, [], sums)
-
-
-def _has_fixed_values(table: Any) -> bool:
-    return hooks.is_pending(table) or all(map(is_fixed, dict.values(table)))
+                yield Global(user.__globals__, name, [])
 
 
 def _users_of_globals(function: Any) -> list[FunctionType]:
