@@ -30,7 +30,8 @@
 ## Static programs
 
 - **Found by** a model-run review: the disk had room again before such a program ended, and its empty output was published.
-- **Fix.** The tracer stops at calls that write, and reads their results, and those of calls on private paths.
+- **Fix.** The tracer reads the results of calls on private paths. If the disk has less than 1 GiB free when a program starts, it does so for writes too.
 - **Test.** `test_a_static_program_that_met_a_full_disk_runs_again`.
 - **Cost.** Two stops for each write by a traced program: 100,000 small ones took 3.7 s on a loaded machine, against 0.1 s.
-- **Still unseen.** Mappings and `libaio` as above, and static programs where `ptrace` is denied.
+- **Tried and undone.** Doing so on any disk. A model-run review found a model that flushes each line 100 times slower.
+- **Still unseen.** Mappings and `libaio` as above, and static programs that began with more room, or where `ptrace` is denied.

@@ -29,3 +29,4 @@
 - **Still unordered.** A call that only reads such a file, creates it, or has changed one before its lock.
 - **Found on the way,** by repeating the new tests. The program `flock` opens its file only to read, so once that was on disk, its lock was real
   and did not count: a row came out of order, and twice. It now counts.
+- **Regression,** found by a model-run review before any release. A task that polled for its program's denied write to a temporary file hung. Such a change is now diverted at once.

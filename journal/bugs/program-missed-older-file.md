@@ -30,12 +30,12 @@
   sequential `WRITE` does, the old file is irrelevant. Otherwise it must have written as many bytes as the old file has. That size comes with
   the call, apart from its fingerprint, or from a note of the task that wrote it.
 - **Test.** The last five cases of `tests/files/cases/older-files.txt`, and the last of `tests/view/cases/foreign.txt`.
-- **Cost.** Such a task runs twice, as does one that reads back or maps what it has written through the same descriptor. A new kind of note, and of read.
+- **Cost.** Such a task runs twice. A new kind of note, and of read.
 - **Rejected.** An empty file: gfortran then never truncates, so its overwriting looks like its appending. Running again whenever there
   is no truncation: each stream or direct output would, and a loop that reuses a name would run in order. Hooking `read`, which streams,
   mappings and static programs pass.
-- **Still missed.** A gap of less than a block between two writes. A read, on a node's disk that keeps no times of access, by a program that
-  then overwrites the file. The tail of a longer file that a pending task wrote in another way.
+- **Still missed.** A gap of less than a block between two writes. A read by a program that then overwrites the file, if it does not
+  truncate that, or the node's disk keeps no times of access: counting it had programs that read back their records run twice. The tail of a longer file that a pending task wrote in another way.
 - **Regressions,** found by model-run reviews before any release. The sizes changed the description's length, which is in the fingerprint, so done calls ran
   again; it is now corrected (`test_members_that_write_one_path_can_be_moved`). A log that Fortran opens and leaves empty had the last writer made again; an
-  empty file is now given without that. Such calls still run twice, and in order.
+  empty file is now given without that. If gfortran's shared library opened it and nothing else used it, it counts as covering nothing, so the call runs once.

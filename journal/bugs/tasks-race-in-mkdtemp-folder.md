@@ -9,8 +9,7 @@ after the call. The script looked for a task's file before it was there.
 broke locks and sockets: see `mkdtemp-folder-gone-early.md`.
 
 **Fix.** Waiting, in `undeclared/turns.py`. Once the script has such a path, each call is searched for texts that name it: in its
-arguments, the user's objects, the globals of its code, the working directory, and the environment variables that those texts or its code's
-name, but for `TMPDIR` and its like. Counting all variables would order every task that starts a program. A later call, or a use by the script's main thread,
+arguments, the user's objects, the globals of its code, and the working directory. A later call, or a use by the script's main thread,
 waits for the calls that name an overlapping path, unless both only read. A declared output there is put on disk first. There is no wait for
 a call whose result is an argument, nor between calls that each declare a path in the folder, whose views follow it.
 
@@ -22,5 +21,8 @@ pays for the search, which stops at 1,024 objects.
 A call that takes a writer's unsynced result may get the path from it. Later uses wait for that call, but it waits for no others:
 or else an ensemble that shares one such result would be serial.
 
-**Left.** A path that is only in a library's object or in a variable that only a program names, is missed. So is a write by a task whose
+**Left.** A path that is only in a library's object or the environment is missed. So is a write by a task whose
 own code has no word for writing, and a task's use of a folder above the path that it was given.
+
+**Tried and undone.** Searching the environment variables that a task's code names. A model-run review showed that ensembles which share one
+`SCRATCH`, each member with a subfolder, then ran in order.

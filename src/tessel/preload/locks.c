@@ -111,11 +111,14 @@ void note_untracked(const Place *place) {
 }
 
 /* `state` says what a lock that is taken afterwards has to know. */
-int check_untracked_change(const Place *place, unsigned state) {
+int check_untracked_change(Place *place, unsigned state) {
     if (is_shared_temporary(place)) {
-        if (!claim_if_new(place) && guards_temporaries())
-            return need_turn_to_change();
-        add_state(CHANGED_TEMPORARY);
+        if (claim_if_new(place) || !guards_temporaries()) {
+            add_state(CHANGED_TEMPORARY);
+        } else if (need_turn() < 0) { /* It is never denied: the task may wait for its effect. */
+            add_state(DIVERTED);
+            place->side = DISK;
+        }
     }
     if (!is_untracked(place))
         return 0;
@@ -128,7 +131,7 @@ int check_untracked_change(const Place *place, unsigned state) {
 }
 
 /* A file may be opened first, and then read and changed under a lock. */
-int check_untracked_open(const Place *place, int flags) {
+int check_untracked_open(Place *place, int flags) {
     if (!(flags & (O_ACCMODE | O_TRUNC | O_CREAT)))
         return 0;
     if (flags & O_TRUNC && claim_if_new(place)) /* Another attempt would do just the same. */

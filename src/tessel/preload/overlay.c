@@ -121,6 +121,8 @@ int prepare_change(Place *place, int at, const char *path, int following) {
 }
 
 static int claim(Place *place, unsigned flags) {
+    if (place->side == OUTSIDE && place->is_temporary && place->status.st_mode)
+        return fail(EEXIST);
     if (place->side == OUTSIDE)
         return check_untracked_change(place, 0);
     if (check_lock_file(place) < 0)
@@ -168,8 +170,10 @@ int prepare_open(Place *place, int at, const char *path, int flags, bool *is_len
                                                 : check_untracked_change(place, CHANGED_UNTRACKED);
     if (resolve(place, at, path, flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW) < 0)
         return -1;
+    if (check_untracked_open(place, flags) < 0)
+        return -1;
     if (place->side == OUTSIDE)
-        return check_untracked_open(place, flags);
+        return 0;
     open_old_file(place, flags);
     mode_t mode = place->status.st_mode;
     count_open();

@@ -41,12 +41,12 @@ static bool find_reopened_descriptor(Place *place, int file) {
            find_reopened(place, without_root(path));
 }
 
-/* Its time of access is a whole second, and older than its others, so that a read changes it. */
+/* Its times are whole seconds, and that of access is the oldest, so that any use changes one. */
 static void put_bait(Place *place) {
     if (!is_reopened(place) || place->status.st_size || place->flags & BAITED)
         return;
     int error = errno, file = KERNEL(openat, AT_FDCWD, place->private, O_WRONLY | O_CLOEXEC);
-    struct timespec times[] = {{place->status.st_mtime - 2, 0}, {0, UTIME_OMIT}};
+    struct timespec times[] = {{place->status.st_mtime - 2, 0}, {place->status.st_mtime - 1, 0}};
     if (file >= 0) {
         KERNEL(pwrite64, file, bait, sizeof bait, 0);
         KERNEL(utimensat, file, NULL, times, 0);
@@ -62,10 +62,15 @@ bool needs_bait(const Place *place, int flags) {
     return is_open_question(place) && place->flags & REOPENED && !(flags & O_NOCTTY);
 }
 
+extern void _gfortran_st_open(void *) __attribute__((weak));
+
 void saw_reopening(int file) {
     Place place;
-    if (find_reopened_descriptor(&place, file))
-        put_bait(&place);
+    if (!find_reopened_descriptor(&place, file))
+        return;
+    if (_gfortran_st_open && !(place.flags & BAITED))
+        flag(&place, FORTRANS, NULL);
+    put_bait(&place);
 }
 
 static void want_if_read(const Place *place) {
@@ -89,21 +94,30 @@ static bool is_written_over(const Place *place, off_t size) {
     return file >= 0 && start[size - 1] != bait[size - 1];
 }
 
-/* If the task has written over the bait, the file's entry gets the size that it has covered. */
+/* If the task has written over the bait, the file's entry gets the size that it has covered. It may
+ * have read back what it wrote, so its reading does not count. */
 static void review(Place *place) {
-    want_if_read(place);
     if (!is_reopened(place))
         return;
     off_t size = place->status.st_size;
     if (size ? is_written_over(place, size) : place->flags & BAITED)
         flag(place, CLEARED, size ? &place->status : NULL);
+    else
+        flag(place, NOTICED, NULL);
 }
 
-/* For the worker, as a call ends. */
+/* For the worker, as a call ends. A log that Fortran has opened and not used covers nothing. */
 void tessel_view_review(const char *name) {
     Place place;
-    if (find_reopened(&place, name))
-        review(&place);
+    if (!find_reopened(&place, name))
+        return;
+    bool is_unused = (place.flags & (FORTRANS | NOTICED | BAITED)) == (FORTRANS | BAITED) &&
+                     place.status.st_size == sizeof bait && !place.status.st_atim.tv_nsec &&
+                     !place.status.st_mtim.tv_nsec && !is_written_over(&place, sizeof bait);
+    if (is_unused && KERNEL(truncate, place.private, 0) == 0 &&
+        status_of(place.private, &place.status))
+        flag(&place, CLEARED, &place.status);
+    review(&place);
 }
 
 /* Before `ftruncate`. */

@@ -1,8 +1,8 @@
 /* Showing the view to a foreign program and all that it starts.
  *
  * A seccomp filter stops it at each system call that takes a path. The tracer then changes the
- * path, or makes the call itself. It also reads the results of writes, which the node's disk may
- * refuse. Other calls run at full speed.
+ * path, or makes the call itself. If the node's disk is nearly full, it also reads the results of
+ * writes. Other calls run at full speed.
  */
 #include "view.h"
 
@@ -20,6 +20,7 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <sys/user.h>
 #include <sys/wait.h>
@@ -42,6 +43,7 @@ typedef struct user_regs_struct Registers;
 #endif
 
 enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 160, NO_CALL = -1 };
+enum { TIGHT_BYTES = 1 << 30 };
 
 /* A system call that writes through a descriptor. */
 typedef struct {
@@ -356,19 +358,11 @@ static struct sock_filter *add_stop(struct sock_filter *rule, int number) {
     return rule;
 }
 
-/* Spares a program two stops for each line that it prints, unless that goes to the node's disk. */
-static struct sock_filter *add_pass(struct sock_filter *rule, int file) {
-    struct stat status;
-    if (KERNEL(fstat, file, &status) < 0 || !is_viewing() || is_on_nodes_disk(&status))
-        return rule;
-    *rule++ = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 0, 4);
-    *rule++ = (struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS,
-                                           offsetof(struct seccomp_data, args));
-    *rule++ = (struct sock_filter)BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, file, 0, 1);
-    *rule++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-    *rule++ = (struct sock_filter)BPF_STMT(BPF_LD | BPF_W | BPF_ABS,
-                                           offsetof(struct seccomp_data, nr));
-    return rule;
+/* A stop makes a small write some forty times slower. */
+static bool is_disk_tight(void) {
+    struct statfs disk;
+    return is_viewing() && KERNEL(statfs, view_root(), &disk) == 0 && disk.f_blocks &&
+           disk.f_bavail * disk.f_frsize < TIGHT_BYTES;
 }
 
 bool stop_at_path_calls(void) {
@@ -378,12 +372,13 @@ bool stop_at_path_calls(void) {
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
     };
-    struct sock_filter *end = add_pass(add_pass(rules + 4, STDOUT_FILENO), STDERR_FILENO);
-    end = add_stop(add_stop(end, SYS_getcwd), SYS_getdents64);
+    struct sock_filter *end = add_stop(add_stop(rules + 4, SYS_getcwd), SYS_getdents64);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
+    bool is_tight = is_disk_tight();
     for (const WriteCall *call = write_calls; call->number >= 0; call++)
-        end = add_stop(end, call->number);
+        if (is_tight || call->number == SYS_ftruncate)
+            end = add_stop(end, call->number);
     *end++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
     struct sock_fprog filter = {end - rules, rules};
     /* Without the flag, kernels before 5.16 would turn off speculative stores, and slow a model. */

@@ -74,6 +74,8 @@ enum {
 /* These share bits with flags that their paths never have. */
 enum {
     BAITED = GIVEN,      /* Of a declared file; see `stand_ins.c`. */
+    FORTRANS = EXECUTED, /* Of a bait: a Fortran program was given it, */
+    NOTICED = LISTED,    /* and its path has been used since. */
     TEMPORARY = CLEARED, /* With EXEMPT, a temporary folder. Alone, what the task has made in one. */
     FORBIDDEN = STOOD_IN, /* Without OCCUPIED: another's file, which the task may only replace. */
 };
@@ -212,8 +214,8 @@ void cut_old_file(int file, off_t size);
 /* locks.c. These fail if the task is out of turn. */
 int check_lock_file(const Place *place);
 int check_lock(int descriptor, bool waits);
-int check_untracked_change(const Place *place, unsigned state);
-int check_untracked_open(const Place *place, int flags);
+int check_untracked_change(Place *place, unsigned state);
+int check_untracked_open(Place *place, int flags);
 void note_untracked(const Place *place);
 void claim_temporary(Place *place, int at, const char *path, mode_t mode);
 

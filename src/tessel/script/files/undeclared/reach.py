@@ -6,7 +6,6 @@ Both are read from the user's own code and objects, without running any of it.
 import dis
 import functools
 import gc
-import os
 import re
 from collections.abc import Iterable
 from itertools import islice
@@ -30,8 +29,7 @@ _CHANGING = re.compile(
 )
 _OPENING = re.compile(r"open|Dataset$|\w*File$|memmap|HDFStore")  # Those take a mode.
 _MODE = re.compile(r"[bt]?([wax]|r[bt]?\+)[bt+]{0,2}([:|]\w*|-|s)?")
-_VARIABLE, _PATH = re.compile(r"\$\{?(\w+)"), re.compile(r"[\w./-]{1,255}")
-_TEMPORARY_FOLDERS = {"TMPDIR", "TMP", "TEMP"}  # Tasks make files of their own in those.
+_PATH = re.compile(r"[\w./-]{1,255}")
 _HOLDERS = {"argparse", "functools", "tempfile", "types"}
 _CONTAINERS = list, tuple, dict, set, frozenset
 _MAX_ITEMS = 1024  # Nearest first.
@@ -41,15 +39,13 @@ class Reach(NamedTuple):
     texts: list[str]
     changes: bool
     is_whole: bool  #: Whether all was looked at.
-    words: set[str]  #: In the texts of its code, any of which may name a variable.
-    stems: set[str]  #: Those that look like a folder's name, or the start of one.
+    stems: set[str]  #: The texts in its code that look like a folder's name, or the start of one.
 
 
 class _Code(NamedTuple):
     names: tuple[str, ...]
     changes: bool
     opens: bool
-    words: frozenset[str]  #: In its texts.
     stems: frozenset[str]
 
 
@@ -57,7 +53,7 @@ def reach_of(items: Iterable[Any]) -> Reach:
     """Take a task and its arguments."""
     found, texts, seen = list(items), list[str](), set[int]()
     changes = opens = False
-    words, stems = set[str](), set[str]()
+    stems: set[str] = set()
     for item in islice(found, _MAX_ITEMS):  # The list grows as it is read.
         if (kind := type(item)) is str:
             texts.append(item)
@@ -67,23 +63,11 @@ def reach_of(items: Iterable[Any]) -> Reach:
                 code = _survey(item.__code__)
                 changes, opens = changes or code.changes, opens or code.opens
                 found += _named(item, code.names)
-                words |= code.words
                 stems |= code.stems
             elif len(found) <= _MAX_ITEMS:
                 found += _inside(item, kind)
     changes = changes or (opens and any(map(_MODE.fullmatch, texts)))
-    return Reach(texts, changes, len(found) <= _MAX_ITEMS, words, stems)
-
-
-def variables_of(reach: Reach) -> list[str]:
-    """Return the values of the environment's variables that a call can name."""
-    names = reach.words.union(*map(_words_in, reach.texts)) - _TEMPORARY_FOLDERS
-    values = (os.environb.get(name.encode()) for name in names)  # Unlike `environ`, unwatched.
-    return [os.fsdecode(value) for value in values if value]
-
-
-def _words_in(text: str) -> list[str]:
-    return text.split("/") if _PATH.fullmatch(text) else _VARIABLE.findall(text)
+    return Reach(texts, changes, len(found) <= _MAX_ITEMS, stems)
 
 
 @functools.lru_cache(maxsize=4096)
@@ -94,8 +78,8 @@ def _survey(code: CodeType) -> _Code:
     texts = [text for each in codes for text in each.co_consts if type(text) is str]
     changes = any(map(_CHANGING.match, names)) or (opens and any(map(_MODE.fullmatch, texts)))
     paths = [text for text in texts if "/" in text] + [t for c in codes for t in _formatted(c)]
-    words, stems = (frozenset().union(*map(_words_in, each)) for each in (texts, paths))
-    return _Code(names, changes, opens, words, stems)
+    stems = (part for path in filter(_PATH.fullmatch, paths) for part in path.split("/"))
+    return _Code(names, changes, opens, frozenset(stems))
 
 
 def _formatted(code: CodeType) -> list[str]:

@@ -17,7 +17,7 @@ from tessel.script.files.merge import open_paths
 from tessel.script.files.names import parents
 from tessel.script.files.table import Table
 from tessel.script.files.temporaries import Temporaries
-from tessel.script.files.undeclared.reach import reach_of, variables_of
+from tessel.script.files.undeclared.reach import reach_of
 from tessel.script.future import Future, pending_version
 from tessel.script.link import Link
 from tessel.script.modes import Shape
@@ -157,8 +157,7 @@ class Turns:
     ) -> Submitted:
         reach = reach_of([function, *others])
         with unwatched:
-            texts = reach.texts + variables_of(reach)
-            named = self._named(texts if paths else [*texts, _directory()])
+            named = self._named(reach.texts if paths else [*reach.texts, _directory()])
             declared = self._named(reach_of(paths).texts) if paths else []
         if not reach.is_whole:
             named = [steps[-1:] for steps in named]
