@@ -13,9 +13,8 @@
   printed no longer counts, and a task stops before it updates a file that an unfinished sibling in its `TESSEL_HOME` has.
   Nor does one that is given a name only to be printed. A chain that uses its index otherwise, and appends rows, still adds them again.
   Refusing there was rejected: the tasks of a real array may well append to one table.
-- **Then:** `script/start/steering.py` follows the index through the script's text. If it reaches only messages and files that the script
-  itself writes, a run resumes the array's one unfinished job, provided that no run has it. Tasks that run side by side keep their own jobs.
-  If such an array is no chain, a stopped task loses its done calls to the next, but its files still go back
-  (`runs-with-other-variables-forgot-originals.md`), and its rows in a shared table are saved.
-- **Still left:** A chain whose index reaches a branch, a task or a function of its own. It has the text of a real array whose members
-  give equal first rows, and those must both stay.
+- **Tried and taken out:** Following the index through the script's text, and letting a run resume the array's one stopped job if the
+  index reached only messages and files that the script itself writes. A model-run review showed that a real array can have the same text.
+  A later task then took over a stopped one's job. That removed the stopped task's rows from a shared table, doubled rows after two
+  failures, and refused a task that was requeued while the other ran. `test_arrays.py` now holds all three.
+  A chain has to name its index in `TESSEL_IGNORE_ENV`.

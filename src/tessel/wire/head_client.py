@@ -62,10 +62,10 @@ class HeadClient:
         while True:
             name = chosen or await self._choose(wanted, user, notify)
             seen = (await self._expect(wire.FindJob(name, user), wire.Found)).claim
-            # A run with other arguments or another index may be taking up that job, and gets it.
+            # A run with other arguments may be taking up the same kept job, and must be left to it.
             if (
                 chosen
-                or not (wanted.reuse or wanted.may_be_chained)
+                or not wanted.reuse
                 or name == await self._choose(wanted, user, lambda text: None)
             ):
                 token, run = os.urandom(16), (wanted.folder, wanted.title, Runner.ourselves())
@@ -220,10 +220,7 @@ class HeadClient:
             with contextlib.suppress(Fenced):  # It has ended since.
                 if not folder and title == wanted.title:
                     folder = job_names.folder_in_ledger(await self.read(job.id), wanted.folder)
-                is_running = bool(job.runner and not job.has_left and job.runner.may_be_alive())
-                known.append(
-                    job_names.Known(job.name, title, folder, job.kept, job.opened, is_running)
-                )
+                known.append(job_names.Known(job.name, title, folder, job.kept, job.opened))
         return job_names.choose(wanted, known, notify)
 
     async def _try_open(self, request: wire.OpenJob) -> JobRecord | None:

@@ -5,8 +5,7 @@ The *name* that it is stored under is its title and a tag, so that one title can
 folders. Names never change, so a job's record says where its latest run was. Releases before 0.3.0
 stored the bare title, and no folder.
 
-The title ends in the run's index in a batch array, if its script reads that. If it only labels what
-the script writes, the array may be a chain of restarts, so a run resumes a task that has stopped.
+The title ends in the run's index in a batch array, if its script reads that.
 
 A run with `--reuse` that has nothing to resume takes up a kept job of its folder: one with its
 title, or else the latest of the same script. So the record also says the latest run's title.
@@ -35,7 +34,7 @@ _RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for 
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")
 ARRAY_INDICES = ["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"]
 ARRAY_INDICES += ["LSB_JOBINDEX", "SGE_TASK_ID"]
-_INDEX = re.compile(rf" \[({'|'.join(ARRAY_INDICES)})=\d+\]\Z")
+_INDEX = re.compile(rf" \[(?:{'|'.join(ARRAY_INDICES)})=\d+\]\Z")
 #: The heading of a run's journal, as 0.2.0 noted it in the ledger. See `script.files.trail`.
 _HEADING = re.compile(rb"files\.1\.journal\.\d{6}\.0{12}(?:\xc4.|\xc5..)(\[[^\n]*)\n", re.DOTALL)
 #: A note of receipts, and the size of the first one's name. See `script.files.receipts`.
@@ -60,7 +59,6 @@ class Wanted(msgspec.Struct, frozen=True):
     moved_from: bytes | None = None  #: The user says that the job ran in or below this.
     reuse: bool = False
     script: str = ""  #: How the titles of its script start, unless it is named.
-    may_be_chained: bool = False  #: The title has an array's index, which changes no work.
     variables: str = ""  #: A digest of those that its script names.
     #: What is installed; see `tessel.master.variables`.
     software: dict[bytes, bytes] = msgspec.field(default_factory=dict)
@@ -74,7 +72,6 @@ class Known(NamedTuple):
     folder: Folder | None
     kept: bool
     opened: float
-    is_running: bool = False  #: As far as is known.
 
 
 def title_of(name: str) -> str:
@@ -83,11 +80,6 @@ def title_of(name: str) -> str:
 
 def with_index(variable: str, index: str) -> str:
     return f" [{variable}={index}]"
-
-
-def index_in(title: str) -> str:
-    """Return the variable's name."""
-    return found[1] if (found := _INDEX.search(title)) else ""
 
 
 def without_index(title: str) -> str:
@@ -100,7 +92,7 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
     unfinished = [job for job in every if not job.kept]
     jobs = {job.name: job.folder for job in unfinished if _is_same_command(job, wanted)}
     if not any(folder and folder.path == here.path for folder in jobs.values()):
-        jobs |= _but_for_index(wanted, unfinished) or _earlier_in_chain(wanted, unfinished)
+        jobs |= _but_for_index(wanted, unfinished)
     known = {name: folder for name, folder in jobs.items() if folder}
     unplaced = [name for name in jobs if name not in known]
     renamed = [name for name in known if here.identity and known[name].identity == here.identity]
@@ -174,17 +166,6 @@ def _but_for_index(wanted: Wanted, jobs: list[Known]) -> dict[str, Folder | None
             " resume one, set that variable; to start another job, add `--job` with a new name"
         )
     return {job.name: job.folder for job in found}
-
-
-def _earlier_in_chain(wanted: Wanted, jobs: list[Known]) -> dict[str, Folder | None]:
-    """A chain has one job at a time, and runs once at a time."""
-    found = [
-        job
-        for job in jobs
-        if job.folder and job.folder.path == wanted.folder.path
-        if wanted.may_be_chained and without_index(job.title) == without_index(wanted.title)
-    ]
-    return {job.name: job.folder for job in found if len(found) == 1 and not job.is_running}
 
 
 def _is_same_command(job: Known, wanted: Wanted) -> bool:

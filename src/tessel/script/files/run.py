@@ -3,7 +3,6 @@
 from tessel.script.files.disk import Disk
 from tessel.script.files.flags import Flag
 from tessel.script.files.homes import EndMark, locked, remove_if_unused
-from tessel.script.files.log import Log
 from tessel.script.files.merge import (
     open_paths,
 )
@@ -34,7 +33,6 @@ class Run:
         link.on_replaced = self.disk.usage.give_up_open_files
         self._end = EndMark(originals.home)
         self._unrepeated = Unrepeated(originals, lambda text: link.on_notice(text))
-        self._titles: set[str] = set()  # Of earlier runs, which may have had other indices.
         try:
             self._refuse_finished(is_fresh)
             if may_resume or exists(originals.home) or originals.strays:
@@ -100,8 +98,8 @@ class Run:
             self._end.clear_at_exit()
             if not originals.lost or journal.originals:
                 originals.flag.lower(at_exit=True)
-            for title in {title_of(self._name), *self._titles} - {self._link.title}:
-                Flag(journal.directory, title).lower(self._link.ready().job_id)
+            if title_of(self._name) != self._link.title:  # It began under another title.
+                Flag(journal.directory, self._name).lower(self._link.ready().job_id)
 
     def _lap(self) -> str:
         """A kept job finishes many times, and each time is like another job's."""
@@ -125,7 +123,6 @@ class Run:
         if not (runs or originals.receipts.exist() or exists(originals.home) or originals.strays):
             return
         stop_earlier_runs(runs)
-        self._titles = {Log.parse(run.file, run.lines).title for run in runs}
         for file in originals.strays:
             seal_dead_run(file, taking_over=True)
         journal, recovery = (

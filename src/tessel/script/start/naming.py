@@ -21,14 +21,13 @@ _TITLE_START = 1000  # What is kept of a title that is too long.
 def wanted_by(options: RunOptions) -> Wanted:
     here = os.getcwd()
     return Wanted(
-        title := _title(options),
+        _title(options),
         Folder(os.fsencode(here), identity_of(here)),
         holds_script=os.path.realpath(options.script.parent) == here,
         is_named=options.job is not None,
         moved_from=bytes(options.moved_from.resolve()) if options.moved_from else None,
         reuse=options.reuse,
         script="" if options.job else as_text(shlex.quote(os.path.realpath(options.script))),
-        may_be_chained=not options.fresh and _is_only_a_label(job_names.index_in(title), options),
     )
 
 
@@ -45,10 +44,10 @@ def start_embedded(wanted: Wanted) -> embedded.Embedded:
         try:
             return embedded.Embedded(name, wanted.folder, wanted.title)
         except embedded.Busy:
-            if not any(job.name == name and not job.is_running for job in jobs):
+            if not any(job.kept and job.name == name for job in jobs):
                 raise
-        # If that job was kept, or another task's of an array, this run gets a new one.
-        jobs = [j._replace(kept=False, is_running=True) if j.name == name else j for j in jobs]
+        # Another run has just taken that one up.
+        jobs = [job._replace(kept=False) if job.name == name else job for job in jobs]
 
 
 def _notify(text: str) -> None:
@@ -84,14 +83,6 @@ def _array_index(options: RunOptions) -> str:
         ):
             return job_names.with_index(name, index)
     return ""
-
-
-def _is_only_a_label(variable: str, options: RunOptions) -> bool:
-    if not variable:
-        return False
-    from tessel.script.start import software, steering
-
-    return not steering.is_steered_by(variable, software.texts_used(options.script))
 
 
 def _folder_in_records(cluster: Path, here: Folder) -> Folder | None:
