@@ -21,3 +21,5 @@
 - **Still open:** Files out of sight; programs in the background, on other threads or in forks; `kill -9` while the program removes
   its inputs; an output that the script has removed too, or that its command does not name and that has no room for a copy; appends;
   changes in place that no task had read before; a listing that lacks what the program removed.
+- **Tried and undone:** A loop over a listing counted as sure to run again. A model-run review showed a loop that folded each part
+  into one file and removed it: the resume put that file back, and the parts were gone.

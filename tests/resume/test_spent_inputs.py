@@ -109,15 +109,27 @@ def test_a_conversion_starts_from_the_original(study):
     assert study.files()["table"] == "9\n"
 
 
-def test_each_listed_file_is_converted_once(study):
-    write_files(study.work, {"part2": "2\n"})
-    lines = """for part in sorted(glob.glob("part*")):
-    subprocess.run(f"sh ../tools/add < {part} > new", shell=True); os.replace("new", part)
-    1 / %d"""
-    study.run(lines % 0, status=1)
-    study.fail(lines % 1)
-    study.run(lines % 1)
-    assert results(study) == {"part1": "2\n", "part2": "3\n"}
+def test_a_file_keeps_the_listed_parts_that_were_folded_into_it(study):
+    write_files(study.work, {"../far/part2": "2\n", "../far/part3": "3\n"})
+    lines = """os.system("mv ../far/part* . 2> /dev/null")
+for part in sorted(glob.glob("part[23]")):
+    os.system(f"sh ../tools/join table {part} > new"); os.replace("new", "table"); os.remove(part)
+    assert os.path.exists(untracked("../go"))"""
+    study.run(lines, status=1)
+    write_files(study.work, {"../go": ""})
+    study.run(lines)
+    assert study.files()["table"] == "5\n2\n3\n"
+
+
+def test_a_new_archive_keeps_parts_that_a_program_removed(study):
+    lines = """import zipfile
+with zipfile.ZipFile("all.zip", "a") as archive:
+    for part in glob.glob("part*"):
+        archive.write(part)
+os.system("rm -f part*")
+print(*archive.namelist())"""
+    study.fail(lines)
+    assert study.run(lines).stdout == "part1\n"
 
 
 def test_a_conversion_that_also_writes_a_log_is_made_once(study):

@@ -61,12 +61,3 @@ def test_a_folder_that_one_line_looks_for_and_makes_keeps_what_the_user_adds(stu
     study.fail(lines)
     write_files(study.work, {"new/mine": ""})
     assert study.run(lines).stdout == "['mine']\n"
-
-
-def test_a_new_archive_goes_back_though_a_program_follows(study):
-    lines = """import tarfile
-with tarfile.open("new", "a") as archive:
-    archive.add("balance")
-subprocess.run(["tar", "tf", "new"])"""
-    study.fail(lines)
-    assert study.run(lines).stdout == "balance\n"

@@ -414,7 +414,7 @@ class Master:
     def _on_full_disk(self, detail: str, sent_at: float) -> None:
         self._say_cramped()
         self.dispatcher.space.make_room()
-        if self.graph.count > self._raised_at:
+        if self.graph.count > self._raised_at or self._setbacks.are_lasting:
             self.graph.last_raised.clear()
         self.resume.shed()
         if self.keeping:

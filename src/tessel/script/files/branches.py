@@ -11,6 +11,7 @@ import re
 import sys
 from collections.abc import Collection, Iterator, Sequence
 from contextlib import suppress
+from functools import cached_property
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,7 +26,6 @@ _EXITS = {"exit", "quit", "_exit", "error"}
 _COLLECTING = {"write", "writelines", "writerow", "writerows", "insert", "setdefault", "put"}
 _OBJECT_MODES = {"Write", "ReadWrite", "Accumulate"}
 _APPENDING = {"a", "ab", "at", "a+"}
-_LISTING = {"glob", "iglob", "rglob", "iterdir", "listdir", "sorted", "list", "enumerate", "Path"}
 _ASKING, _MAKING = {"exists", "isdir", "is_dir"}, {"mkdir", "makedirs"}
 _SETTINGS = {"Path", "join", "argv", "environ", "parse_args"}
 #: Calls that find out nothing but their arguments, and the command line.
@@ -56,7 +56,6 @@ class Branches:
         self._heads = {node: list(_head(node)) for node in nodes if isinstance(node, ast.stmt)}
         self._catching: dict[tuple[int, str], bool] = {}
         self._stopping: dict[tuple[frozenset[int], int], bool] = {}
-        self._skippable: dict[bool, frozenset[int]] = {}
         self._ensuring: dict[int, bool] = {}
         self._gathering: dict[frozenset[int], bool] = {}
         self._locals = {
@@ -84,37 +83,20 @@ class Branches:
         """Return the lines that may use a handle which these frames open."""
         return self._follow(opening, _CALLERS, raises=False).users.difference(*opening)
 
-    def always_reaches(self, stack: Collection[int], for_each_listed: bool = False) -> bool:
-        """Whether nothing that a run finds out, from files, tasks or programs, can skip a line.
-
-        With `for_each_listed`, a listing that is only looped over is no such finding.
-        """
+    def always_reaches(self, stack: Collection[int]) -> bool:
+        """Whether nothing that a run finds out, from files, tasks or programs, can skip a line."""
         is_tried = any(
             isinstance(node, ast.Try) and node.handlers
             for statement in self._at(stack)
             for node in self._outwards(statement)
         )
-        if for_each_listed not in self._skippable:
-            calls = (node for node in ast.walk(self._module) if isinstance(node, ast.Call))
-            lines = {call.lineno for call in calls if _words([call.func]) - _BLIND}
-            lines -= self._looped_listings() if for_each_listed else set()
-            self._skippable[for_each_listed] = self._follow([lines], _EFFECTS, raises=False).lines
-        return bool(stack) and not is_tried and self._skippable[for_each_listed].isdisjoint(stack)
+        return bool(stack) and not is_tried and self._skippable.isdisjoint(stack)
 
-    def _looped_listings(self) -> set[int]:
-        nodes, lines = list(ast.walk(self._module)), set[int]()
-        looped = {node.iter for node in nodes if isinstance(node, ast.For)}
-        others = (node for node in nodes if node not in looped)
-        used = set(self._names(others, ast.Load))
-        for statement, head in self._heads.items():
-            calls = [node for node in head if isinstance(node, ast.Call)]
-            is_plain = _words([call.func for call in calls]) <= _LISTING
-            is_named = isinstance(statement, ast.Assign)
-            is_named = is_named and used.isdisjoint(self._bound_by(statement))
-            is_whole = not any(isinstance(node, ast.Slice | ast.comprehension) for node in head)
-            if is_plain and is_whole and (is_named or isinstance(statement, ast.For)):
-                lines.update(call.lineno for call in calls)
-        return lines
+    @cached_property
+    def _skippable(self) -> frozenset[int]:
+        calls = (node for node in ast.walk(self._module) if isinstance(node, ast.Call))
+        lines = {call.lineno for call in calls if _words([call.func]) - _BLIND}
+        return self._follow([lines], _EFFECTS, raises=False).lines
 
     def only_ensures_folder(self, line: int) -> bool:
         """Whether a line asks for a folder, makes it if it is missing, and does nothing else."""

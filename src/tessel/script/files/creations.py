@@ -2,7 +2,6 @@
 
 They go back, like any other change. But a script may skip its programs by a look whose reach is
 not known, such as a count of the files in a folder. So a program or a connection lets them stand.
-A path that nothing looked for is spared that, if the program is sure to run again and leaves it be.
 """
 
 import os
@@ -23,25 +22,16 @@ class Creations:
         """`stops` says if a look goes on to stop the script, as for the user to fill a folder."""
         self._uses, self._rewrites, self._stops = mine, rewrites, stops
         self._paths: set[str] = set()
-        self._unsought: set[str] = set()  # Of those, the ones that the script has not looked for.
         self._recent: set[str] = set()  # Looks since the last program or connection.
         self._may_be_markers = self._keeps_progress = False
 
     def saw_look(self, by: str) -> None:
         self._recent.add(by)
 
-    def saw_lasting_work(self, *, is_watched: bool) -> None:
-        """If it `is_watched`, `saw_programs_changes` follows."""
+    def saw_lasting_work(self) -> None:
         self._recent.clear()
         self._keeps_progress |= self._may_be_markers
-        is_repeated = is_watched and bool(self._paths) and self._uses.is_always_reached()
-        self._release(self._paths - self._unsought if is_repeated else self._paths)
-
-    def saw_programs_changes(self, paths: set[str] | None) -> None:
-        """None says that they are not known."""
-        if paths is not None and self._paths:
-            paths = paths.union(*map(parents, paths))
-        self._release(self._paths if paths is None else self._paths & paths)
+        self._release()
 
     def saw_standing(self, path: str) -> None:
         """What is to stay must not go with a folder around it."""
@@ -82,15 +72,12 @@ class Creations:
             return False
         if not self._recent.issuperset(use.by for use in looks):
             self._keeps_progress = True
-            self._release(self._paths)
+            self._release()
         if not self._keeps_progress:
             self._may_be_markers |= bool(looks)
             self._paths.add(path)
-            if not looks:
-                self._unsought.add(path)
         return not self._keeps_progress
 
-    def _release(self, paths: set[str]) -> None:
-        for path in list(paths):
-            self._paths.discard(path)
-            self._rewrites.forget(path)
+    def _release(self) -> None:
+        while self._paths:
+            self._rewrites.forget(self._paths.pop())

@@ -90,7 +90,7 @@ class Guards:
         self._lock, self._link, self._originals, self._uses = lock, link, originals, originals.uses
         self._table, self._scratch, self._publisher = table, scratch, publisher
         self.rewrites = Rewrites(originals)
-        self.creations = Creations(self._uses, self.rewrites, self._stops_script)
+        self._creations = Creations(self._uses, self.rewrites, self._stops_script)
         self._reaches: dict[tuple[str, str, bool], Reach] = {}
         self._users: dict[_Stack, frozenset[int]] = {}  # Of the handles that these lines open.
         self._guards: dict[tuple[str, frozenset[int]], _Guard] = {}
@@ -123,7 +123,7 @@ class Guards:
             self._see_programs_markers()
         self._passes[by] = self._now()
         self._marked.pop(by, None)
-        self.creations.saw_look(by)
+        self._creations.saw_look(by)
         self._take_for_whole(by)
         if asked:
             self._sought[by] = asked
@@ -141,8 +141,8 @@ class Guards:
         if are_packed:
             self._packed |= dict.fromkeys(hashes, self._stack())
 
-    def saw_lasting_work(self, *, is_watched: bool = False) -> None:
-        self.creations.saw_lasting_work(is_watched=is_watched)
+    def saw_lasting_work(self) -> None:
+        self._creations.saw_lasting_work()
         for by in list(self._half_written):
             self._take_for_whole(by)
         self._lasting.update(here := self._uses.numbers())
@@ -191,7 +191,7 @@ class Guards:
             else:
                 self.rewrites.create([path], is_marker=False)
                 self._changes[self._stack()].add(path)
-        elif not guards and self._is_open_to_undo(path) and self.creations.admits_folder(path):
+        elif not guards and self._is_open_to_undo(path) and self._creations.admits_folder(path):
             self.rewrites.create([path], is_marker=True)
             self._changes[self._stack()].add(path)
         self._mark(path, guards, is_new=True)
@@ -408,7 +408,7 @@ class Guards:
         elif (
             not is_claim
             and self._is_open_to_undo(path)
-            and self.creations.admits_file(path, is_noticed=is_noticed)
+            and self._creations.admits_file(path, is_noticed=is_noticed)
         ):
             self._undo(path, is_new=True)
 
@@ -451,7 +451,7 @@ class Guards:
         for folder in self._cached.keys() & parents(path):  # It is no cache, if it changes.
             self._send_back(self._cached.pop(folder))
         if is_new:
-            self.rewrites.create([path], is_marker=not self.creations.is_only_listed(path))
+            self.rewrites.create([path], is_marker=not self._creations.is_only_listed(path))
         elif self.rewrites.is_first(path) or is_folder(path):
             self.rewrites.update(path, leaving=leaving)
         self._updating.update(here := self._uses.numbers())
@@ -489,7 +489,7 @@ class Guards:
             self._changes[guards[0].stack].add(path)
         elif is_new:
             guards[0].left_alone.append(path)
-            self.creations.saw_standing(path)
+            self._creations.saw_standing(path)
             if not self._uses.is_by_user():
                 self._cached[path] = guards[0]
             for stack in self._changes_under(guards[0]):  # Only folders, which it will skip.
@@ -539,7 +539,7 @@ class Guards:
             stacks = {stack for stack, paths in list(self._changes.items()) if path in paths}
             others = set(map(self._uses.exactly, stacks - {self._stack()}))
             self.rewrites.forbid_repeat(path, others)
-        self.creations.saw_standing(path)
+        self._creations.saw_standing(path)
         self.rewrites.let_stand(path)
 
     def _changes_under(self, guard: _Guard) -> list[_Stack]:
@@ -575,7 +575,7 @@ class Guards:
             reads = [use for use in looks if use.kind == uses.READ]
             looks = looks if path in self.rewrites.unmade and not reads else reads
         for use in looks:
-            if use.by == self._uses.lines() and self.creations.is_in_store(path):
+            if use.by == self._uses.lines() and self._creations.is_in_store(path):
                 continue
             reach = self._reach(use.by, not is_update)
             if use.kind == uses.LIST and is_new and not reach.is_test:

@@ -17,7 +17,7 @@ import tempfile
 import threading
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from traceback import walk_stack
@@ -106,8 +106,6 @@ class Reruns:
         self._lacking: set[str] = set()  # Those that could not, since they have gone.
         self._only_output = ""  # Of the last program, if it did nothing else.
         self._recorded = 0
-        #: Told what a program has written or removed, or None if that is not known.
-        self.on_changes: Callable[[set[str] | None], None] = lambda paths: None
         self._turns = Counter[str]()  # How many programs each stack of lines has started.
         self._earlier = list(originals.journal.works.values()) if originals.has_journal else []
         self._due = {work.key for work in self._earlier}
@@ -123,7 +121,6 @@ class Reruns:
         self.saw_other_work()
         if threading.current_thread() is not threading.main_thread():
             self._cancel(self._undone)
-            self.on_changes(None)
             return
         words = sorted({*words, folder + "/"})
         self._turns[by := self._uses.lines()] += 1
@@ -144,7 +141,6 @@ class Reruns:
             start, self._start = self._start, None
             self._sight.close(0)
             self._cancel(self._undone)
-            self.on_changes(None)
             self._release_spares(start.earlier)
 
     def saw_end(self, status: int) -> None:
@@ -155,7 +151,6 @@ class Reruns:
             self.saw_other_work()
             return
         self._start, deeds = None, self._sight.close(start.time_ns)
-        self.on_changes(deeds.written | deeds.removed)
         deeds.read -= _own_modules(deeds.read)
         work = self._work_of(start, deeds, is_whole=not status)
         if start.earlier and self._judge(start.earlier, work, deeds, start.is_starved):
@@ -167,7 +162,7 @@ class Reruns:
         self._fresh.extend(deeds.written)
         if len(deeds.written) == 1 and is_alone:
             (self._only_output,) = deeds.written
-        if edited and self._is_sure():
+        if edited and self._uses.is_always_reached():
             work.old |= edited
             work.has_edited_input = True
             if is_alone and deeds.written <= edited | self._undone:
@@ -181,7 +176,7 @@ class Reruns:
     def saw_change(self, path: str, *, is_append: bool) -> None:
         """The script writes, moves or removes a path."""
         self.saw_other_work()
-        if path in self._undone and not self._is_sure():
+        if path in self._undone and not self._uses.is_always_reached():
             self._cancel([path])
         if not is_append:
             due = (work for work in self._by_place.get(path, ()) if work.key in self._due)
@@ -199,7 +194,7 @@ class Reruns:
             if work.is_recorded:
                 self._record(work)
         is_sole = source == self._only_output and not self._firsts.is_task_input(target)
-        if work and is_sole and target in work.inputs and self._is_sure():
+        if work and is_sole and target in work.inputs and self._uses.is_always_reached():
             return work
         self._cancel([target])
         return None
@@ -230,10 +225,6 @@ class Reruns:
                     del self._maker[output.place]
         self._recent.append(work)
         self._maker |= dict.fromkeys(written, work)
-
-    def _is_sure(self) -> bool:
-        """Whether a resumed run comes to this line again, for each file that is still there."""
-        return self._uses.is_always_reached(for_each_listed=True)
 
     def _is_hidden(self, path: str) -> bool:
         return "/.tessel-" in path or f"{path}/".startswith(self._hidden) or is_untracked(path)
@@ -403,7 +394,7 @@ class Reruns:
             if is_reproduced or (path in added and not makers[path]):  # As to another's log.
                 del changed[path], firsts[path]
         updated = {path for path in changed if path in added or places[path] in deeds.read}
-        is_sure = self._is_sure()
+        is_sure = self._uses.is_always_reached()
         is_same = earlier.has_inputs_of(work) and all(
             any(maker.ticket == earlier.ticket for maker in makers[path]) for path in changed
         )

@@ -147,10 +147,9 @@ class Uses:
             frame = frame.f_back
         return frame is None
 
-    def is_always_reached(self, *, for_each_listed: bool = False) -> bool:
+    def is_always_reached(self) -> bool:
         """Whether a resumed run will come to the present line too, whatever it finds."""
-        is_known = not self.is_in_own_module()
-        return is_known and self.branches.always_reaches(self.numbers(), for_each_listed)
+        return not self.is_in_own_module() and self.branches.always_reaches(self.numbers())
 
     def is_called_by(self, *modules: str) -> bool:
         """Whether one of these modules, or one inside them, is on the stack."""

@@ -93,7 +93,6 @@ class Watcher:
         self._describer, self._looks, self._hidden = describer, looks, Hidden(table, disk)
         self._usage = disk.usage
         self._guards, self._reruns = guards, reruns
-        reruns.on_changes = guards.creations.saw_programs_changes
 
     def handlers(self) -> dict[str, Handler]:
         def on(action: Callable[..., object], *positions: int) -> Handler:
@@ -514,7 +513,7 @@ class Watcher:
             self._usage.saw_removal(path)
             self._changing(path, leaving=False)
 
-    def _spawn(self, arguments: tuple[Any, ...], *, is_watched: bool = False) -> None:
+    def _spawn(self, arguments: tuple[Any, ...]) -> None:
         """Another program may use any file, but a scratch file only if it is told the path."""
         self._looks.before_program()
         root = self._scratch.root
@@ -528,9 +527,7 @@ class Watcher:
             self._disk.originals.stop_if_replaced()
             self._usage.saw_use(uses.RUN, "")
             self._see_named(arguments)
-            # `Popen` reports its start, and may then report the system call too.
-            is_watched = is_watched or self._disk.originals.uses.is_called_by("subprocess")
-            self._guards.saw_lasting_work(is_watched=is_watched)
+            self._guards.saw_lasting_work()
         self._usage.saw_change("")
         self._names.forget()
 
@@ -538,7 +535,7 @@ class Watcher:
         self, arguments: tuple[Any, ...], command: object, folder: Any = None, env: object = None
     ) -> None:
         """The script starts a program whose end will be heard of."""
-        self._spawn(arguments, is_watched=True)
+        self._spawn(arguments)
         if not uses.is_importing() and (start := self._name(folder or ".")):
             words = _words(command, whole=False)
             paths = (_plain_part(os.path.join(start.real, word)) for word in words[:_MAX_PASSED])
