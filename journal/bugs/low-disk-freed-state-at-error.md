@@ -6,9 +6,10 @@
 
 **Cause.** The inputs of a failure that has been raised in the script give way when disks run low. But it may not have been caught.
 
-**Fix.** The latest failures keep theirs until the script has called another task and a write has failed. And low disks make a job
+**Fix.** The latest failures keep theirs until the script has called another task and a write has failed, or writes have failed for 5 s.
+A model-run review showed why the last is needed: a loop that only collects results calls no task, and its job stopped. And low disks make a job
 give nothing up if they would be as low without all of it; a failed write still does.
 
-**Test.** Two in `tests/runtime/test_after_failures.py`.
+**Test.** Three in `tests/runtime/test_after_failures.py`.
 
 **Cost.** A job may run one task at a time for longer, while its last caught failure's inputs fill the room.

@@ -95,6 +95,36 @@ def test_an_error_that_ends_the_script_keeps_its_inputs_on_low_disks(tmp_path):
     assert outcome.status == 0 and not ran, str(outcome)
 
 
+def test_the_inputs_of_failures_give_way_while_the_script_only_collects(tmp_path):
+    source = """
+    from control import pause
+
+    @task
+    def member(number, forcing):
+        assert number % 2
+
+    results = [member(number, spin_up(10**7)) for number in range(24)]
+    pause()
+    good = 0
+    for result in results:
+        try:
+            sync(result)
+            good += 1
+        except AssertionError:
+            pass
+    print(good)
+    """
+    with running_cluster(tmp_path / "cluster", 2, 2, ["--store-size", "60MB"]) as cluster:
+        job = Job(tmp_path, cluster.runner, {SCRIPT: YEARS + source})
+        (job.control / "hold").touch()
+        with cluster.runner.start(job.folder) as script:
+            script.wait_for(
+                lambda: any(each["failed"] >= 3 for each in cluster.status()["jobs"]), "failures"
+            )
+            (job.control / "hold").unlink()
+            assert (script.wait(), script.stdout) == (0, "12\n"), str(script)
+
+
 def test_nothing_is_given_up_if_that_would_leave_the_disks_as_low(tmp_path):
     if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode:
         pytest.skip("it needs a file system of its own")
