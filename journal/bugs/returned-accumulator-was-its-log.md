@@ -16,5 +16,5 @@
 
 ## Since 0.3.1
 
-`x += load(); return x` hid a `DataArray` that the helper made. What the user's helpers return is now followed too, so such
-a line's calls wait until one has given the array back. The test is `helper-makes-what-takes-a-sum-over`.
+Following what the user's helpers return gave the right class for `x += load(); return x`. A model-run review showed that it
+made the first call of correct scripts wait, wherever a helper names xarray or pandas. That is undone, and the bug is open.

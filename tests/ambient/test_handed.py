@@ -1,4 +1,4 @@
-"""Calls that are handed state, or write a global: what resumes, and what stays parallel."""
+"""Calls that write a global: what resumes, and what stays parallel."""
 
 import pytest
 
@@ -10,7 +10,6 @@ import collections, functools, os, time
 import numpy as np
 from tessel import *
 TABLE = collections.defaultdict(float, known=1.0)
-np.random.seed(1)
 """
 #: The two calls end only if they run at once.
 MEETING = """
@@ -35,17 +34,17 @@ print(len(TABLE))
 """
 
 
-def test_a_resume_skips_the_calls_and_goes_on_with_the_stream(tmp_path):
+def test_a_resume_skips_calls_that_added_keys(tmp_path):
     script = """
 @task
 def member(key):
     os.write(2, b"<ran>")
-    return TABLE[key] + np.random.rand()
+    return TABLE[key]
 drawn = [member(key) for key in "abc"]
 barrier()
 assert os.path.exists(untracked(os.path.abspath("go")))
-drawn += [member("d"), np.random.rand()]
-print(drawn == list(np.random.RandomState(1).rand(5)), *TABLE)
+drawn += [member("d")]
+print(drawn == [0] * 4, *TABLE)
 """
     write_files(tmp_path, {SCRIPT: START + script})
     assert EMBEDDED.run(tmp_path).stderr.count("<ran>") == 3
@@ -60,9 +59,6 @@ print(drawn == list(np.random.RandomState(1).rand(5)), *TABLE)
         "TABLE[key]",
         "TABLE[run['soil']]",
         "GRID.weight(key)",
-        "key == 'noisy' and np.random.rand()",
-        "np.random.seed(1), np.random.rand()",
-        "np.random.default_rng(1).random()",
     ],
 )
 def test_calls_that_leave_nothing_run_at_once(body, tmp_path):
@@ -78,7 +74,7 @@ def member(key, out: Write[np.ndarray]):
     os.write(2, b"<ran>")
     for field in [out]:
         field[:] = field.ctypes.data > 0
-    return TABLE[key] or key == "noisy" and np.random.rand()
+    return TABLE[key] > 0
 print(member("new", np.zeros(2)), "known" in TABLE)
 barrier()
 raise NameError

@@ -25,17 +25,13 @@ PLACE = "=generator "  #: No environment variable can start like this.
 #: Among the `seeded`, while `numpy.random` has a bit generator that cannot be watched.
 REPLACED = "numpy.random.set_bit_generator"
 _STATE_BYTES = 625 * 4  # A Mersenne Twister's words, and its position in them.
-_NUMBA_BYTES = _STATE_BYTES + 4 + 8  # With a flag and a spare Gaussian.
 
 
 class GlobalGenerator:
     """Whoever makes one must call `before_seeding` and `set_seeded` at each seeding."""
 
-    def __init__(
-        self, name: str, owner: object, address: int, seed: Callable[..., object], stream: object
-    ) -> None:
+    def __init__(self, name: str, owner: object, address: int, seed: Callable[..., object]) -> None:
         self.name = name
-        self.stream = stream  #: All of its state, as `ambient.handed` takes it.
         self.place = PLACE + self.name  #: Its name in events.
         self.reseeded = False  #: Whether there has been a seeding since `mark`.
         self.drew_first = False  #: Whether there was a draw before the first of those.
@@ -111,7 +107,7 @@ def _watch_python() -> None:
     if ctypes.string_at(id(probe) + start, _STATE_BYTES) != struct.pack("625I", position, *words):
         raise ImportError("this Python lays out random.Random in a way that Tessel does not know")
     owner = vars(random)["_inst"]
-    GlobalGenerator("random", owner, id(owner) + start, random.seed, owner).watch(
+    GlobalGenerator("random", owner, id(owner) + start, random.seed).watch(
         random, "seed", "setstate"
     )
 
@@ -135,8 +131,7 @@ def _watch_numpy(module: ModuleType) -> None:
         seeded = tuple(sorted({*seeded} - {REPLACED} if bitgen is twister else {*seeded, REPLACED}))
 
     address = twister.ctypes.state_address
-    stream = module.mtrand._rand
-    generator = GlobalGenerator(module.__name__, twister, address, seed_the_twister, stream)
+    generator = GlobalGenerator(module.__name__, twister, address, seed_the_twister)
     generator.watch(module, "seed", "set_state")
     set_bit_generator.__module__ = module.__name__
     vars(module)["set_bit_generator"] = watchers[id(replace)] = set_bit_generator
@@ -150,8 +145,7 @@ def _watch_numba(helpers: ModuleType) -> None:
             helpers.rnd_seed(address, os.urandom(16) if value is None else value)
 
         seed()  # Or the first draw would, and so pass for a seeding.
-        stream = (ctypes.c_char * _NUMBA_BYTES).from_address(address)
-        return GlobalGenerator(f"{name} in Numba", _callbacks, address, seed, stream)
+        return GlobalGenerator(f"{name} in Numba", _callbacks, address, seed)
 
     def seeding(address: int, value: int) -> None:
         if generator := by_address.get(address):  # Other threads have their own.

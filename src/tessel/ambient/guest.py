@@ -21,7 +21,7 @@ from tessel.ambient import (
 )
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
-from tessel.ambient.handed import Taken, streams_in
+from tessel.ambient.handed import Taken
 from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks
@@ -66,7 +66,7 @@ class Guest:
             if self._taken is not None:  # Its task never began.
                 self._taken.put_away()
             contents = state.apply(wanted, cores, self._enter_directory)
-            self._taken = Taken(contents.handed, contents.patches) if contents.handed else None
+            self._taken = Taken(contents.handed) if contents.handed else None
             for name in contents.watched:
                 _watch(name)
             self._script_seeded, self._modules = contents.seeded, len(sys.modules)
@@ -81,7 +81,9 @@ class Guest:
             guard.expect_attribute(self, "_taken", None)
             self._input.lay(contents.has_input, guard)
             self._streams = [
-                (name, value, pickle.dumps(value)) for name, value in streams_in(contents.patches)
+                (str(name), value, pickle.dumps(value))
+                for _, name, value in contents.patches
+                if type(value).__name__ in ("Random", "RandomState", "Generator")
             ]
             for _, stream, before in self._streams:
                 guard.expect_equal(functools.partial(pickle.dumps, stream), before)

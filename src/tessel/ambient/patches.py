@@ -116,8 +116,9 @@ def _object_at(home: tuple[str, str]) -> Any:
     return found() if found and home[1].endswith("()") else found
 
 
-def assigned() -> list[Patch]:
-    """Return what the user's code has assigned to attributes. It may not all be able to travel."""
+def find() -> list[Patch]:
+    from tessel.values.marks import Apply  # Not earlier: it imports NumPy.
+
     found: list[Patch] = [
         (owner, name, value)
         for (owner, name), old in _assigned.items()
@@ -126,13 +127,6 @@ def assigned() -> list[Patch]:
     for (home, name), owner in _on_objects.items():
         if (value := getattr(owner, name, ABSENT)) is not ABSENT:
             found.append((home, name, value))
-    return found
-
-
-def find() -> list[Patch]:
-    from tessel.values.marks import Apply  # Not earlier: it imports NumPy.
-
-    found = assigned()
     for package, names in _ACCESSOR_HOSTS.items():
         namespace = getattr(sys.modules.get(package), "__dict__", {})
         for host in filter(None, map(namespace.get, names)):

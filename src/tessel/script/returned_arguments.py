@@ -7,7 +7,6 @@ it has cause to suspect one, the line's calls wait until one has given the array
 
 import ast
 import collections
-import functools
 import itertools
 import re
 import sys
@@ -20,16 +19,12 @@ import numpy as np
 from tessel.script import native
 from tessel.script.future import Future
 from tessel.script.gating import sources
-from tessel.script.gating.path_flow import verb
 from tessel.script.gating.syntax import statements, walk
 from tessel.values import arrays, hooks
-from tessel.values.caches import Cache
 from tessel.values.errors import TaskMisuse
-from tessel.values.modules import is_user_module
 from tessel.values.nodes import ATOMS
 
 _TAKING_OVER = re.compile(r"(pandas|xarray|pint|scipy\.sparse|astropy\.units)\b")
-_PLAIN = {"array", "asarray", "ascontiguousarray"}
 _REDUCTIONS = {"mean", "median", "sum", "prod", "min", "max", "std", "var", "count"}
 #: Their operators such as `+=` change them in place, as an array's do.
 CONTAINERS = {list, set, dict, collections.deque, collections.Counter, collections.defaultdict}
@@ -116,14 +111,8 @@ def _sources(nodes: list[ast.AST], operands: list[ast.expr]) -> set[str]:
     return found
 
 
-def leads_to_taking_over(
-    names: set[str], values: Mapping[str, Any], seen: set[object] | None = None
-) -> bool:
-    """Say whether one of these names is of a library whose objects take operators over.
-
-    So it is if it is a helper that returns such an object. `seen` has the helpers on the way.
-    """
-    seen = set() if seen is None else seen
+def leads_to_taking_over(names: set[str], values: Mapping[str, Any]) -> bool:
+    """Say whether one of these names is of a library whose objects take operators over."""
     for value in (values[name] for name in names if name in values):
         cls = native.real_type(value)
         if cls is ModuleType:
@@ -132,31 +121,16 @@ def leads_to_taking_over(
             homes = [(value if cls is FunctionType or issubclass(cls, type) else cls).__module__]
         if any(_TAKING_OVER.match(str(home)) for home in homes):
             return True
-        is_users = cls is ModuleType and is_user_module(value)
-        for helper in map(vars(value).get, sorted(names)) if is_users else [value]:
-            if may_return_one_that_takes_over(helper, seen) and hooks.is_latest_job():
-                return True
     return False
 
 
-def may_return_one_that_takes_over(function: Any, seen: set[object] | None = None) -> bool:
-    if seen is not None and type(function) is Cache:
-        function = function.__wrapped__
-    if type(function) is not FunctionType or (seen and function in seen):
-        return False
-    names = _sources_of_result(function.__code__, seen is not None)
-    seen = set() if seen is None else seen
-    seen.add(function)
-    return leads_to_taking_over(names, function.__globals__, seen)
-
-
-@functools.lru_cache(maxsize=1024)
-def _sources_of_result(code: CodeType, is_helper: bool) -> set[str]:
-    definition = sources.definition_of(code)
+def may_return_one_that_takes_over(function: Any) -> bool:
+    definition = (
+        sources.definition_of(function.__code__) if type(function) is FunctionType else None
+    )
     nodes = walk(definition) if definition else []
     results = [node.value for node in nodes if isinstance(node, ast.Return) and node.value]
-    plain = (each for each in results if isinstance(each, ast.Call) and verb(each.func) in _PLAIN)
-    return _sources(nodes, [*set(results).difference(plain)] if is_helper else results)
+    return bool(results) and leads_to_taking_over(_sources(nodes, results), function.__globals__)
 
 
 def _may_take_over(cls: type) -> bool:

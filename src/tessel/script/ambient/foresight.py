@@ -57,7 +57,6 @@ class Sight(NamedTuple):
     seeds: bool  #: Whether it may seed a global generator.
     times: bool  #: Whether it may set a timer, and leaves its signal to the script's handler.
     starts_log: bool  #: Whether it may empty a log that all its calls share, and leave it open.
-    draws: set[str]  #: The global generators that it draws from without seeding them.
     exports: list[bool]  #: For each call of C's `setenv` or its like, whether its values vary.
     counts_figures: bool  #: Whether it may look at the numbers of pyplot's figures.
 
@@ -119,7 +118,6 @@ def _foresee(text: Text, code: Any, handed: tuple[ast.AST, ...], loaded: object)
         any(name.endswith("random.seed") for name in names),
         "signal.signal" not in names and not names.isdisjoint(("signal.alarm", "signal.setitimer")),
         ".removeHandler" not in names and any(_empties_log(text, call) for call in calls),
-        continued.drawn_from(text, own, calls),
         [_varies(text, ast.Expr(call)) for call in continued.variable_setters(text, calls)],
         continued.reads_figure_numbers(text, nodes),
     )

@@ -14,8 +14,6 @@ from typing import Any
 import numpy as np
 
 from tessel.ambient.generators import GENERATORS
-from tessel.script.ambient.foresight import Sight, foresee
-from tessel.script.ambient.relays import may_draw
 from tessel.script.checking.blank_reads import BlankReads
 from tessel.script.checking.check_files import FileCheck, paths_in
 from tessel.script.checking.findings import Findings
@@ -81,7 +79,7 @@ class Checker(Sequential):
             faults = self._findings.reports
             writes = (use.mode not in (Mode.READ_FILE, Mode.READ_DIR) for use in shape.paths)
             with self._residue.watching(task, caller, bool(shape.objects) or any(writes)):
-                result = self._run_watched(task, shape, given, caller)
+                result = self._run_watched(task, shape, given)
             if changed and self._findings.reports == faults:
                 self._findings.fault(
                     f"{task.name}: its {' and '.join(changed[:3])} depends on what a Write argument"
@@ -116,9 +114,7 @@ class Checker(Sequential):
             print(f"tessel: --check found {faults}", file=sys.stderr)
         return error or (SystemExit(1) if count else None)
 
-    def _run_watched(
-        self, task: Task, shape: Shape, given: dict[Any, Any], caller: FrameType
-    ) -> Any:
+    def _run_watched(self, task: Task, shape: Shape, given: dict[Any, Any]) -> Any:
         written: list[tuple[Any, Mode, Any, str]] = []
         passed = dict(given)
         for use in shape.objects:
@@ -130,8 +126,7 @@ class Checker(Sequential):
             passed[use.key] = for_each_written(given[use.key], use.mode, use.depth, stand_in)
         checks: list[Callable[[], object]] = []
         checks += watch_reads(task, shape, given, [item for item, *_ in written])
-        sight = foresee(task.function, caller.f_code.co_filename, caller.f_lineno)
-        checks.append(self._watch_generators(sight))
+        checks.append(self._watch_generators())
         result = None
         with self._files.watching(task.name, [(u.mode, given[u.key]) for u in shape.paths]):
             try:
@@ -154,9 +149,8 @@ class Checker(Sequential):
                 self._findings.fault(f"{task.name}: {misuse}")
         return result
 
-    def _watch_generators(self, sight: Sight) -> Callable[[], None]:
-        """A call is handed those that its text shows it to draw from."""
-        seeded = [each for each in GENERATORS if each.seeded and not may_draw(sight, each)]
+    def _watch_generators(self) -> Callable[[], None]:
+        seeded = [generator for generator in GENERATORS if generator.seeded]
         for generator in seeded:
             generator.mark()
 

@@ -99,21 +99,16 @@ def caches_only_data(code: CodeType) -> bool:
 
 
 def _is_work_array(name: str, code: CodeType) -> bool:
-    """Say whether only functions use an attribute, and each begins by overwriting all of it."""
-    files = [*filter(sources.is_users, {code.co_filename, *sources.texts})]
-    nodes = (node for file in files for node in syntax.walk(sources.tree_of(file)))
-    uses = {node for node in nodes if getattr(node, "attr", "") == name}
+    """Say whether any function overwrites all of an attribute, perhaps by way of a variable."""
+    files = filter(sources.is_users, {code.co_filename, *sources.texts})
     for function in (each for file in files for each in sources.definitions(file).values()):
-        own, alias = uses.intersection(syntax.walk(function)), None
-        for statement in function.body if own else ():
-            found = [n for n in syntax.walk(statement) if n in own or getattr(n, "id", "") == alias]
-            match statement:
-                case ast.Assign([ast.Name(variable)], value) if value in own and not alias:
-                    alias = variable
-                case _ if found:
-                    uses -= own if found == [_overwritten_by(statement)] else set()
-                    break
-    return not uses
+        nodes = syntax.walk(function)
+        assignments = (n for n in nodes if isinstance(n, ast.Assign) and verb(n.value) == name)
+        names = {name, *(verb(node.targets[0]) for node in assignments)} - {""}
+        wholes = (_overwritten_by(node) for node in nodes if isinstance(node, ast.stmt))
+        if any(whole and verb(whole) in names for whole in wholes):
+            return True
+    return False
 
 
 def _overwritten_by(statement: ast.stmt) -> ast.expr | None:

@@ -77,7 +77,7 @@ class Widening:
 
     def _may_change(self, place: Global, value: object, given: dict[Any, Any]) -> bool:
         if place.keys:
-            return self._may_add(value, place.keys, given)
+            return _makes_entries(value) and self._lacks(value, place.keys, given)
         return is_user_class(native.real_type(value))
 
     def _may_add(self, table: Any, keys: list[side_writes.Key], given: dict[Any, Any]) -> bool:
@@ -103,19 +103,31 @@ class Widening:
 
     def _has(self, table: Any, key: side_writes.Key, given: dict[Any, Any]) -> bool:
         """Say whether a table surely has a key."""
-        if key is None or type(table) in native.real_types:
+        if type(table) in native.real_types or (keys := self._keys(key, given)) is None:
             return False
+        return all(_is_plain(each) and dict.__contains__(table, each) for each in keys)
+
+    def _lacks(self, table: Any, keys: list[side_writes.Key], given: dict[Any, Any]) -> bool:
+        """Say whether a table is seen to lack one, or is being written."""
+        if type(table) in native.real_types or not table:
+            return True
+        shown = (each for key in keys for each in self._keys(key, given) or ())
+        return any(_is_plain(each) and not dict.__contains__(table, each) for each in shown)
+
+    def _keys(self, key: side_writes.Key, given: dict[Any, Any]) -> Any:
+        """Return what a look-up asks for in this call, or None if that cannot be told."""
+        if key is None:
+            return None
         kind, value = key
         if kind == "part":
             value = self._part(value, given) if hooks.is_latest_job() else self
         elif kind != "constant":
             if type(place := self._shape.keys.get(value)) not in (int, str):
-                return False
+                return None
             value = unwrap(given[place])
-        if kind == "items" and type(value) not in (list, tuple, set, range, dict):
-            return False
-        keys = value if kind == "items" else [value]
-        return all(_is_plain(each) and dict.__contains__(table, each) for each in keys)
+        if kind == "items":
+            return value if type(value) in (list, tuple, set, range, dict) else None
+        return [value]
 
     def _part(self, node: ast.expr, given: dict[Any, Any]) -> object:
         """Return a part of an argument, or no plain key if a look would wait or run code."""
