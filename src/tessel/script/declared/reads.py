@@ -145,9 +145,7 @@ def _steps(
             case ast.Attribute(part, "ctypes" | "__array_interface__") if is_it(part):
                 yield _Step.LENDS
             case ast.Dict() | ast.List() | ast.Tuple() if not isinstance(parent, ast.Return):
-                is_for_python = isinstance(parent, ast.For) and not any(
-                    _is_compiled(getattr(each, "attr", "")) for each in ast.walk(parent)
-                )
+                is_for_python = isinstance(parent, ast.For) and not _lends_items(parent)
                 yield from [_Step.WRAPS] if any(map(is_it, children)) and not is_for_python else ()
             case ast.Compare(ops=[ast.Is() | ast.IsNot()]):
                 pass
@@ -159,6 +157,16 @@ def _steps(
     for statement in function.body:
         yield from visit(statement, function)
         yield from [_Step.SETS_ALL] if _filled_by(statement) in whole else ()
+
+
+def _lends_items(loop: ast.For) -> bool:
+    """Say whether a loop's variable goes to compiled code, or gives its address."""
+    names = {node.id for node in ast.walk(loop.target) if isinstance(node, ast.Name)}
+    nodes = list(ast.walk(loop))
+    lent = [n.value for n in nodes if isinstance(n, ast.Attribute) and n.attr in _ADDRESSES]
+    calls = (n for n in nodes if isinstance(n, ast.Call) and _is_compiled(verb(n.func)))
+    lent += [part for call in calls for part in operands(call)]
+    return any(getattr(root_of(part), "id", "") in names for part in lent)
 
 
 def _filled_by(statement: ast.stmt) -> str | None:
