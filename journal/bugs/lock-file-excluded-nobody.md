@@ -15,18 +15,16 @@
   Counting every lock: HDF5 and SQLite lock all their files.
 - **Found on the way.** The progress display asked for a failed task's report after the task had run again and made none, so the task was
   made again for ever. It now asks only for what is stored. A unit ends with a task that used its turn, lest a later failure repeat it.
-- **Still unordered.** A call that wrote to an untracked path before its lock. What a lock guards on a server, or in `~/.cache` without `tessel.untracked`.
+- **Still unordered.** A call that wrote to an untracked path before its lock. What a lock guards on a server, or in `/tmp` or `~/.cache` without `tessel.untracked`.
 
 ## Temporary folders, and retries
 
 - **Found by** model-run reviews of that fix. Updates to a file in `/tmp` were still lost. And a task that retried a denied write on any error hung.
-- **Fix.** Changes to files in temporary folders count too, but for what the call has made. Counting reads and new files put ordinary ensembles in order. After
-  eight denials, the void attempt gets private copies of all such paths, so it ends. None of its uses is reported, but for the lock.
-- **Test.** The last four cases of `locks.txt`, and the first of `tests/undeclared/test_parallelism.py`.
-- **Cost.** A line whose tasks take locks, and then change a temporary file that is there already, runs in order.
+- **Fix.** After eight denials, the void attempt gets private copies of untracked paths, so it ends. None of its uses is reported, but for the lock.
+- **Test.** The three cases of `locks.txt` that try until it works.
 - **Rejected.** Private copies from the first denial: a task that awaits an answer to its write would hang, and large files would be copied.
-  Counting `~/.cache`: libraries fill it on import, and remember a failure.
-- **Still unordered.** A call that only reads such a file, creates it, or has changed one before its lock.
+- **Tried and undone,** for temporary folders, in three forms. Counting all their files put ordinary ensembles in order. Denying only changes
+  to older files hung a task that polled for its program's write. Diverting those at once voided attempts that had really made other
+  files, so the next attempt skipped its member. Model-run reviews found each. `lock_misses_temporary_file` stays open.
 - **Found on the way,** by repeating the new tests. The program `flock` opens its file only to read, so once that was on disk, its lock was real
   and did not count: a row came out of order, and twice. It now counts.
-- **Regression,** found by a model-run review before any release. A task that polled for its program's denied write to a temporary file hung. Such a change is now diverted at once.

@@ -125,25 +125,47 @@ def test_the_inputs_of_failures_give_way_while_the_script_only_collects(tmp_path
             assert (script.wait(), script.stdout) == (0, "12\n"), str(script)
 
 
-def test_nothing_is_given_up_if_that_would_leave_the_disks_as_low(tmp_path):
+def run_on_a_low_disk(job, home, commands):
+    """Others have left 40 MB free in `home`, which is TESSEL_HOME."""
     if subprocess.run(["unshare", "-rm", "true"], capture_output=True).returncode:
         pytest.skip("it needs a file system of its own")
-    job = Job(tmp_path, EMBEDDED, {SCRIPT: YEARS + COUNTED})
-    (home := tmp_path / "home").mkdir()
-    lines = f"""
-        mount -t tmpfs -o size=200m tmpfs {home} && fallocate -l 160M {home}/others
-        {TESSEL} run {SCRIPT}; echo $?; touch ../control/mended; {TESSEL} run {SCRIPT}; echo $?
-    """
-    done = subprocess.run(
-        ["unshare", "-rm", "sh", "-c", lines],
+    home.mkdir()
+    mount = f"mount -t tmpfs -o size=200m tmpfs {home} && fallocate -l 160M {home}/others"
+    return subprocess.run(
+        ["unshare", "-rm", "sh", "-c", f"{mount}\n{commands}"],
         cwd=job.folder,
         env=os.environ | {"TESSEL_HOME": str(home), "TESSEL_SLOTS": "2"},
         capture_output=True,
         text=True,
         timeout=TIMEOUT_SECONDS,
     )
+
+
+def test_nothing_is_given_up_if_that_would_leave_the_disks_as_low(tmp_path):
+    job = Job(tmp_path, EMBEDDED, {SCRIPT: YEARS + COUNTED})
+    run = f"{TESSEL} run {SCRIPT}; echo $?"
+    done = run_on_a_low_disk(job, tmp_path / "home", f"{run}; touch ../control/mended; {run}")
     assert done.stdout == "3\n0\n", done.stderr
     assert (job.control / "ran").read_text().split() == ["spin_up"] * 3
+
+
+def test_the_inputs_of_caught_failures_leave_the_script_room_on_a_low_disk(tmp_path):
+    source = """
+    import shutil
+
+    for _ in range(14):
+        result = year(spin_up(10**6))
+        try:
+            sync(result)
+        except AssertionError:
+            pass
+    while shutil.disk_usage(os.environ["TESSEL_HOME"]).free < 20 * 10**6:
+        time.sleep(0.05)
+    print("there is room")
+    """
+    job = Job(tmp_path, EMBEDDED, {SCRIPT: YEARS + source})
+    done = run_on_a_low_disk(job, tmp_path / "home", f"exec {TESSEL} run {SCRIPT}")
+    assert done.stdout == "there is room\n", done.stderr
 
 
 def test_an_embedded_member_that_cannot_start_for_a_while_is_not_given_up(tmp_path):

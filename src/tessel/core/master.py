@@ -291,8 +291,7 @@ class Master:
         self.copies.tick(self.now)
         self.commits.review_packs()
         self.dispatcher.space.tick()
-        # With no capacity, the nodes would be as low if the job gave up all that it has.
-        if self.dispatcher.space.tight and self.dispatcher.space.capacity:
+        if self.dispatcher.space.tight and self.dispatcher.space.is_worth_shedding:
             self.resume.shed()
             self._say_cramped()
         if self.keeping:

@@ -13,6 +13,7 @@ from tessel.core.hosts import Host
 from tessel.wire.sizes import format_size
 
 _FEW_HOSTS = 16  # Among more, the load evens out.
+_LITTLE_BYTES = 1 << 20
 _COPIES_IN_FLIGHT = 3  # Two, and one on the reader's node.
 
 
@@ -60,6 +61,11 @@ class Space:
                 return True
         coming = unreported + _COPIES_IN_FLIGHT * self.expected_bytes
         return self.stored_bytes + coming >= self._total or len(self._capacity) - len(self._low) < 2
+
+    @property
+    def is_worth_shedding(self) -> bool:
+        """Not if the job has little, and the nodes would be as low without it."""
+        return bool(self.capacity) or self.stored_bytes > _LITTLE_BYTES
 
     def tick(self) -> None:
         self._copies.shed_read(self._capacity if self.tight else self._low)

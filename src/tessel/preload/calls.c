@@ -36,8 +36,6 @@ static bool is_printed(const char *path) {
 static int open_in_view(int at, const char *path, int flags, mode_t mode) {
     Place place;
     bool is_lent = false;
-    if (flags & O_CREAT && flags & O_EXCL)
-        claim_temporary(&place, at, path, mode);
     if (prepare_open(&place, at, path, flags, &is_lent) < 0)
         return -1;
     note_probe(&place, flags);
@@ -167,8 +165,7 @@ HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_
 
 /* Making and removing. `overlay.c` has `unlinkat`, `renameat2` and `linkat`. */
 
-HOOK(int, mkdirat, (int at, const char *path, mode_t mode),
-     (claim_temporary(&place, at, path, mode), prepare_new(&place, at, path)),
+HOOK(int, mkdirat, (int at, const char *path, mode_t mode), prepare_new(&place, at, path),
      KERNEL(mkdirat, at, place.path, mode))
 HOOK(int, symlinkat, (const char *target, int at, const char *path), prepare_new(&place, at, path),
      KERNEL(symlinkat, target, at, place.path))

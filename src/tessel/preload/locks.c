@@ -5,8 +5,8 @@
  * turn*: when all earlier tasks have retired. Otherwise its attempt is void, and may change none of
  * them. But an attempt that has changed one before its lock goes on, since that cannot be undone.
  *
- * The same holds for changing a file in a temporary folder, unless the call has made it. A task
- * that keeps trying what is denied is *diverted*: it gets private copies, so that its attempt ends.
+ * A task that keeps trying what is denied is *diverted*: it gets private copies, so that its
+ * attempt ends.
  */
 #include "view.h"
 
@@ -78,32 +78,6 @@ static bool is_untracked(const Place *place) {
     return place->side == OUTSIDE && place->flags & UNTRACKED;
 }
 
-static bool is_shared_temporary(const Place *place) {
-    mode_t mode = place->status.st_mode;
-    return place->side == OUTSIDE && place->is_temporary && !is_untracked(place) &&
-           (!mode || S_ISREG(mode) || S_ISLNK(mode));
-}
-
-static bool guards_temporaries(void) {
-    return (add_state(0) & (HAS_LOCK | CHANGED_TEMPORARY)) == HAS_LOCK;
-}
-
-static bool claim_if_new(const Place *place) {
-    bool is_new = is_shared_temporary(place) && !place->status.st_mode;
-    if (is_new && has_room())
-        add_flags(place->name, TEMPORARY, NULL);
-    return is_new;
-}
-
-/* Before a path is made where nothing may be. With `mkstemp`'s permissions, its name is taken to be
- * one that another attempt would not use. */
-void claim_temporary(Place *place, int at, const char *path, mode_t mode) {
-    int error = errno;
-    if (!(mode & 077) && resolve(place, at, path, NO_FOLLOW) == 0)
-        claim_if_new(place);
-    errno = error;
-}
-
 /* A look is never denied: the task may be waiting for the path to appear. */
 void note_untracked(const Place *place) {
     if (is_untracked(place) && add_state(0) & HAS_LOCK)
@@ -111,15 +85,7 @@ void note_untracked(const Place *place) {
 }
 
 /* `state` says what a lock that is taken afterwards has to know. */
-int check_untracked_change(Place *place, unsigned state) {
-    if (is_shared_temporary(place)) {
-        if (claim_if_new(place) || !guards_temporaries()) {
-            add_state(CHANGED_TEMPORARY);
-        } else if (need_turn() < 0) { /* It is never denied: the task may wait for its effect. */
-            add_state(DIVERTED);
-            place->side = DISK;
-        }
-    }
+int check_untracked_change(const Place *place, unsigned state) {
     if (!is_untracked(place))
         return 0;
     if (add_state(0) & HAS_LOCK)
@@ -131,10 +97,8 @@ int check_untracked_change(Place *place, unsigned state) {
 }
 
 /* A file may be opened first, and then read and changed under a lock. */
-int check_untracked_open(Place *place, int flags) {
+int check_untracked_open(const Place *place, int flags) {
     if (!(flags & (O_ACCMODE | O_TRUNC | O_CREAT)))
-        return 0;
-    if (flags & O_TRUNC && claim_if_new(place)) /* Another attempt would do just the same. */
         return 0;
     bool is_update = (flags & (O_ACCMODE | O_TRUNC)) == O_RDWR;
     return check_untracked_change(place, is_update ? HAS_UNTRACKED_OPEN : CHANGED_UNTRACKED);

@@ -74,8 +74,6 @@ bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
     switch (call->action) {
     case OPENS:
         flags = call->flags == NONE ? O_WRONLY | O_CREAT | O_TRUNC : flags;
-        if (flags & O_CREAT && flags & O_EXCL)
-            claim_temporary(place, at, path, with[call->flags + 1]);
         *result = prepare_open(place, at, path, flags, NULL);
         break;
     case LOOKS:
@@ -89,8 +87,6 @@ bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
         *result = look(place, at, path, FOLLOW, EXECUTED);
         break;
     case MAKES:
-        if (call->number == SYS_mkdirat)
-            claim_temporary(place, at, path, with[call->path + 1]);
         *result = prepare_new(place, at, path);
         break;
     case CHANGES:

@@ -121,8 +121,6 @@ int prepare_change(Place *place, int at, const char *path, int following) {
 }
 
 static int claim(Place *place, unsigned flags) {
-    if (place->side == OUTSIDE && place->is_temporary && place->status.st_mode)
-        return fail(EEXIST);
     if (place->side == OUTSIDE)
         return check_untracked_change(place, 0);
     if (check_lock_file(place) < 0)

@@ -113,7 +113,7 @@ static Outcome walk(Place *place, char *text, int following) {
     char *name = place->name, *end = name;
     const char *rest = text;
     bool diverts = add_state(0) & DIVERTED;
-    place->flags = place->is_temporary = 0;
+    place->flags = 0;
     while (*(rest += strspn(rest, "/"))) {
         const char *part = rest;
         size_t length = strcspn(part, "/");
@@ -129,14 +129,10 @@ static Outcome walk(Place *place, char *text, int following) {
         *end = 0;
         unsigned own = flags_of(name), above = place->flags & INHERITED;
         place->flags = own & TRACKED ? (own | above) & ~(EXEMPT | DIRECT | UNTRACKED) : own | above;
-        if (own & (EXEMPT | DIRECT | TRACKED | TEMPORARY))
-            place->is_temporary = (own & (EXEMPT | TRACKED | TEMPORARY)) == (EXEMPT | TEMPORARY);
-        if (!strcmp(end - length, "__pycache__")) {
+        if (!strcmp(end - length, "__pycache__"))
             place->flags |= EXEMPT;
-            place->is_temporary = false;
-        } else if (diverts && (place->is_temporary || place->flags & UNTRACKED)) {
+        else if (diverts && place->flags & UNTRACKED)
             place->flags &= ~EXEMPT;
-        }
         if ((place->flags & (DIRECT | HIDING | ABOVE_MARK)) == DIRECT && !strstr(rest, "/..")) {
             strcpy(end, rest);
             place->side = OUTSIDE;
@@ -222,7 +218,7 @@ int resolve(Place *place, int at, const char *path, int following) {
     place->side = OUTSIDE;
     place->path = path;
     place->name = NULL;
-    place->flags = place->status.st_mode = place->wants_folder = place->is_temporary = 0;
+    place->flags = place->status.st_mode = place->wants_folder = 0;
     if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
         return -1;
     note_untracked(place);

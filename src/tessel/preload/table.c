@@ -156,8 +156,6 @@ int need_turn(void) {
 
 unsigned count_denial(void) { return __atomic_add_fetch(&table->denials, 1, __ATOMIC_ACQ_REL); }
 
-bool has_room(void) { return table->end < TABLE_BYTES / 4; }
-
 int count_wants(int change) { return __atomic_add_fetch(&table->wants, change, __ATOMIC_ACQ_REL); }
 
 mode_t usual_permissions(void) { return table->usual; }

@@ -76,7 +76,6 @@ enum {
     BAITED = GIVEN,      /* Of a declared file; see `stand_ins.c`. */
     FORTRANS = EXECUTED, /* Of a bait: a Fortran program was given it, */
     NOTICED = LISTED,    /* and its path has been used since. */
-    TEMPORARY = CLEARED, /* With EXEMPT, a temporary folder. Alone, what the task has made in one. */
     FORBIDDEN = STOOD_IN, /* Without OCCUPIED: another's file, which the task may only replace. */
 };
 
@@ -85,7 +84,7 @@ enum {
 /* The table's state. `table.py` has the same numbers. */
 enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
-enum { CHANGED_UNTRACKED = 4096, CHANGED_TEMPORARY = 8192, DIVERTED = 16384 };    /* `locks.c` */
+enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                              /* `locks.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* The first, of declared paths. */
 
@@ -98,7 +97,6 @@ typedef struct {
     char *name;                           /* The script's path: the end of `private`. */
     unsigned flags;                       /* Its own, and those that it inherits. */
     bool wants_folder;                    /* It was spelled with a final slash. */
-    bool is_temporary;                    /* In a temporary folder, and not the task's own. */
     struct stat status;                   /* All zero if nothing is there. */
     char private[ROOT_MAX + PATH_MAX];
 } Place;
@@ -175,7 +173,6 @@ void count_open(void);
 unsigned add_state(unsigned state); /* Returns what it was. */
 int need_turn(void);
 unsigned count_denial(void); /* Returns the new count. */
-bool has_room(void);         /* For entries that can be done without. */
 mode_t usual_permissions(void);
 int count_wants(int change); /* Of stand-ins' content. Returns the new count. */
 bool is_viewing(void);
@@ -214,10 +211,9 @@ void cut_old_file(int file, off_t size);
 /* locks.c. These fail if the task is out of turn. */
 int check_lock_file(const Place *place);
 int check_lock(int descriptor, bool waits);
-int check_untracked_change(Place *place, unsigned state);
-int check_untracked_open(Place *place, int flags);
+int check_untracked_change(const Place *place, unsigned state);
+int check_untracked_open(const Place *place, int flags);
 void note_untracked(const Place *place);
-void claim_temporary(Place *place, int at, const char *path, mode_t mode);
 
 /* descriptors.c */
 void lend(int descriptor);

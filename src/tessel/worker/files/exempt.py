@@ -7,7 +7,7 @@ from functools import lru_cache
 from pathlib import Path
 
 from tessel.values.modules import library_folders
-from tessel.worker.files.table import DIRECT, EXEMPT, FOLDER, TEMPORARY, TRACKED
+from tessel.worker.files.table import DIRECT, EXEMPT, FOLDER, TRACKED
 
 _SYSTEM = """/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/include /usr/lib
     /usr/lib32 /usr/lib64 /usr/libexec /usr/local /usr/sbin /usr/share /var/cache /var/lib
@@ -60,8 +60,7 @@ def lasting_marks(start: str, chosen: dict[str, int]) -> dict[str, int]:
     caches = [os.environ.get(name) or os.path.expanduser(usual) for name, usual in _CACHES.items()]
     temporary = temporary_folders()
     marks = dict.fromkeys([*installed, *map(_real, installed)], DIRECT)
-    marks |= dict.fromkeys(map(os.path.realpath, caches), EXEMPT)
-    marks |= dict.fromkeys(temporary, EXEMPT | TEMPORARY)
+    marks |= dict.fromkeys([*map(os.path.realpath, caches), *temporary], EXEMPT)
     marks[start] = marks[project_in(temporary, start) or start] = TRACKED
     marks |= chosen
     for path in frozenset().union(*map(with_parents, [start, *marks])):

@@ -19,7 +19,7 @@ EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in
 SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
 OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in range(23, 29))
 LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
-TEMPORARY, FORBIDDEN = CLEARED, STOOD_IN
+FORBIDDEN = STOOD_IN
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
