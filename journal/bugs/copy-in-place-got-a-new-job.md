@@ -6,5 +6,5 @@
 - **Fix:** If the two folders share a file other than Python's, the run stops and gives both ways on.
 - **Test:** `tests/resume/test_renamed_folders.py`.
 - **Cost:** A new study there that has one of the old inputs needs `--job`, until the old job is resumed or discarded.
-- **Since:** If the folder at the old path has every file of the old one, unchanged, it is that folder's copy, and the job resumes there.
-  That reads both folders, once. A copy that has been edited still gets the question.
+- **Tried and taken out:** Resuming with no question where the copy has every file of the old folder, unchanged. A model-run review then
+  ran the old folder too. It had lost its job unasked, and repeated its updates. Only the user knows which of the two is to go on.

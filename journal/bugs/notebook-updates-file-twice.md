@@ -25,10 +25,13 @@ that made no call and shuts down cleanly now gives up the originals of the files
 rewrite a file that only tasks had updated, which was refused as a second update. The test is
 `test_what_a_kernel_with_no_call_writes_stands`. If that kernel is killed too, its writes go back, as any killed kernel's do.
 
-A model-run test of the clients then showed two of the cases left. A file that cells read and write anew before the first call is now
-copied, up to 256 MB in all, and the copy becomes its original once a call starts the job. A listing starts the job if the flag names
-an input that has gone. The test is `test_a_restarted_kernel_lists_and_converts_its_inputs_as_the_first_did`.
+A model-run test of the clients then showed two of the cases left. A listing now starts the job if the flag names an input that has
+gone. The test is `test_a_restarted_kernel_lists_its_inputs_as_the_first_did`.
 
-**Still left.** Appends and databases that are opened before the first call, and new stores and datasets. Starting the job at a cell's
+**Tried and taken out.** Copying a file that cells read and write anew before the first call, and making the copy its original. A
+model-run review edited a settings file that way, once. After a kill, the model's cell read the old settings. That cell's read and a
+conversion's look the same when they happen. The test is `test_a_restarted_kernel_sees_an_edit_from_before_the_first_call`.
+
+**Still left.** Conversions in place, appends and databases that are opened before the first call, and new stores and datasets. Starting the job at a cell's
 first write was rejected: the edits of a kernel that never calls a task would go back after a kill. So was taking a cell's new paths
 away on a resume. Cells have no lines to be known by, so one that only reads yesterday's store would not find it either.

@@ -256,14 +256,17 @@ def test_what_a_kernel_with_no_call_writes_stands(tmp_path, look):
     assert [file.read_text() for file in files] == ["56", "9", "3!"]
 
 
-@pytest.mark.parametrize(
-    "setting_up",
-    [
-        'names = sorted(glob.glob("inbox/*"))',
-        'a = pathlib.Path("inbox/a"); a.write_text(a.read_text() * 2); names = [str(a)]',
-    ],
-)
-def test_a_restarted_kernel_lists_and_converts_its_inputs_as_the_first_did(tmp_path, setting_up):
+def test_a_restarted_kernel_sees_an_edit_from_before_the_first_call(tmp_path):
+    (tmp_path / "albedo").write_text("1")
+    for edit in "path.write_text(str(int(path.read_text()) + 2))", "pass":
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+            notebook.run(SETUP)
+            notebook.run(f'path = pathlib.Path("albedo"); {edit}')
+            assert notebook.run("state = square(int(path.read_text())); state").result == "9"
+        wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+
+
+def test_a_restarted_kernel_lists_its_inputs_as_the_first_did(tmp_path):
     (tmp_path / "inbox").mkdir()
     for name in "ab":
         (tmp_path / "inbox" / name).write_text(name)
@@ -271,7 +274,7 @@ def test_a_restarted_kernel_lists_and_converts_its_inputs_as_the_first_did(tmp_p
     for _ in range(2):
         with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
             notebook.run(SETUP)
-            notebook.run(f"import glob, os; {setting_up}")
+            notebook.run('import glob, os; names = sorted(glob.glob("inbox/*"))')
             cell = notebook.run("""
                 @task
                 def load(path: tessel.ReadFile):
@@ -284,7 +287,7 @@ def test_a_restarted_kernel_lists_and_converts_its_inputs_as_the_first_did(tmp_p
             """)
             results.append(cell.result)
         wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
-    assert results in (["['a', 'b']"] * 2, ["['aa']"] * 2)
+    assert results == ["['a', 'b']"] * 2
 
 
 def test_the_cell_that_imports_tessel_sees_values(tmp_path, monkeypatch):

@@ -19,6 +19,22 @@ SAVES = """
     if sys.stdin.read():
         signal.raise_signal(signal.SIGINT)
 """
+REPORTS = """
+    import atexit, signal, sys, tessel
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+    @atexit.register
+    def save():
+        with open("report", "w") as file:
+            file.write("first ")
+            try:
+                file.write(str(float(result)))
+            except {caught}:
+                file.write("missing")
+
+    result = tessel.task(lambda: 1)()
+    signal.raise_signal(signal.SIGINT)
+"""
 QUITS = """
     import logging, sys, tessel
 
@@ -40,6 +56,22 @@ def test_a_handler_that_needs_an_unsynced_result_empties_no_file(name, cluster, 
     assert (stopped.status, texts) == (130, {"state": b"100", "note": b"ended"}), str(stopped)
     resumed = cluster.runner.run(tmp_path, args=[name], stdin="")
     assert (resumed.status, resumed.files[name][1]) == (0, b"101"), str(resumed)
+
+
+@pytest.mark.parametrize(
+    ("caught", "before", "after", "saved"),
+    [
+        ("Exception", {}, "first missing", []),
+        ("Exception", {"report": "old"}, "first missing", []),
+        ("OSError", {}, "first ", []),
+        ("OSError", {"report": "old"}, "old", ["first "]),
+    ],
+)
+def test_nothing_that_a_handler_writes_is_lost(caught, before, after, saved, cluster, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: REPORTS.format(caught=caught), **before})
+    stopped = cluster.runner.run(work, env={"TESSEL_HOME": f"{tmp_path}/home"})
+    assert (stopped.status, (work / "report").read_text()) == (130, after), str(stopped)
+    assert [file.read_text() for file in tmp_path.glob("home/rolled-back/**/report")] == saved
 
 
 def test_a_log_handler_ends_the_script_with_its_status(cluster, tmp_path):

@@ -50,19 +50,24 @@ def test_a_folder_is_put_aside_with_its_script(run, tmp_path):
 def test_a_copy_in_place_of_a_folder_that_is_put_aside_gets_no_new_job(tmp_path):
     if not identity_of(str(tmp_path)):
         pytest.skip("this file system keeps no times of birth")
-    write_files(study := tmp_path / "study", {SCRIPT: COUNTER, "state": "0", "notes": "first"})
+    write_files(study := tmp_path / "study", {SCRIPT: COUNTER, "state": "0"})
     EMBEDDED.run(study, stdin="stop")
     subprocess.run("mv study old && cp -r old study", shell=True, cwd=tmp_path, check=True)
-    (study / "notes").write_text("a variant")
     refusal = EMBEDDED.run(study, stdin="")
     assert refusal.status and "--moved-from ." in refusal.stderr, str(refusal)
     outcome = EMBEDDED.run(study, options=["--moved-from", "."], stdin="")
     assert (outcome.status, outcome.files["state"][1]) == (0, b"0+"), str(outcome)
 
 
-def test_a_whole_copy_in_its_folders_place_resumes_the_job(run, tmp_path):
-    subprocess.run("mv study old && cp -r old study", shell=True, cwd=tmp_path, check=True)
-    assert run("study") == b"0+"
+def test_a_whole_copy_leaves_the_job_to_the_folder_that_is_put_aside(tmp_path):
+    if not identity_of(str(tmp_path)):
+        pytest.skip("this file system keeps no times of birth")
+    write_files(study := tmp_path / "study", {SCRIPT: COUNTER, "state": "0"})
+    EMBEDDED.run(study, stdin="stop")
+    subprocess.run("mv study old && cp -a old study", shell=True, cwd=tmp_path, check=True)
+    EMBEDDED.run(study, stdin="")
+    outcome = EMBEDDED.run(tmp_path / "old", stdin="")
+    assert (outcome.status, outcome.files["state"][1]) == (0, b"0+"), str(outcome)
 
 
 def test_a_folder_is_copied_with_its_script(run, tmp_path):

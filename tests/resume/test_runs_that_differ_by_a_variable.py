@@ -20,7 +20,24 @@ SOURCE = """
         tessel.barrier()
         with open(f"rows{member}", "a") as rows:
             rows.write(str(year))
-        assert "STOP" not in os.environ
+        assert not sys.stdin.read()
+"""
+STAGES = """
+    import os, sys, tessel
+
+    @tessel.task
+    def step(path: tessel.ReadWriteFile):
+        with open(path, "a") as file:
+            file.write("+")
+
+    for year in range(years := int(os.environ["YEARS"])):
+        step("state")
+        with open("rows", "a") as rows:
+            rows.write(str(year))
+    if not years:
+        {report}
+    tessel.barrier()
+    assert not sys.stdin.read()
 """
 
 
@@ -33,7 +50,7 @@ def run(request, cluster, tmp_path):
 
     def run(member, *options, stop=False):
         env = {"MEMBER": str(member), "TESSEL_HOME": f"{tmp_path}/home"}
-        outcome = runner.run(work, env=env | ({"STOP": "1"} if stop else {}), options=options)
+        outcome = runner.run(work, env=env, stdin="stop" * stop, options=options)
         assert outcome.status == stop, str(outcome)
         return (work / f"state{member}").read_text(), (work / f"rows{member}").read_text()
 
@@ -59,6 +76,17 @@ def test_a_stopped_members_file_that_has_changed_since_stops_no_other(run, tmp_p
     (tmp_path / "work/state1").write_text("+ and more")
     assert run(3) == ("++", "01")
     assert (tmp_path / "work/state1").read_text() == "+ and more"
+
+
+@pytest.mark.parametrize(("report", "later"), [("pass", [2, 3]), ('open("state").read()', [3])])
+def test_a_later_stage_goes_on_from_a_stopped_one(report, later, cluster, tmp_path):
+    write_files(work := tmp_path / "work", {SCRIPT: STAGES.format(report=report), "state": ""})
+    for years, stdin in (3, "stop"), (0, ""), *((years, "") for years in later):
+        env = {"YEARS": str(years), "TESSEL_HOME": f"{tmp_path}/home"}
+        outcome = cluster.runner.run(work, env=env, stdin=stdin)
+        assert outcome.status == bool(stdin), str(outcome)
+    assert (work / "state").read_text() == "+" * (3 + sum(later))
+    assert (work / "rows").read_text() == "012" + "".join("012"[:years] for years in later)
 
 
 def test_an_allocation_makes_no_other_member(tmp_path, monkeypatch):

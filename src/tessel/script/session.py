@@ -157,9 +157,6 @@ class Session(engine.Engine):
     def scratch(self, name: str) -> Path:
         return self._files.scratch(name)
 
-    def saw_earlier_rewrite(self, path: str, copy: str) -> None:
-        self._files.saw_earlier_rewrite(path, copy)
-
     def end_cell(self) -> None:
         """Show all that a notebook cell's tasks print, and raise the first unseen failure."""
         self._note_survival()
@@ -391,8 +388,9 @@ class Session(engine.Engine):
         """From here on tasks run inline, and nothing pending can be had."""
 
         def refuse(*_: object, **__: object) -> Any:
-            half_written.note_refusal()
-            raise RuntimeError(f"a task's result or write was never synced, and {reason}")
+            error = RuntimeError(f"a task's result or write was never synced, and {reason}")
+            half_written.note_refusal(error)
+            raise error
 
         self._link.fetch = refuse  # type: ignore[method-assign]
         self._failures.may_stand = False

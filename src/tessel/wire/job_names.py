@@ -97,7 +97,7 @@ def choose(wanted: Wanted, every: list[Known], notify: Callable[[str], None]) ->
     unplaced = [name for name in jobs if name not in known]
     renamed = [name for name in known if here.identity and known[name].identity == here.identity]
     at_path = [name for name in known if known[name].path == here.path]
-    own = renamed or [name for name in at_path if _is_in_place(known[name])]
+    own = renamed or [name for name in at_path if not _new_place(known[name])]
     old = wanted.moved_from
     is_there = any(not job.kept and job.folder and job.folder.path == old for job in every)
     is_coming = any(known[name].path == old for name in known if name not in own)
@@ -198,18 +198,6 @@ def _new_place(folder: Folder) -> str:
     tops = (path, *map(str, PurePath(path).parents))[:_RENAMED_LEVELS]
     places = (place for top in tops for place in new_places(path, top))
     return next((place for place in places if identity_of(place) == folder.identity), "")
-
-
-def _is_in_place(folder: Folder) -> bool:
-    """Whether a folder is at its path, or else a copy of all that it holds."""
-    if not (place := _new_place(folder)):
-        return True
-    for top, _, names in os.walk(place):
-        twin = os.path.join(str(folder), os.path.relpath(top, place))
-        files = [name for name in names if os.path.isfile(os.path.join(top, name))]
-        if any(filecmp.cmpfiles(top, twin, [n for n in files if not n.endswith(".pyc")])[1:]):
-            return False
-    return _shares_data(str(folder), place)
 
 
 def _shares_data(folder: str, other: str) -> bool:

@@ -392,15 +392,6 @@ class Files:
             self._guards.finish()
             self._run.prepare_to_finish()
 
-    def saw_earlier_rewrite(self, path: str, copy: str) -> None:
-        """Before the job began, a notebook has read a file and written it anew."""
-        originals = self._disk.originals
-        with self._lock, unwatched:
-            if os.path.isfile(path) and not (originals.lost or originals.is_kept(path)):
-                originals.earlier[path] = copy
-                self._guards.rewrites.update(path)
-                originals.earlier.clear()
-
     def let_changes_stand(self) -> None:
         with self._lock, unwatched:
             self._run.let_changes_stand()

@@ -1,7 +1,6 @@
 """A run's right to change the user's files, and the originals that it keeps before it does."""
 
 import os
-import shutil
 import threading
 from collections.abc import Container, Iterator
 from contextlib import contextmanager
@@ -40,8 +39,6 @@ class Originals:
         self.uses, self.firsts = Uses(), FirstUses()
         self._explained: set[str] = set()
         self.turns: dict[str, int] = {}  #: See `Log.turns`.
-        #: By path: a copy of what it held, if a notebook has rewritten it before its job began.
-        self.earlier: dict[str, str] = {}
         self.is_recovering = True
         self.replay: Replay | None = None
         place = place_of(link.title, self.receipts.directory, cluster)
@@ -123,8 +120,6 @@ class Originals:
                     self.journal.record("original", path, "")
                 else:
                     self.journal.keep(path, leaving=leaving)
-                if (copy := self.earlier.pop(path, "")) and (item := self.journal.originals[path]):
-                    sync_path(shutil.copy2(copy, item))
                 self.explain(path)
                 if not self.is_recovering:
                     Appenders(path, self.journal.file).tell_others()

@@ -71,10 +71,10 @@ class Recovery:
         self.settled: set[str] = set()  #: Originals' paths on which a journal has the last word.
         self.ours: set[str] = set()  #: Those that hold what an earlier run put there.
 
-    def from_home(self, job: str, strays: list[str], *, is_fresh: bool) -> None:
+    def from_home(self, job: str, strays: list[str], spared: set[str], *, is_fresh: bool) -> None:
         """Clear up after earlier runs of this name, and restore this directory's originals."""
         files = [f"{self._home}/{name}" for name in os.listdir(self._home) if name.endswith(".log")]
-        files.remove(self._journal.file)
+        files = [file for file in files if file != self._journal.file and file not in spared]
         files += filter(exists, strays)
         files.sort(key=lambda file: (job in file, file), reverse=True)
         runs = {os.path.basename(run.file): run for run in self._trail.earlier()}

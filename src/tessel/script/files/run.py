@@ -130,8 +130,10 @@ class Run:
             Recovery(originals.journal, originals.trail, originals.receipts),
         )
         with originals.changing():
-            self._unrepeated.before_recovery()
-            recovery.from_home(job, originals.strays, is_fresh=is_fresh)
+            others = self._unrepeated.before_recovery()
+            recovery.from_home(
+                job, originals.strays, set() if is_fresh else others, is_fresh=is_fresh
+            )
             with recovery.from_elsewhere(originals.receipts.directory):
                 found = originals.receipts.overwritten(recovery.settled, recovery.ours)
                 for path, (original, is_ours) in found.items():

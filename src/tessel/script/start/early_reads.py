@@ -2,17 +2,12 @@
 
 The job learns of those reads as it starts, so that it keeps the originals. It starts no sooner,
 since cells may yet choose its cluster, unless it has to put back the file that is being read.
-A file that they read and then write anew is copied first, and that copy becomes its original.
 """
 
 import os
-import shutil
 import sys
-import tempfile
 import threading
 from collections.abc import Callable
-from contextlib import suppress
-from functools import cache
 from traceback import walk_stack
 from typing import Any
 
@@ -22,14 +17,10 @@ from tessel.script.files.flags import Flag
 from tessel.script.start import startup
 from tessel.values.modules import is_user_file
 
-_MOST_COPIED_BYTES = 2**28  # In all.
-
 _read: dict[str, None] = {}
 _listed: dict[str, None] = {}
 _written: set[str] = set()  # Cells that run again write these again, before the job starts.
-_copies: dict[str, str] = {}
 _handlers: dict[str, hooks.Handler] = {}
-_room = _MOST_COPIED_BYTES
 
 
 def watch(names: dict[str, Any]) -> None:
@@ -44,28 +35,15 @@ def stop() -> None:
     hooks.stop_listening(_handlers)
 
 
-def report(saw_rewrite: Callable[[str, str], None]) -> bool:
+def report() -> bool:
     """Tell the job that has just started. Return whether a read has started it."""
     for path in _listed:
         sys.audit("os.listdir", path)
-    for path in *_read, *_copies:
+    for path in _read:
         sys.audit("open", path, "r", os.O_RDONLY)
-    is_for_read = any(
-        frame.f_code is _start_if.__code__ for frame, _ in walk_stack(sys._getframe())
-    )
-    for path, copy in () if is_for_read else _copies.items():  # It may never make a call.
-        saw_rewrite(path, copy)
-    if _copies:
-        with hooks.unwatched:
-            _folder().cleanup()
-    for table in _read, _listed, _copies:
-        table.clear()
-    return is_for_read
-
-
-@cache
-def _folder() -> tempfile.TemporaryDirectory[str]:
-    return tempfile.TemporaryDirectory()
+    _read.clear()
+    _listed.clear()
+    return any(frame.f_code is _start_if.__code__ for frame, _ in walk_stack(sys._getframe()))
 
 
 def _path_of(names: dict[str, Any], name: Any) -> str:
@@ -85,8 +63,6 @@ def _path_of(names: dict[str, Any], name: Any) -> str:
 def _before_open(path: str, flags: int) -> None:
     if flags & os.O_ACCMODE != os.O_RDONLY:
         _written.add(path)
-        if path in _read and not flags & os.O_APPEND:
-            _copy(path)
         _read.pop(path, None)
     elif path not in _written and os.path.isfile(path) and is_user_file(path):
         _read[path] = None
@@ -102,14 +78,6 @@ def _before_listing(path: str) -> None:
 def _has_taken_inputs(flag: Flag) -> bool:
     names = (os.fsdecode(name) for name, _ in notice.witnesses) if (notice := flag.read()) else ()
     return not all(os.path.lexists(os.path.join(flag.directory, name)) for name in names)
-
-
-def _copy(path: str) -> None:
-    global _room
-    with suppress(OSError):
-        if (size := os.path.getsize(path)) <= _room:
-            _room -= size
-            _copies[path] = shutil.copy2(path, f"{_folder().name}/{len(_copies)}")
 
 
 def _start_if(is_due: Callable[[Flag], bool]) -> None:

@@ -55,7 +55,7 @@ def start_hosted() -> engine.Engine:
     if shell:
         from tessel.script.start.notebook import Cells
 
-        session.is_visit = early_reads.report(session.saw_earlier_rewrite)
+        session.is_visit = early_reads.report()
         Cells(shell, session)
     finish_at_exit(session, _watch_exits() if keep else lambda: None)
     return session
