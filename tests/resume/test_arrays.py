@@ -69,7 +69,8 @@ def test_an_index_that_is_named_only_to_be_printed_makes_no_job(shown, second, r
 
 ROWS = """
     import os, sys, tessel, time
-    member, order = os.environ["SLURM_ARRAY_TASK_ID"], sys.stdin.read()
+    member = os.environ["SLURM_ARRAY_TASK_ID"]
+    order = sys.stdin.read()
     for trial in range(2):
         value = int(tessel.task(lambda trial: trial)(trial))
         with open({table}, "a") as table:
