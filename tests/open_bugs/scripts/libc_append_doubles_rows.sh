@@ -1,0 +1,16 @@
+# The script appends a row by calling libc through ctypes. control: the run does not stop.
+. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+cat > s.py <<'P'
+import ctypes, glob, logging, os, subprocess, tessel
+@tessel.task
+def mean(year):
+    return year + 0.5
+libc = ctypes.CDLL(None)
+libc.fopen.restype = ctypes.c_void_p
+file = ctypes.c_void_p(libc.fopen(b"log", b"a"))
+libc.fputs(b"%.1f\n" % tessel.sync(mean(0)), file); libc.fclose(file)
+assert os.path.exists(tessel.untracked("go")), "stop here"
+P
+[ "$2" = control ] || { "$T" run s.py > first 2> err; grep -q "stop here" err || broken "$(cat err)"; }
+touch go; "$T" run s.py > second 2> err; status=$?; tail -3 err; got=$(xargs < log)
+[ "$status $got" = "0 0.5" ]; verdict $? "exit $status, $got; line by line: 0.5"
