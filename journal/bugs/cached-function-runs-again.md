@@ -16,12 +16,7 @@
   untracked file now counts only if the script got it from `mkdtemp` or its like, since any task's effect on the
   others may repeat. The tests are `cached-function-logs-to-an-untracked-file` and
   `cached-function-adds-a-row-in-a-temporary-folder`.
-
-## Since 0.3.1
-
-A shell command or pipeline that ends in `>> name` counts as adding to that file, if it is in the project's folder. So a
-second fill is refused. The tests are in `tests/script/cases/cached_programs.txt`. A list of commands does not count, since
-it may first look whether the row is there, nor does a program that opens the file itself.
-
-Entries whose keys are the user's objects are still filled in each worker. Hiding prints by the object's contents would
-lose the lines of equal but separate objects, which are right today, and an argument's identity does not reach a task.
+- **Tried and undone:** Refusing a shell command that ends in `>> name`. A model-run review showed correct scripts refused, since
+  `make -s >> build.log` and `model 2>> errors` often add nothing.
+- **Not tried:** Hiding prints by an object's contents would lose the lines of equal but separate objects, and an argument's identity
+  does not reach a task.

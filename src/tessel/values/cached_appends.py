@@ -3,22 +3,18 @@
 import contextlib
 import ctypes
 import os
-import re
 import sys
 import threading
 from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
-from tessel.values import hooks, origin, untracked
+from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.modules import is_user_file
 
 _WRITING = {"write", "writelines", "writerow", "writerows", "to_csv", "savetxt", "dump", "file"}
 _LOCKING = {"flock", "lockf"}
-_QUOTED = re.compile(r"'[^']*'|\"[^\"]*\"")
-#: A shell's one command or pipeline, which adds to a file that it spells out.
-_APPENDING = re.compile(r"(?:[^;&|>#\n]|\|(?!\|))+>> *([\w./+-]+)(?: 2>&1)? *")
 #: A path, and whether it is tracked.
 Append = tuple[str, bool]
 _watchers: list[list[Append]] = []
@@ -65,13 +61,3 @@ def on_open(path: Any, _: Any, flags: int) -> None:
     name = os.path.abspath(os.fsdecode(path))
     if words & _WRITING and not words & _LOCKING:
         _opening[threading.get_ident()] = name, files_opened()
-
-
-def on_program(words: Any, folder: Any) -> None:
-    """Take the start of a program, by its arguments and its directory if it has its own."""
-    match words if _watchers else None:
-        case ["/bin/sh", "-c", str() | bytes() as text]:
-            if found := _APPENDING.fullmatch(_QUOTED.sub("?", os.fsdecode(text))):
-                path = os.path.abspath(os.path.join(os.fsdecode(folder or ""), found[1]))
-                is_in_project = path.startswith(f"{origin.directory}/")
-                _watchers[-1].append((path, is_in_project and not untracked.is_untracked(path)))

@@ -46,10 +46,6 @@ def _on_event(gauge: Gauge, event: str, arguments: tuple[Any, ...]) -> None:
         gauge.note_signal()
     elif event == "open":
         cached_appends.on_open(*arguments)
-    elif event == "subprocess.Popen":
-        cached_appends.on_program(*arguments[1:3])
-    elif event == "os.system":
-        cached_appends.on_program(["/bin/sh", "-c", *arguments], None)
 
 
 class Worker:
@@ -59,7 +55,7 @@ class Worker:
         self._executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
         _audit.install(partial(_on_event, gauge))
-        for event in *_SENDING, "open", "subprocess.Popen", "os.system":
+        for event in *_SENDING, "open":
             _audit.want(event)
         self._outbox = str(outbox)
         self._lock = threading.Lock()

@@ -9,7 +9,7 @@ import collections
 from typing import Any
 
 from tessel.script.printing.output import Output
-from tessel.values import hooks, untracked
+from tessel.values import hooks
 from tessel.values.cached_appends import Append
 from tessel.values.catalog import catalog
 from tessel.values.errors import TaskMisuse
@@ -19,7 +19,7 @@ _MAX_REMEMBERED = 4096
 
 def _matters(path: str, is_tracked: bool) -> bool:
     """What a task does to any other file may happen more than once, in a cache or not."""
-    return (is_tracked and not untracked.is_untracked(path)) or hooks.is_own_temporary(path)
+    return is_tracked or hooks.is_own_temporary(path)
 
 
 class Fills:
