@@ -8,7 +8,6 @@ from tests.support.scripts import write_files
 TOOLS = {
     "../tools/merge": 'cat "$@" > merged',
     "../tools/join": 'cat "$@"',
-    "../tools/add": "awk '{print $1 + 1}'",
     "../tools/edit": "printf + >> balance",
     "../tools/drain": "cat table ../far/away/* > new; rm -f ../far/away/*",
 }
@@ -16,7 +15,10 @@ REMOVE = 'for part in glob.glob("part*"): os.remove(part)\n'
 PARTS = 'write("part2"); parts = sorted(glob.glob("part*"))\n'
 MERGE = PARTS + 'subprocess.run(["sh", "../tools/merge", *parts], check=True)\n'
 WHOLE = {"merged": "1\nwritten"}
-CONVERT = 'os.system("sh ../tools/add < table > new"); os.replace("new", "table")\n'
+MODEL = """if not os.path.exists("model.done"):
+    os.system("mkdir out; for i in 1 2 3; do echo $i > out/$i; done")
+    open("model.done", "w").close()
+"""
 
 
 @pytest.fixture
@@ -100,25 +102,62 @@ os.system("gzip -dc < part1.gz > new; echo $UNIT >> new")"""
     assert ((study.work / "new").read_text(), study.saved()) == ("1\nK\n", [])
 
 
-def test_a_conversion_starts_from_the_original(study):
-    lines = f"for _ in range(2):\n    {CONVERT}"
-    study.fail(lines)
-    study.crash(lines)
-    write_files(study.work, {"../tools/add": "awk '{print $1 + 2}'"})
-    study.run(lines)
-    assert study.files()["table"] == "9\n"
+def test_the_output_that_a_first_one_displaces_is_saved(study):
+    study.fail(MERGE + REMOVE)
+    notices = study.run(MERGE + REMOVE).stderr
+    (saved,) = study.home.glob("rolled-back/**/merged")
+    assert saved.read_text() == "written" and str(saved) in notices
 
 
 def test_a_file_keeps_the_listed_parts_that_were_folded_into_it(study):
-    write_files(study.work, {"../far/part2": "2\n", "../far/part3": "3\n"})
-    lines = """os.system("mv ../far/part* . 2> /dev/null")
-for part in sorted(glob.glob("part[23]")):
-    os.system(f"sh ../tools/join table {part} > new"); os.replace("new", "table"); os.remove(part)
+    lines = """for part in sorted(glob.glob("out/*")):
+    subprocess.run(["sort", "-o", "new", "table", part], check=True)
+    os.replace("new", "table")
+    os.remove(part)
     assert os.path.exists(untracked("../go"))"""
-    study.run(lines, status=1)
+    study.run(MODEL + lines, status=1)
     write_files(study.work, {"../go": ""})
+    study.run(MODEL + lines)
+    assert study.files()["table"] == "1\n2\n3\n5\n"
+
+
+def test_a_file_keeps_its_merged_parts_though_the_script_is_edited(study):
+    lines = """os.system("cat table out/* > new")
+os.replace("new", "table")
+os.system("rm -f out/*")"""
+    study.fail(MODEL + lines)
+    study.run(MODEL + lines)
+    assert study.files()["table"] == "5\n1\n2\n3\n"
+
+
+def test_a_corrected_input_out_of_sight_counts(study):
+    clip = "sort -n table ../far/away/limit | head -1"
+    write_files(study.work, {"../far/away/limit": "3\n", "../tools/clip": clip})
+    lines = 'os.system("sh ../tools/clip > new")\nos.replace("new", "table")\n'
+    lines += 'assert os.path.exists(untracked("../go"))'
+    study.run(lines, status=1)
+    write_files(study.work, {"../far/away/limit": "2\n", "../go": ""})
     study.run(lines)
-    assert study.files()["table"] == "5\n2\n3\n"
+    assert study.files()["table"] == "2\n"
+
+
+def test_a_program_that_makes_its_removed_cache_again_lacks_nothing(study):
+    regrid = "[ -e part1 ] || echo 1 > part1; cat part1 ../far/away/scale > merged"
+    write_files(study.work, {"../far/away/scale": "2\n", "../tools/regrid": regrid})
+    lines = 'os.system("sh ../tools/regrid")\nos.remove("part1")'
+    study.fail(lines)
+    write_files(study.work, {"../far/away/scale": "3\n"})
+    study.run(lines)
+    assert (study.files()["merged"], study.saved()) == ("1\n3\n", ["merged=1\n2\n"])
+
+
+def test_a_program_may_set_a_tasks_input_again_and_write_a_log(study):
+    """As with `ncatted`, the file's history differs each time."""
+    write_files(study.work, {"../tools/set": "sed -i '1s/.*/K/' table; echo set >> table"})
+    lines = 'sync(read("table"))\nsubprocess.run("sh ../tools/set > log", shell=True, check=True)'
+    study.fail(lines)
+    study.run(lines)
+    assert study.files()["table"].startswith("K\nset\n")
 
 
 def test_a_new_archive_keeps_parts_that_a_program_removed(study):
@@ -132,13 +171,6 @@ print(*archive.namelist())"""
     assert study.run(lines).stdout == "part1\n"
 
 
-def test_a_conversion_that_also_writes_a_log_is_made_once(study):
-    lines = CONVERT.replace("> new", "> new; date +%N > log")
-    study.fail(lines)
-    study.run(lines)
-    assert study.files()["table"] == "6\n"
-
-
 def test_a_conversion_that_uses_up_files_out_of_sight_keeps_their_rows(study):
     write_files(study.work, {"../far/away/part": "1\n"})
     lines = 'os.system("sh ../tools/drain"); os.replace("new", "table")\n'
@@ -147,21 +179,6 @@ def test_a_conversion_that_uses_up_files_out_of_sight_keeps_their_rows(study):
     write_files(study.work, {"../go": ""})
     study.run(lines)
     assert study.files()["table"] == "5\n1\n"
-
-
-def test_a_programs_change_to_a_tasks_input_goes_back(study):
-    lines = 'for _ in range(2):\n    print(sync(read("balance"))); os.system("sh ../tools/edit")'
-    study.fail(lines)
-    study.crash(lines)
-    assert study.run(lines).stdout == "0\n0+\n"
-    assert study.files()["balance"] == "0++"
-
-
-def test_but_is_refused_if_the_program_changes_other_files_too(study):
-    lines = 'sync(read("balance")); os.system("sh ../tools/edit; echo 6 >> table")'
-    study.fail(lines)
-    assert "twice" in study.run(lines, status=1).stderr
-    assert results(study) == {"balance": "0+", "table": "5\n6\n", "part1": "1\n"}
 
 
 def test_a_program_that_failed_goes_on_from_where_it_was(study):

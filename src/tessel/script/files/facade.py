@@ -129,7 +129,7 @@ class Files:
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
         with unwatched:
-            reruns = Reruns(link, disk.originals, disk.usage, guards.rewrites, snapshots, cluster)
+            reruns = Reruns(link, disk.originals, snapshots, cluster)
         self._reruns = reruns
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, guards, reruns
         self._watcher = Watcher(self._lock, *parts)

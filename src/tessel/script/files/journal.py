@@ -64,7 +64,6 @@ class Journal(Log):
         #: Files that had no rows of an earlier run when the script began to add to them.
         self.appended_anew: set[str] = set()
         self.unappended: set[str] = set()  #: Those whose originals are kept, without its rows.
-        self.former: dict[str, str] = {}  #: Where the originals are of files that have changed.
 
     def temporary(self, folder: str) -> str:
         """Return a free path in `folder`, which is removed if the run dies."""
@@ -142,7 +141,7 @@ class Journal(Log):
             item = next(self._places(path))
             if not leaving and has_links(path):
                 self.record("linked", path)
-            copy_tree(self.former.pop(path, path), item, link_or_copy if leaving else shutil.copy2)
+            copy_tree(path, item, link_or_copy if leaving else shutil.copy2)
             sync_tree(item)
         self.record("original", path, item)
         if path in self.unappended and path in self.ends:

@@ -1,12 +1,14 @@
 """Programs that a resumed run starts again, though the job has used up what they were given.
 
 Nothing is assumed of a program. `Sight` tells what it did, which is its *work*. A work is *spent*
-once an input that the job began with has been removed or replaced. It then goes in the journal.
+once an input that the job began with has been removed, for its outputs cannot then be made again.
 
-- If all that it did was to change such inputs, on a line that is sure to run again, they go back.
-- Otherwise its outputs cannot be made again. So a resumed run keeps *spares* of them while the same
-  command runs, and looks at what that did. If it had no other input than before, the first outputs
-  go back. If it has begun other work, what it overwrote is saved. If neither, the run stops.
+A resumed run keeps *spares* of those while the same command runs, and looks at what that did. If it
+had no other input than before, the first outputs go back, and the new ones are saved. If it has
+begun other work, what it overwrote is saved. If neither, the run stops.
+
+A program's change to a file that is still there is never undone: what else has gone into that file
+is not known. See journal/bugs/program-used-up-its-inputs.md.
 """
 
 import os
@@ -28,16 +30,15 @@ import xxhash
 from tessel.script.files.leftovers import differs
 from tessel.script.files.merge import begins
 from tessel.script.files.originals import Originals
-from tessel.script.files.rewrites import Rewrites, fits
+from tessel.script.files.rewrites import fits
 from tessel.script.files.sights import Deeds, Sight, size_and_time
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists, packed, state_of
-from tessel.script.files.usage import Usage
 from tessel.script.files.uses import is_within
 from tessel.script.files.works import Stamp, Work
 from tessel.script.link import JobStopped, Link
 from tessel.store.parts import checksum_all
-from tessel.values import clocks, tree
+from tessel.values import clocks
 from tessel.values.modules import library_folders
 from tessel.values.untracked import is_untracked
 
@@ -75,36 +76,23 @@ class Reruns:
     """Each `saw_` method is called just before what it reports, unless it says otherwise."""
 
     def __init__(
-        self,
-        link: Link,
-        originals: Originals,
-        usage: Usage,
-        rewrites: Rewrites,
-        snapshots: Snapshots,
-        cluster: str,
+        self, link: Link, originals: Originals, snapshots: Snapshots, cluster: str
     ) -> None:
-        self._link, self._originals, self._usage, self._uses = (
-            link,
-            originals,
-            usage,
-            originals.uses,
-        )
-        self._rewrites, self._snapshots, self._firsts = rewrites, snapshots, originals.firsts
+        self._link, self._originals, self._uses = link, originals, originals.uses
+        self._snapshots, self._firsts = snapshots, originals.firsts
         tessels = os.path.dirname(os.path.dirname(originals.home)), cluster, tempfile.gettempdir()
         here = originals.receipts.directory
         hidden = map(os.path.realpath, (*tessels, *_SYSTEM, *library_folders()))
         self._hidden = tuple({f"{folder}/" for folder in hidden if not is_within(here, folder)})
         self._sight = Sight(self._is_hidden)
         self._start: _Start | None = None
-        self._variables, self._started_ns = dict(os.environb), time.time_ns()
+        self._variables = dict(os.environb)
         self._recent: deque[Work] = deque(maxlen=_MOST_RECENT)
         self._maker: dict[str, Work] = {}  # Of those, by where their outputs are.
         self._made: set[int] = set()  # Hashes of the paths that the script or its programs wrote.
         self._fresh: deque[str] = deque(maxlen=_MOST_FRESH)
-        self._undone: set[str] = set()  # Programs' changes that go back.
         self._restored: set[str] = set()  # First outputs that have gone back.
         self._lacking: set[str] = set()  # Those that could not, since they have gone.
-        self._only_output = ""  # Of the last program, if it did nothing else.
         self._recorded = 0
         self._turns = Counter[str]()  # How many programs each stack of lines has started.
         self._earlier = list(originals.journal.works.values()) if originals.has_journal else []
@@ -120,17 +108,16 @@ class Reruns:
     def saw_start(self, words: list[str], named: list[str], folder: str, env: object) -> None:
         self.saw_other_work()
         if threading.current_thread() is not threading.main_thread():
-            self._cancel(self._undone)
             return
         words = sorted({*words, folder + "/"})
         self._turns[by := self._uses.lines()] += 1
         if earlier := self._find(words, by):
             self._due.remove(earlier.key)
             for path, output in earlier.outputs.items():
-                if path == output.place and path not in earlier.undone:
+                if path == output.place:
                     self._spare(path, is_due=True, is_needed=path in named)
         now_ns = time.time_ns() + clocks.least_lead(folder) - _TICK_NS
-        ticket, self._only_output = self._link.next_ticket, ""
+        ticket = self._link.next_ticket
         settings, is_starved = self._settings(env), bool(earlier and self._is_starved(earlier))
         self._start = _Start(words, named, settings, ticket, now_ns, earlier, is_starved)
         self._sight.open(named, folder, self._fresh)
@@ -140,7 +127,6 @@ class Reruns:
         if self._start and threading.current_thread() is threading.main_thread():
             start, self._start = self._start, None
             self._sight.close(0)
-            self._cancel(self._undone)
             self._release_spares(start.earlier)
 
     def saw_end(self, status: int) -> None:
@@ -156,19 +142,8 @@ class Reruns:
         if start.earlier and self._judge(start.earlier, work, deeds, start.is_starved):
             work = start.earlier
         self._remember(work, deeds.written)
-        edited = self._edited_inputs(deeds.written) if not status else set()
-        is_alone = not (status or deeds.removed or work.is_built_on_spent)
         self._made.update(map(hash, deeds.written))
         self._fresh.extend(deeds.written)
-        if len(deeds.written) == 1 and is_alone:
-            (self._only_output,) = deeds.written
-        if edited and self._uses.is_always_reached():
-            work.old |= edited
-            work.has_edited_input = True
-            if is_alone and deeds.written <= edited | self._undone:
-                work.undone |= set(filter(self._undo_edit, edited - self._undone))
-            self._record(work)
-        self._cancel(deeds.written - (work.undone | edited if is_alone else set()))
         self._spend(deeds.removed)
         if work.is_built_on_spent:
             self._record(work)
@@ -176,39 +151,19 @@ class Reruns:
     def saw_change(self, path: str, *, is_append: bool) -> None:
         """The script writes, moves or removes a path."""
         self.saw_other_work()
-        if path in self._undone and not self._uses.is_always_reached():
-            self._cancel([path])
         if not is_append:
             due = (work for work in self._by_place.get(path, ()) if work.key in self._due)
-            if any(path not in work.undone and self._is_spent(work) for work in due):
+            if any(map(self._is_spent, due)):
                 self._spare(path, is_due=False, is_needed=False)
             self._spend([path])
         self._made.add(hash(path))
         self._fresh.append(path)
 
-    def follow(self, source: str, target: str) -> Work | None:
-        """The script moves a file. Return the work that made it, if that converts `target`."""
-        work = self._maker.pop(source, None)
-        if work := work if work and work.move(source, target) else None:
+    def saw_move(self, source: str, target: str) -> None:
+        if (work := self._maker.pop(source, None)) and work.move(source, target):
             self._maker[target] = work
             if work.is_recorded:
                 self._record(work)
-        is_sole = source == self._only_output and not self._firsts.is_task_input(target)
-        if work and is_sole and target in work.inputs and self._uses.is_always_reached():
-            return work
-        self._cancel([target])
-        return None
-
-    def undo_conversion(self, work: Work, path: str) -> None:
-        """The script replaces a program's input by its output, and no other rule covers that."""
-        rewrites = self._rewrites
-        is_judged = path in rewrites.kept or path in rewrites.stood
-        is_due = path in self._undone or (not is_judged and rewrites.is_first(path))
-        if is_due and rewrites.affords(path, at_any_size=True):
-            rewrites.update(path, leaving=True)
-            self._undone.add(path)
-            work.undone.add(path)
-            self._record(work)
 
     def close(self) -> None:
         """A program that has been interrupted may have removed some of its inputs."""
@@ -239,9 +194,7 @@ class Reruns:
         return xxhash.xxh3_64_hexdigest(ascii(changes).encode())
 
     def _work_of(self, start: _Start, deeds: Deeds, *, is_whole: bool) -> Work:
-        work = Work(
-            start.words, self._uses.lines(), start.settings, self._uses.digest, start.ticket
-        )
+        work = Work(start.words, self._uses.lines(), start.settings, start.ticket)
         work.turn, work.is_whole, room = self._turns[work.by], is_whole, _MOST_HASHED_BYTES
         for path in sorted(deeds.read):
             size, time_ns = size_and_time(path) or (None, None)
@@ -258,7 +211,7 @@ class Reruns:
         makers = {maker.key: maker for maker in map(self._maker.get, deeds.read) if maker}
         for maker in makers.values():
             work.old.update(sorted(maker.old, key=exists)[:_MOST_INHERITED])
-            work.is_built_on_spent |= maker.is_recorded and not maker.undone
+            work.is_built_on_spent |= maker.is_recorded
         work.add_outputs(deeds.written)
         work.is_named = not (work.old | deeds.written).isdisjoint(start.named)
         return work
@@ -267,60 +220,11 @@ class Reruns:
         is_untouched = self._firsts.is_untouched(path) or self._firsts.is_task_input(path)
         return is_untouched and hash(path) not in self._made
 
-    def _edited_inputs(self, written: set[str]) -> set[str]:
-        """Return those that tasks have read as the job found them, or as programs alone changed."""
-        edited = set()
-        for path in filter(self._firsts.is_task_input, written & self._snapshots.known.keys()):
-            signature = self._snapshots.known[path].untrusted
-            started = self._started_ns + clocks.lead(os.path.dirname(path))
-            is_first = len(signature) == 1 and 0 < signature[0][4] < started
-            is_other = is_first and signature[0][2:4] != size_and_time(path)
-            if path in self._undone or (is_other and self._is_old(path)):
-                edited.add(path)
-        return edited - self._firsts.updated
-
-    def _undo_edit(self, path: str) -> bool:
-        """The tasks' copy of a file serves as its original."""
-        originals, snapshot = self._originals, self._snapshots.known[path]
-        if not originals.is_kept(path):
-            _, _, size, time_ns, *_ = snapshot.untrusted[0]
-            if not snapshot.version or originals.loans.has(path) or not fits(2 * size, path):
-                return False
-            if not isinstance(value := self._link.fetch([snapshot.version])[0], bytes | memoryview):
-                return False
-            with originals.changing():
-                former = originals.journal.former[path] = originals.journal.temporary(
-                    originals.home
-                )
-                tree.Tree(value).extract(former, time_ns=time_ns)
-                originals.keep([path])
-                os.unlink(former)
-        elif not any(path in work.undone for work in self._by_place.get(path, ())):
-            return False
-        self._usage.saw_removal(path)
-        self._usage.saw_change(path)
-        originals.journal.expect_change([path])
-        self._undone.add(path)
-        return True
-
-    def _cancel(self, paths: Iterable[str]) -> None:
-        """Work that cannot be undone has gone into these files, so all of theirs stands."""
-        for path in self._undone.intersection(paths):
-            self._undone.remove(path)
-            if path not in self._firsts.updated:
-                self._rewrites.let_stand(path)
-                for work in list(self._recent):
-                    if path in work.undone:
-                        work.undone.remove(path)
-                        self._record(work)
-
     def _spend(self, paths: Iterable[str]) -> None:
         for path in paths:
-            for work in [each for each in list(self._recent) if path in each.old and each.outputs]:
-                if not work.is_recorded:
+            for work in list(self._recent):
+                if path in work.old and work.outputs and not work.is_recorded:
                     self._record(work)
-                if path not in work.undone and all(o.place != path for o in work.outputs.values()):
-                    self._cancel(work.undone)
 
     def _record(self, work: Work) -> None:
         journal, work.is_recorded = self._originals.journal, True
@@ -351,11 +255,8 @@ class Reruns:
         return self._is_starved(work) or not self._restored.isdisjoint(work.inputs)
 
     def _is_starved(self, work: Work) -> bool:
-        """Whether an input of its own is not as it was, by the job's doing."""
-        if work.undone or work.has_lost_input() or not self._lacking.isdisjoint(work.inputs):
-            return True
-        places = work.old.intersection(output.place for output in work.outputs.values())
-        return any(self._makers(place, place) for place in places)
+        """Whether an input of its own has gone."""
+        return work.has_lost_input() or not self._lacking.isdisjoint(work.inputs)
 
     def _makers(self, place: str, content: str) -> list[Work]:
         """Return the earlier works that left at a place what is now at `content`."""
@@ -400,27 +301,23 @@ class Reruns:
         )
         if not is_starved:  # Its input is whole again, and it must not add that a second time.
             is_same = is_same and (changed.keys() <= added or (is_sure and bool(updated)))
-        elif earlier.undone:
-            is_same = is_same and is_sure and earlier.script == work.script and bool(changed)
-        elif earlier.has_edited_input and not earlier.old.isdisjoint(changed):
-            is_same = False  # A task has found it changed.
         else:
             is_same &= is_sure or not changed or (earlier.is_named and not updated)
+            is_same &= self._is_starved(earlier)  # It may have made that input again, as a cache.
         if is_same:
             self._put_back(firsts, changed)
             self._restored.update(places[path] for path in changed)
-        elif is_starved and not earlier.undone:
+        elif is_starved:
             is_new = any(path in work.old for path in work.inputs.keys() - earlier.inputs.keys())
-            twice = [path for path in changed if places[path] in earlier.old and makers[path]]
-            lost = sorted(changed.keys() - updated if earlier.missing() else twice)
+            lost = sorted(changed.keys() - updated)
             largest = max(firsts, key=lambda path: os.path.getsize(firsts[path]), default="")
-            is_loss = bool(lost) and (lost == sorted(twice) or largest in lost)
             is_repeat = is_sure or (earlier.has_inputs_of(work) and not updated)
+            is_loss = largest in lost and bool(earlier.missing())
             if is_loss and is_repeat and earlier.is_whole and not is_new:
                 self._put_back(firsts, changed)
                 self._release_spares(earlier)
                 raise self._refusal(earlier, places[lost[0]])
-            for path in lost if earlier.missing() or is_repeat else ():
+            for path in lost:
                 if places[path] not in self._originals.journal.spares:
                     self._spare(places[path], is_due=False, is_needed=False)
                 self._originals.journal.save_spare(places[path])
@@ -428,16 +325,13 @@ class Reruns:
             if is_starved and earlier.missing() and not earlier.outputs[path].is_like(path):
                 self._lacking.add(earlier.outputs[path].place)
         self._release_spares(earlier)
-        return is_same and not earlier.undone
+        return is_same
 
     def _first_outputs(self, earlier: Work, deeds: Deeds) -> dict[str, str]:
         """Return where they are now, by the paths at which the program makes them."""
         journal, firsts = self._originals.journal, {}
         for path, output in earlier.outputs.items():
-            if output.place in earlier.undone:
-                left = journal.leftovers.get(output.place)
-                first = left.item if left else ""
-            elif output.place in journal.spares:
+            if output.place in journal.spares:
                 first = journal.spares[output.place][0]
             else:
                 first = output.place * (output.place != path)
@@ -456,17 +350,15 @@ class Reruns:
         if changed:
             print(
                 f"tessel: {self._uses.place()} has run its program again, without the files that"
-                f" the job had used up. So {min(changed)} is as the program first made it",
+                f" the job had used up. So {min(changed)} is as the program first made it, and"
+                " what it made this time is saved as said above",
                 file=sys.stderr,
             )
 
     def _refusal(self, earlier: Work, path: str) -> JobStopped:
-        what = f"update {path} twice"
-        fix = "Have the script skip this line, put the original back"
-        if missing := earlier.missing():
-            what = f"make {path} again without {missing[0]}, which the job has removed"
-            fix = "Have the script skip this line, put back what was removed"
         return JobStopped(
-            f"{self._uses.place()} runs a program that would {what}. That has been undone. {fix},"
-            " or add --fresh to go on from the files as they are now"
+            f"{self._uses.place()} runs a program that would make {path} again without"
+            f" {earlier.missing()[0]}, which the job has removed. That has been undone. Have the"
+            " script skip this line, put back what was removed, or add --fresh to go on from the"
+            " files as they are now"
         )

@@ -263,10 +263,6 @@ class Uses:
         return found
 
     @cached_property
-    def digest(self) -> str:
-        return xxhash.xxh3_64_hexdigest(self._source)
-
-    @cached_property
     def _digests(self) -> list[str]:
         return [xxhash.xxh32_hexdigest(line.strip(b"# \t")) for line in self._source.splitlines()]
 

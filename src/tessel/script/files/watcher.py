@@ -423,7 +423,7 @@ class Watcher:
         self._names.forget()
 
     def _rename(self, source: object, target: object, source_folder: int, folder: int) -> None:
-        work = goal = None
+        goal = None
         if name := self._look(CONTENTS, source, source_folder):
             self._note(How.REMOVE, moved := self._unfollowed(source, source_folder))
             self._stop_if_replaced(name.real)
@@ -432,15 +432,13 @@ class Watcher:
                 self._changing(name.real, leaving=False)
             if moved and (goal := self._unfollowed(target, folder)):
                 self._looks.before_move(moved.real, goal.real)
-                work = self._reruns.follow(moved.real, goal.real)
+                self._reruns.saw_move(moved.real, goal.real)
                 if self._is_own(moved.real):
                     self._guards.saw_move(moved.real, goal.real, is_input=is_input)
                 if not is_input and is_folder(moved.real) and self._is_own(goal.real):
                     self._placing_folder(moved.real, goal.real)
             self._changing(name.real, leaving=False)
         self._remove(target, folder, how=How.WRITE)
-        if work and goal and self._is_own(goal.real):
-            self._reruns.undo_conversion(work, goal.real)
         if goal and moved:
             self._usage.saw_replacement(goal.real, moved.real)
 

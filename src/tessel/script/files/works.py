@@ -39,12 +39,10 @@ class Output(NamedTuple):
 class Work(msgspec.Struct):
     words: list[str]  #: Of its command, with its working directory.
     by: str  #: The script's lines.
-    settings: str  #: A digest of its environment,
-    script: str  #: and one of the script's text.
+    settings: str  #: A digest of its environment.
     ticket: int  #: Of the next call.
     key: str = msgspec.field(default_factory=lambda: os.urandom(8).hex())
     turn: int = 1  #: Among the programs of those lines.
-    has_edited_input: bool = False  #: One that a task had read.
     is_whole: bool = True  #: Its exit status was 0.
     is_named: bool = False  #: Its command names one of `old`, or an output.
     is_recorded: bool = False
@@ -52,7 +50,6 @@ class Work(msgspec.Struct):
     inputs: dict[str, Stamp] = {}
     old: set[str] = set()  #: Files that the job began with, and that went into its outputs.
     outputs: dict[str, Output] = {}  #: By the path that it wrote.
-    undone: set[str] = set()  #: The places of those that go back to their originals.
 
     @classmethod
     def decoded(cls, fields: Any) -> "Work":
