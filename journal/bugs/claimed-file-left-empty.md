@@ -4,5 +4,5 @@
 - **Showed:** The script skipped members by catching the error of `open(name, "x")`, and stopped with one open. The resume skipped it.
 - **Cause:** Such an opening had no guard, so no rule for markers applied.
 - **Fix:** The attempt is a look, as it is for a folder or a link.
-- **Test:** `tests/resume/test_threads_and_claims.py`.
+- **Test:** `tests/resume/test_claims.py`.
 - **Cost:** That of any marker.

@@ -25,7 +25,6 @@ rotations  the logs that handlers rotate
 reruns     programs that run again, though the job has used up their inputs
 works      what each read and left
 sights     how that is seen
-threaded   libraries that open files on their own threads
 databases  the files beside an SQLite database
 firsts     what first happened to each path
 placing    a version's files, built and made durable

@@ -11,13 +11,6 @@
 #include <link.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-
-#ifndef SYS_statx /* Old headers lack it. The call then fails as it does on an old kernel. */
-#define SYS_statx -1
-#endif
-
-enum { LOOK = -1, SIZING = -2 };
 
 static pid_t process;
 
@@ -36,9 +29,9 @@ static int is_systems(const char *path) {
     return *folder != NULL;
 }
 
-/* `flags` may be a kind of look. If a listener raises, as for a task that failed, the call fails,
- * and the script gets the exception once the library returns. A library's own threads are passed
- * over: the script's may be waiting for them with the interpreter's lock in hand. */
+/* `flags` is -1 for a look. If a listener raises, as for a task that failed, the call fails, and
+ * the script gets the exception once the library returns. A library's own threads are passed over:
+ * the script's may be waiting for them with the interpreter's lock in hand. */
 static int announce(const char *path, int flags) {
     if (!path || is_systems(path) || getpid() != process || !Py_IsInitialized() ||
         !PyGILState_GetThisThreadState()) {
@@ -50,9 +43,8 @@ static int announce(const char *path, int flags) {
     PyObject *type, *earlier, *traceback;
     PyErr_Fetch(&type, &earlier, &traceback);
     PyObject *text = PyUnicode_DecodeFSDefault(path);
-    const char *look = flags == SIZING ? "tessel.statx" : "tessel.stat";
     int result = text == NULL ? -1
-                 : flags < 0  ? PySys_Audit(look, "OO", text, Py_None)
+                 : flags < 0  ? PySys_Audit("tessel.stat", "OO", text, Py_None)
                               : PySys_Audit("open", "OOi", text, Py_None, flags);
     Py_XDECREF(text);
     if (result < 0) {
@@ -87,20 +79,15 @@ static FILE *told_fopen(const char *path, const char *mode) {
 }
 
 static int told_access(const char *path, int mode) {
-    return announce(path, LOOK) < 0 ? -1 : access(path, mode);
+    return announce(path, -1) < 0 ? -1 : access(path, mode);
 }
 
 static int told_stat(const char *path, struct stat *status) {
-    return announce(path, LOOK) < 0 ? -1 : stat(path, status);
+    return announce(path, -1) < 0 ? -1 : stat(path, status);
 }
 
 static int told_lstat(const char *path, struct stat *status) {
-    return announce(path, LOOK) < 0 ? -1 : lstat(path, status);
-}
-
-static int told_statx(int at, const char *path, int flags, unsigned mask, void *status) {
-    int is_refused = at == AT_FDCWD && announce(path, SIZING) < 0;
-    return is_refused ? -1 : syscall(SYS_statx, at, path, flags, mask, status);
+    return announce(path, -1) < 0 ? -1 : lstat(path, status);
 }
 
 static int told_xstat(int version, const char *path, struct stat *status) {
@@ -119,7 +106,7 @@ static const struct {
     {"openat", "openat64", told_openat},     {"fopen", "fopen64", told_fopen},
     {"access", "access", told_access},       {"stat", "stat64", told_stat},
     {"lstat", "lstat64", told_lstat},        {"__xstat", "__xstat64", told_xstat},
-    {"__lxstat", "__lxstat64", told_lxstat}, {"statx", "statx", told_statx},
+    {"__lxstat", "__lxstat64", told_lxstat},
 };
 
 static void *stand_in_for(const char *name) {

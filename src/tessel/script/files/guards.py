@@ -34,7 +34,6 @@ from tessel.script.files.rewrites import Rewrites
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
-from tessel.script.files.threaded import is_data_set
 from tessel.script.files.uses import Found
 from tessel.script.link import Link
 
@@ -112,7 +111,6 @@ class Guards:
         self._converted: set[int] = set()  # The same for those that were a converter's only input.
         self._packed: dict[int, _Stack] = {}  # Those that a program has packed, and its lines.
         self._unpacked: set[_Stack] = set()  # Such lines, if some of their files go back.
-        self._passed_over: set[str] = set()  # Data sets that cannot go back.
         self._carried: set[str] = set()  # Where moves that go back have put files.
         self._only_copies: set[str] = set()  # Where moves that stand have put the job's inputs.
         self._has_logs = False  # A library holds a file open to append, so any line may add to it.
@@ -222,31 +220,6 @@ class Guards:
             else:
                 rewrites.saw_rewrite(path)
                 self._undo(path, is_new=False, in_place=in_place)
-
-    def saw_filling(self, folder: str, *, is_added_to: bool) -> None:
-        """A library writes a data set. `is_added_to` says that a second run would double it."""
-        if not exists(folder):
-            self._saw_new_file(folder, is_noticed=True, is_claim=False)
-        elif is_added_to:
-            guards = self._guards_of(folder, is_new=False)
-            if any(map(self._is_lasting, guards)):
-                self._mark(folder, guards, is_new=False)
-            elif self._may_go_back(folder):
-                self._undo(folder, is_new=False)
-
-    def _may_go_back(self, folder: str) -> bool:
-        """One that is too large to keep stops a resumed run, which must not be skipping by it."""
-        rewrites = self.rewrites
-        if folder in rewrites.kept or self._originals.created_around(folder):
-            return True
-        if folder in rewrites.stood or folder in self._passed_over:
-            return False
-        if is_data_set(folder) and (
-            rewrites.affords(folder, at_any_size=False) or self._uses.is_always_reached()
-        ):
-            return True
-        self._passed_over.add(folder)
-        return False
 
     def _saw_input_replaced(self, path: str) -> None:
         """A program's output may replace its input. All of its inputs go back then, or none."""

@@ -20,7 +20,6 @@ from tessel.script.files.stashes import (
     exists,
     state_of,
 )
-from tessel.script.files.threaded import random_names
 from tessel.script.files.uses import Use
 from tessel.values import clocks, tree
 from tessel.values.untracked import is_untracked
@@ -182,22 +181,6 @@ class Usage:
                     replay.take_away(path)
                 if not exists(path):
                     replay.before_write(path)
-
-    def saw_scattering(self, folder: str) -> None:
-        """A library adds files with random names, which stand for those that earlier runs added."""
-        originals = self._originals
-        if not (originals.replay and originals.replay.concerns(folder)):
-            return
-        with originals.lock:
-            originals.replay.before_write(folder)
-            for top in originals.journal.leftovers.keys() & {folder, *parents(folder)}:
-                left = originals.journal.leftovers[top].item + folder[len(top) :]
-                for path in (folder + name for name in random_names(left)):
-                    if path not in originals.journal.written:
-                        originals.journal.record("written", path)
-            if folder in originals.journal.originals:
-                originals.journal.expect_change([folder])
-            originals.journal.sync()
 
     def saw_opened_to_write(self, path: str, *, is_anew: bool) -> None:
         if is_anew:

@@ -14,7 +14,7 @@ from typing import Any
 from urllib.parse import unquote
 
 from tessel.ambient import workdir
-from tessel.script.files import threaded, uses
+from tessel.script.files import uses
 from tessel.script.files.commands import converts, edited_by, packs
 from tessel.script.files.databases import SIDES, is_database
 from tessel.script.files.describe import Describer
@@ -30,7 +30,6 @@ from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
-from tessel.script.files.threaded import Intent
 from tessel.script.files.undeclared.looks import How, Looks
 from tessel.script.files.uses import Found
 from tessel.values.untracked import is_untracked
@@ -123,7 +122,6 @@ class Watcher:
             **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
             **{f"tessel.{name}": on(self._ask, 0, 1) for name in ("stat", "lstat", "access")},
             **{f"tessel.{name}": on(look, 0, 1) for name in ("readlink", "open")},
-            "tessel.statx": on(self._measure, 0),
             "import": on(self._import, 0),
             **dict.fromkeys(SPAWNS, self._spawn),
             "subprocess.Popen": lambda arguments: self._run(arguments, *arguments[1:]),
@@ -341,21 +339,6 @@ class Watcher:
         if name and not name.real.startswith(self._scratch.root):
             self._note(How.ASK, name)
             self._guards.saw_look(self._usage.saw_look(name.real), name.real)
-            if (intent := threaded.intent_at(name.real)) is Intent.WRITE:
-                self._open(name.real, os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
-            elif intent and self._is_own(name.real):
-                self._filling(name.real, is_added_to=intent is Intent.SCATTER)
-
-    def _measure(self, path: str) -> None:
-        if threaded.is_reading() and not os.path.isdir(path):
-            self._open(path, os.O_RDONLY)
-
-    def _filling(self, folder: str, *, is_added_to: bool) -> None:
-        self._look(CONTENTS, folder)
-        self._guards.saw_filling(folder, is_added_to=is_added_to)
-        if is_added_to:
-            self._usage.saw_scattering(folder)
-        self._usage.saw_change(folder)
 
     def _list(self, path: object) -> None:
         # An import lists the script's folder, and must not wait for the results that go there.
