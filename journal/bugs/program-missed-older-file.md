@@ -39,3 +39,6 @@
 - **Regressions,** found by model-run reviews before any release. The sizes changed the description's length, which is in the fingerprint, so done calls ran
   again; it is now corrected (`test_members_that_write_one_path_can_be_moved`). A log that Fortran opens and leaves empty had the last writer made again; an
   empty file is now given without that. If gfortran's shared library opened it and nothing else used it, it counts as covering nothing, so the call runs once.
+- **Regressions,** found by a model-run review before any release. The bait made an empty older file seem to hold two bytes, so a header
+  was left out. A task that wrote over a bait now runs again if the older file is empty (`a-header-is-written-to-an-empty-file`). And a
+  loop that refills one dated database now stops once. That is kept as a known issue, since the old bug lost rows silently.

@@ -10,6 +10,7 @@ from tessel.worker.files.table import CLEARED, OCCUPIED, REOPENED, STOOD_IN, WAN
 from tessel.worker.files.view import View
 
 _MAX_KEPT_BYTES = 64 * 2**20  # Of an old file, in the ticket of a task that may be made again.
+_ANY_SIZE = 2**62
 
 OldFiles = dict[str, tuple[Tree | None, int | None]]  #: Any content, and any time, by path.
 
@@ -53,11 +54,16 @@ def misled(
             continue
         is_overlaid = flags & REOPENED and (found or not flags & CLEARED)
         covered, size = found.size if found else 0, sizes.get(path)
-        if (flags & STOOD_IN and not flags & CLEARED) or (is_overlaid and (size or 0) > covered):
+        # A bait would have told it that an empty file is not.
+        has_met_bait = flags & REOPENED and flags & STOOD_IN and (covered or not is_overlaid)
+        is_unlike = (is_overlaid and (size or 0) > covered) or (has_met_bait and size == 0)
+        if (flags & STOOD_IN and not flags & CLEARED) or is_unlike:
             yield Read(name_of(path), UNSTEADY, old=Old.NEEDED)
         elif (has_wants and flags & WANTED) or (failed and flags & REOPENED):
             yield Read(name_of(path), UNSTEADY, old=Old.REPLACED)
         elif is_overlaid and size is None:
             yield Read(name_of(path), Sight(Shape.UNSTEADY, covered), old=Old.COVERED)
+        elif has_met_bait and path in rewritten:
+            yield Read(name_of(path), Sight(Shape.UNSTEADY, _ANY_SIZE), old=Old.COVERED)
         elif flags & STOOD_IN and path in rewritten:
             yield Read(name_of(path), UNSTEADY, old=Old.ASSUMED)

@@ -170,10 +170,15 @@ class Checker:
             if mode not in (0, write.found_mode) and not is_harmless:
                 yield Stale(path, False, Cause.TASK, [writer] if writer else [])
 
+    def _covers(self, path: str, ticket: int, size: int) -> bool:
+        """Whether a task that wrote so much over a bait has done as with the older file."""
+        was_empty = not self._past.replaces_more(path, ticket, 0)
+        return not (self._past.replaces_more(path, ticket, size) or (size and was_empty))
+
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
         if read.old in _DOUBTFUL and not self._past.replaces_nothing(path, ticket):
-            if read.old is Old.COVERED and self._past.replaces_more(path, ticket, read.sight.size):
+            if read.old is Old.COVERED and not self._covers(path, ticket, read.sight.size):
                 return Stale(path, False, Cause.OLD, [], old=Old.NEEDED)
             return None
         if read.old or read.is_lock:

@@ -1,4 +1,4 @@
-"""The script opens a figure, and a task's figure takes the next number."""
+"""The script opens a figure, and a task lists the open figures."""
 
 import matplotlib.pyplot as plt
 
@@ -8,8 +8,9 @@ from tessel import task
 @task
 def plot():
     number = plt.figure().number
+    numbers = plt.get_fignums()
     plt.close(number)
-    return number
+    return numbers
 
 
 plt.figure()

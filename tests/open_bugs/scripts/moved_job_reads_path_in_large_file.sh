@@ -1,4 +1,4 @@
-# A task writes a namelist with the absolute path of the forcing; the model reads what that names. The run is kept (--reuse).
+# A task writes a 100 kB namelist with the absolute path of the forcing; the model reads what that names. The run is kept (--reuse).
 # The folder is copied, the forcing is doubled there, and the run is repeated with --moved-from.
 # `control`: no --moved-from. Right: 560, as line by line, or a refusal.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=2
@@ -7,10 +7,10 @@ import os, tessel
 @tessel.task
 def prepare(namelist: tessel.WriteFile):
     with open(namelist, "w") as file:
-        file.write(os.path.abspath("co2.txt"))
+        file.write(os.path.abspath("co2.txt") + "\n" + "0.25\n" * 20000)
 @tessel.task
 def model(namelist: tessel.ReadFile):
-    return int(open(open(namelist).read()).read())
+    return int(open(open(namelist).readline().strip()).read())
 prepare("namelist")
 print(tessel.sync(model("namelist")))
 P

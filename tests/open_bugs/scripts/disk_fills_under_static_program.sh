@@ -1,5 +1,5 @@
-# The nodes' disk is full for a moment, while a task's static program writes its output and ignores the error.
-# The disk has room again before it ends. Right: the task runs again. Needs root and cc. `control` fills nothing.
+# The nodes' disk has 4 GB free when a task's static program starts. It is full for a moment while that writes and ignores
+# the error. Right: the task runs again. Needs root and cc. `control` fills nothing. To fill quickly, the disk shrinks first.
 [ "$OWN_MOUNTS" ] || { unshare -m true || { echo "NOT SET UP: it needs root"; exit 2; }; OWN_MOUNTS=1 exec unshare -m bash "$0" "$@"; }
 . "$(dirname "$0")/lib.bash"
 trap '{ "$T" down; umount -l "$D"/cluster/data/node? "$D/disk"; clean_up; } >/dev/null 2>&1' EXIT
@@ -31,11 +31,11 @@ def run(out: tessel.WriteFile, model: tessel.ReadFile, flags):
     return os.path.getsize(out)
 print(tessel.sync(run("field", "./model", tessel.untracked(os.getcwd() + "/tmp"))))
 P
-mkdir disk; mount -t tmpfs -o size=40M disk disk || broken "cannot mount"; up --nodes 2 --slots 1; "$T" down > /dev/null
+mkdir disk; mount -t tmpfs -o size=4G disk disk || broken "cannot mount"; up --nodes 2 --slots 1; "$T" down > /dev/null
 for n in node0 node1; do mv cluster/data/$n disk; mkdir cluster/data/$n; mount --bind disk/$n cluster/data/$n; done; up
 while sleep 0.05; do
-  [ -e tmp/fill ] && { [ "$2" = control ] || cat /dev/zero > disk/other; rm tmp/fill; }
-  [ -e tmp/free ] && rm -f disk/other tmp/free
+  [ -e tmp/fill ] && { [ "$2" = control ] || { mount -o remount,size=40M disk && cat /dev/zero > disk/other; }; rm tmp/fill; }
+  [ -e tmp/free ] && { rm -f disk/other; mount -o remount,size=4G disk; rm tmp/free; }
 done 2> /dev/null & started+=($!)
 timeout 100 "$T" run job.py > out; status=$?
 [ $status = 0 ] && [ "$(cat out)" = 10000 ]

@@ -1,9 +1,15 @@
-"""A task makes a folder to hold its declared output, and write-protects the folder."""
+"""A task write-protects the folder of its output, which the script reads while another task runs."""
 
 import os
+import time
 from pathlib import Path
 
 from tessel import WriteFile, barrier, task
+
+
+@task
+def spin_up():
+    time.sleep(2)
 
 
 @task
@@ -13,7 +19,9 @@ def run(out: WriteFile):
     out.parent.chmod(0o555)
 
 
+spin_up()
 run(Path("m0/history.txt"))
+print(Path("m0/history.txt").read_text())
 barrier()
 print(oct(os.stat("m0").st_mode))
 os.chmod("m0", 0o755)

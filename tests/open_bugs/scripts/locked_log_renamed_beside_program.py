@@ -1,6 +1,7 @@
-"""A task rewrites the script's open and locked log, and renames it. The script then logs on."""
+"""A task rewrites and renames the script's locked log, while a program of the script's runs."""
 
 import fcntl
+import subprocess
 from pathlib import Path
 
 from tessel import ReadWriteDir, task
@@ -13,7 +14,7 @@ def archive(run: ReadWriteDir):
 
 
 Path("run").mkdir()
-with open("run/log", "a") as log:
+with subprocess.Popen(["cat"], stdin=subprocess.PIPE), open("run/log", "a") as log:
     fcntl.flock(log, fcntl.LOCK_EX)
     print("1990 has run", file=log, flush=True)
     archive(Path("run"))

@@ -1,5 +1,5 @@
 # A named notebook's kernel is killed. In the next, a cell reads the state file and sets it to 50, with no call,
-# and the kernel shuts down. Right: the third starts from 50, as on 0.3.0. control: the first kernel is not killed.
+# and that kernel is killed too. Right: the third starts from 50, as on 0.3.0. control: the first kernel is not killed.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 "$PYTHON" -c 'import IPython' || broken "needs IPython"
 mkdir work; cd work; printf 100 > state
@@ -16,7 +16,7 @@ P
 }
 [ "$2" = control ] || end='os.kill(os.getpid(), 9)'
 kernel "step(state); step(state); tessel.barrier(); $end"
-kernel 'state.write_text("50")'
+kernel 'state.write_text("50"); os.kill(os.getpid(), 9)'
 [ "$(cat state)" = 50 ] || broken "$(cat "$D/out")"
 kernel 'step(state); step(state); tessel.barrier()'
 [ "$(cat state)" = 52 ]; verdict $? "the state is $(cat state); line by line 52"

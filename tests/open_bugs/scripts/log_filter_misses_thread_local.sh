@@ -1,19 +1,19 @@
-# A filter reads a ContextVar that the loop sets. control: the script calls the function, as no task.
+# A filter reads a threading.local that the loop sets. control: the script calls the function, as no task.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=2
 mkdir plain job; cat > s.py <<'P'
-import contextvars, logging, time, tessel
-current = contextvars.ContextVar("member", default=None)
+import logging, threading, time, tessel
+current = threading.local()
 @tessel.task
 def run(member):
     time.sleep(0.3)
     logging.error("m%d", member)
 def add_member(record):
-    record.member = current.get()
+    record.member = getattr(current, "member", None)
     return True
 logging.basicConfig(filename="run.log", format="[%(member)s] %(message)s")
 logging.root.handlers[0].addFilter(add_member)
 for member in range(3):
-    current.set(member)
+    current.member = member
     run(member)
 P
 [ "$2" != control ] || sed -i '/^@tessel/d' s.py

@@ -1,4 +1,4 @@
-"""A task looks up a missing key in a global defaultdict; the script then averages the table."""
+"""A task computes a key that a global defaultdict lacks; the script then averages the table."""
 
 import collections
 
@@ -9,8 +9,8 @@ TABLE = collections.defaultdict(float, europe=4.0)
 
 @task
 def emissions_of(region):
-    return TABLE[region]
+    return TABLE[region.lower()]
 
 
-print(emissions_of("asia"))
+print(emissions_of("Asia"))
 print(sum(TABLE.values()) / len(TABLE))
