@@ -1,19 +1,24 @@
-"""A file that the script claims with mode "x" is a done-marker."""
+"""A done-marker lets an update stand while that is still pending."""
 
-from tests.files.test_second_runs import BEFORE, Study
+from tests.files.test_second_runs import Study
 
-
-def test_a_claimed_file_that_was_left_open_is_written(cluster, tmp_path):
-    study = Study(cluster.runner, tmp_path)
-    lines = """for member in "012":
-    try:
-        file = open(member, "x")
-    except FileExistsError:
+LINES = """for member in range(4):
+    if os.path.exists(f"claim{member}"):
         continue
-    with file:
-        text = sync(read("balance"))
-        assert member != "1" or %s
-        file.write(text)"""
-    study.run(lines % False, status=1)
-    study.run(lines % True)
-    assert study.files() == BEFORE | dict.fromkeys("012", "0")
+    open(f"claim{member}", "w").close()
+    os.system("true")
+    deposit("balance")
+"""
+
+
+def test_the_file_is_not_deleted_with_its_original(cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    study.run(LINES)
+    assert study.files()["balance"] == "0++++"
+
+
+def test_a_resume_skips_those_updates(cluster, tmp_path):
+    study = Study(cluster.runner, tmp_path)
+    study.fail(LINES)
+    study.run(LINES)
+    assert study.files()["balance"] == "0++++"

@@ -367,11 +367,7 @@ class Guards:
             return
         if looks := self._uses.looks_at(path):
             self.rewrites.unmade.add(path)
-        guards = self._guards_of(path, is_new=True)
-        if is_claim and not guards and self._is_open_to_undo(path) and self._uses.is_by_user():
-            self.rewrites.unmade.add(path)
-            guards.append(self._attempt())
-        if guards:
+        if guards := self._guards_of(path, is_new=True):
             self._mark(path, guards, is_new=True)
             if path in guards[0].left_alone[-1:] and self._is_kept_open():
                 self.rewrites.update(path)

@@ -135,7 +135,10 @@ class Originals:
     def release(self, path: str, *, is_outdated: bool = True) -> None:
         """Give up an original. One that a task's update has outdated is saved."""
         with self.changing():
-            if (item := self.journal.originals.get(path)) and is_outdated:
+            item = self.journal.originals.get(path)
+            if item == self.journal.aside.get(path):
+                item = None  # A write is pending, so this is the file itself.
+            if item and is_outdated:
                 self.journal.save_if_other(item, path)
             self.journal.record("released", path)
             self.journal.sync()
