@@ -34,3 +34,5 @@ that the code reaches only as `module.TABLE` or through an argument's method, an
 A model-run review found that `TABLE[run["soil"]]` made calls serial though every key was there. Each call now looks at such
 parts of its arguments. A key that the text does not show counts for a global only if the table starts empty. Counting it
 always made correct ensembles serial, and refused some whose tasks return an entry.
+
+A model-run review found a global's look-up refused though `in` guarded it. Such a look-up adds no key, and no longer counts.

@@ -94,6 +94,12 @@ def notebook(tmp_path):
         yield running
 
 
+def test_a_seed_from_before_the_first_call_is_not_ignored(notebook):
+    notebook.run("np.random.seed(5)\n@task\ndef draw():\n    return np.random.rand()")
+    cell = notebook.finish(notebook.start("tessel.sync(draw())"))
+    assert "which the script has seeded" in cell.traceback
+
+
 def test_tasks_from_cells_run_on_workers(notebook):
     assert notebook.run("tessel.sync([square(x) for x in range(4)])").result == "[0, 1, 4, 9]"
     assert notebook.run("square(5)").result == "25"

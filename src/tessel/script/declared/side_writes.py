@@ -262,7 +262,7 @@ def _makes_generator(function: ast.FunctionDef) -> bool:
 
 
 @functools.lru_cache(maxsize=1024)
-def look_ups(code: CodeType, parameter: str) -> tuple[list[Key], bool]:
+def look_ups(code: CodeType, parameter: str, is_global: bool = False) -> tuple[list[Key], bool]:
     """Return the keys that a function looks up in a parameter, and whether it may also list it."""
     first = sources.definition_of(code)
     keys: list[Key] = []
@@ -277,10 +277,14 @@ def look_ups(code: CodeType, parameter: str) -> tuple[list[Key], bool]:
         variables = [node for node in nodes if isinstance(node, ast.Name)]
         assigned = {node.id for node in variables if not isinstance(node.ctx, ast.Load)}
         fixed = set(code.co_varnames) - assigned if function is first else set()
+        tests = {
+            ast.unparse(n).replace(" not in ", " in ") for n in nodes if type(n) is ast.Compare
+        }
         for node in nodes:
             match node:
                 case ast.Subscript(ast.Name(table), key, ast.Load()) if table in names:
-                    keys += _keys(key, table, nodes, fixed)
+                    if not (is_global and f"{ast.unparse(key)} in {table}" in tests):
+                        keys += _keys(key, table, nodes, fixed)
         does_more |= any(_listings(nodes, names))
     return keys, does_more
 

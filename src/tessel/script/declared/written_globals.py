@@ -32,7 +32,7 @@ def written_globals(function: Any, caller: FrameType, task: str) -> Iterator[Glo
         for name in sorted(summarize(code).globals):
             cls = native.real_type(value := unwrap(user.__globals__.get(name)))
             if issubclass(cls, collections.defaultdict):
-                keys, does_more = side_writes.look_ups(code, name)
+                keys, does_more = side_writes.look_ups(code, name, is_global=True)
                 if user is not users[0]:
                     keys = [
                         k for key in keys for k in side_writes.as_callers(first, code.co_name, key)

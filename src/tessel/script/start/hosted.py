@@ -69,6 +69,7 @@ def _is_run_as_script() -> bool:
 def gate_notebook() -> None:
     """Rewrite the code that IPython runs from now on, and the modules that it imports."""
     if shell := ipython():
+        from tessel.ambient import generators  # noqa: F401  (It must see the cells' seedings.)
         from tessel.script.gating import loader
         from tessel.script.gating.cells import gate_compiler
 
