@@ -208,3 +208,17 @@ The same method, for 0.3.0 (`36cc141`) and `4492000`. Each of its medians lies w
 
 These scripts meet none of the new waits. Single runs on a busy machine showed those: tasks that read a `mkdtemp` file and
 write a `WriteFile` went from 3 to 12 s, an `rmtree` beside unrelated tasks from 4 to 13 s, and tasks that write frames with shared `attrs` from 1.4 to 11.8 s.
+
+## What the fixes of 0.3.2 cost
+
+`addd2ff` (0.3.1) and `61305bd`, in turn, three times each, on 20 cores of an otherwise idle 32-core AMD EPYC machine:
+`python -m bench flat chain ensemble-1ms roundtrip --runs 1`.
+
+| | 0.3.1 | 0.3.2 |
+| --- | --- | --- |
+| Tiny tasks done a second | 92,509; 95,356; 107,273 | 85,188; 102,739; 93,417 |
+| A link of a chain, µs | 57.1; 62.6; 55.6 | 69.5; 68.2; 63.0 |
+| Ensemble of 1 ms tasks, % of ideal | 72.2; 75.2; 76.0 | 74.3; 74.2; 75.0 |
+| One task and its sync, median ms | 5.0; 4.6; 4.0 | 5.2; 4.7; 3.6 |
+
+Only the chain is outside the spread. The likely cause is the search of each small result for the job's folder, which was not timed by itself.

@@ -7,9 +7,8 @@ skipped the finished members, and cut their rows off as if it would add them aga
 
 **Cause.** Only the path that a line had last asked about counted as a marker that a program might write.
 
-**Fix.** So does the first one still missing, of those that the line asked about in a row.
+**Tried and undone.** So did the first one still missing, of those that the line had asked about in a row. That mended this script.
+But a model-run review showed a list of files to download, with a log, then passing for the script's own progress. A later
+table kept its stale rows, and `if todo:` around all members repeated updates.
 
-**Test.** `tests/resume/test_claims.py`.
-
-**Cost.** One more look for each such line, as a program starts. A list that is worked through in another order, or that begins
-with a path which is never made, is still missed.
+**Test.** `todo_list_loses_rows`, an expected failure.

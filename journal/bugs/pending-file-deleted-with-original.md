@@ -13,3 +13,5 @@ file itself, set aside.
 **Test.** `tests/resume/test_claims.py`.
 
 **Cost.** None.
+
+**Still open.** After a stop inside that loop, the resume lacks some finished members' updates: `marker_first_loses_updates`.

@@ -1,4 +1,4 @@
-"""Done-markers around a program let the updates and rows of finished members stand."""
+"""A done-marker lets an update stand while that is still pending."""
 
 from tests.files.test_second_runs import Study
 
@@ -22,17 +22,3 @@ def test_a_resume_skips_those_updates(cluster, tmp_path):
     study.fail(LINES)
     study.run(LINES)
     assert study.files()["balance"] == "0++++"
-
-
-def test_rows_of_members_that_a_list_of_work_skips_stay(cluster, tmp_path):
-    lines = """todo = [member for member in range(4) if not os.path.exists(f"out{member}")]
-for member in todo:
-    os.system(f"touch out{member}")
-    with open("rows", "a") as file:
-        file.write(str(member + len(read("balance"))))
-    assert member != %d"""
-    study = Study(cluster.runner, tmp_path)
-    study.run(lines % 1, status=1)
-    study.run(lines % 2, status=1)
-    study.run(lines % 9)
-    assert study.files()["rows"] == "1234"

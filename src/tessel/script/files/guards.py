@@ -18,10 +18,9 @@ import os
 import sys
 import threading
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import islice
 from typing import NamedTuple
 
 from tessel.script.files import hooks, uses
@@ -39,7 +38,6 @@ from tessel.script.files.uses import Found
 from tessel.script.link import Link
 
 _LASTING_S, _LEAST_COUNTED_S = 2.0, 0.1  # The script's own time under a guard: in all, and a pass.
-_MOST_DUE = 2**16
 _IMPORT_S = 0.02  # For each module. A resumed run would import it anyway, so that is not work.
 _HANDLES = "handles"  # In place of a look, for guards whose marker may be written at any time.
 
@@ -97,9 +95,6 @@ class Guards:
         self._guards: dict[tuple[str, frozenset[int]], _Guard] = {}
         self._passes: dict[str, _Pass] = {}  # By the look's lines.
         self._sought: dict[str, str] = {}  # The same: the path that it last asked about.
-        #: The same: all that it has asked about in a row, as for a list of what is left to do.
-        self._due: dict[str, deque[str]] = {}
-        self._asking: set[str] = set()  # Those lines whose row has not ended.
         self._awaited: dict[str, _Guard] = {}  # Markers that a program may be writing.
         self._marked: dict[str, set[_Guard]] = {}  # Since the guard last looked.
         # Lines on the stack at lasting work, at updates, and at appends.
@@ -130,11 +125,6 @@ class Guards:
         self._take_for_whole(by)
         if asked:
             self._sought[by] = asked
-            if by not in self._asking:
-                self._asking.add(by)
-                self._due[by] = deque()
-            if len(self._due[by]) < _MOST_DUE:
-                self._due[by].append(asked)
 
     def saw_read(self, path: str) -> None:
         self._read.add(hash(path))
@@ -155,14 +145,9 @@ class Guards:
             self._take_for_whole(by)
         self._lasting.update(here := self._uses.numbers())
         self._settle(self._marked_over(here))
-        self._asking.clear()
-        for by, last in list(self._sought.items()):
-            due = self._due.get(by, deque())
-            while due and exists(due[0]):
-                due.popleft()
-            for path in {last, *islice(due, 1)}:
-                if not exists(path) and not (lines := self._reach(by, True).lines).isdisjoint(here):
-                    self._awaited[path] = self._guard(by, lines)
+        for by, path in list(self._sought.items()):
+            if not exists(path) and not (lines := self._reach(by, True).lines).isdisjoint(here):
+                self._awaited[path] = self._guard(by, lines)
 
     def saw_append(self, path: str) -> None:
         self._see_programs_markers()
