@@ -16,3 +16,7 @@ revokes the group and the other lost calls of its functions (`Lineage.give_up`).
 cannot tell chance from a changed file. Starting the node again under its name, even with an empty folder, ends that.
 
 **Test.** `tests/resume/test_lost_readers.py`.
+
+**A second stop,** found by a rehearsal of CI under load; 0.3.1 had it too. If the first stop came before the resumed script had made all
+its calls, the later ones were not revoked, and stopped the next run. That stop now frees what they have lost for good, so the next run
+does them anew. The test's case `before-the-later-calls` sets that order up.

@@ -19,6 +19,8 @@ SOURCE = """
         with open("namelist", "w") as file:
             print(sensitivity, file=file)
         runs.append(member())
+        if sensitivity == 2 and os.path.exists(tessel.untracked("../early")):
+            tessel.sync(runs[0])
     tessel.sync(tessel.task(lambda *runs: len(runs))(*runs))
     open(tessel.untracked("../done"), "w").close()
     while not os.path.exists(tessel.untracked("../go")):
@@ -27,8 +29,9 @@ SOURCE = """
 """
 
 
-@pytest.mark.parametrize("is_running", [True, False])
-def test_they_are_done_anew_after_at_most_one_stop(tmp_path, is_running):
+@pytest.mark.parametrize("when", ["running", "resumed", "before-the-later-calls"])
+def test_they_are_done_anew_after_at_most_one_stop(tmp_path, when):
+    is_running = when == "running"
     write_files(work := tmp_path / "work", {SCRIPT: SOURCE})
     with running_cluster(tmp_path / "cluster", 2, 1) as cluster:
         with cluster.runner.start(work) as script:
@@ -43,7 +46,10 @@ def test_they_are_done_anew_after_at_most_one_stop(tmp_path, is_running):
             script.wait()
             said = script.stderr
         if not is_running:
+            if when == "before-the-later-calls":
+                (tmp_path / "early").touch()
             said = cluster.runner.run(work).stderr
+            (tmp_path / "early").unlink(missing_ok=True)
         assert "--fresh" not in said
         run = cluster.runner.run(work)
         assert (run.status, run.stdout) == (0, "[0, 1, 2, 3, 4, 5]\n"), f"{said}\n{run}"

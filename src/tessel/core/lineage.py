@@ -16,6 +16,7 @@ The same goes if the nodes are back without their copies, and the group used und
 may have changed since, and only a new run goes through their earlier states again.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from tessel.core.columns import gather
@@ -53,6 +54,8 @@ class Lineage:
         self._graph, self._copies, self._ledger, self._outbox = graph, copies, ledger, outbox
         self.has_given_up = self._has_lost = False
         self.may_revoke = True
+        #: Frees the extents that pass a test, of done calls that the script has yet to come to.
+        self.free_unmet: Callable[[Callable[[int], bool]], None] = lambda is_gone: None
         self._trouble, self._lost_failure = "", 0
         self.revived: dict[int, _Group] = {}
         self.expected: dict[int, int] = {}  #: Checksums, by version.
@@ -139,6 +142,7 @@ class Lineage:
             batch.revoked += gather(graph.tasks.fingerprint, group)
             if self._has_lost:
                 batch.revoked += gather(graph.tasks.fingerprint, self._lost_alike(group))
+                self.free_unmet(self._is_gone)  # So the next run knows that those are gone.
             own = graph.kinds[graph.tasks.kind[task]]
             batch.varying += sorted(
                 {kind.name for kind in kinds if kind is own or not kind.is_pure}

@@ -92,6 +92,7 @@ class Master:
         self.notes = resume.notes
         self._met = set(self.copies.unseen)
         self.lineage = Lineage(self.graph, self.copies, self.ledger, outbox)
+        self.lineage.free_unmet = resume.free_unmet
         underway = Underway(Placement(outbox), Space(self.copies), outbox)
         self.commits = Commits(self.graph, self.copies, self.ledger, self.lineage, underway, outbox)
         self.writers = Writers(job.epoch, self.copies, outbox)

@@ -5,7 +5,7 @@ another. So each done call becomes a *record*, with rows of its own for its tick
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate, compress, count, repeat
 from operator import sub
 from typing import ClassVar
@@ -190,11 +190,11 @@ class Records(Table):
         results = self.results
         return all(results.extent[row] for row in self.versions([record]) if results.size[row])
 
-    def free(self, record: int) -> None:
+    def free(self, record: int, is_meant: Callable[[int], bool] = bool) -> None:
         """Give up a record's stored results. A call that still takes it finds them freed."""
         extent = self.results.extent
         for row in self.versions([record]):
-            if extent[row]:
+            if extent[row] and is_meant(extent[row]):
                 self._extents.release(extent[row])
                 extent[row] = 0
 

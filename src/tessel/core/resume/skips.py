@@ -13,7 +13,7 @@ A record that no call meets is kept, for the edit may be undone, until the nodes
 """
 
 from array import array
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import chain, compress, count, repeat
 from operator import le
 
@@ -156,6 +156,12 @@ class Resume:
                     records.free(record)
                 record = records.under[record]
         self._shed = max(self._shed, end)
+
+    def free_unmet(self, is_gone: Callable[[int], bool]) -> None:
+        records = self._records
+        for record in range(1, records.count):
+            if not records.met[record]:
+                records.free(record, is_gone)
 
     def shed_oldest(self, size: int) -> None:
         """The script has ended. Free about so many bytes of the records that it has not met."""
