@@ -104,7 +104,6 @@ class Job:
         self.overtaken = []  #: Threads that see older runs to their end.
         self._load, self._home = load, load.folder / self.name
         self.volume = load.drives and load.drives.mount(self._home, _DRIVE_BYTES)
-        self.report = self._home / "report.json"
         views = [event for event in earlier if event["kind"] == "ledger"]
         self.ledger = LedgerWatch(load.heads, self.history, self.name, views)
         starts = [event for event in earlier if event["kind"] == "started"]
@@ -143,15 +142,20 @@ class Job:
         self.tessel_home = (parent or self._home) / f"{self.name}.home{next(self._folders)}"
 
     def start(self):
-        options = {"cluster": self._load.cluster, "job": self.name, "report": self.report}
+        run = next(self._numbers)
+        options = {"cluster": self._load.cluster, "job": self.name, "report": self._report_of(run)}
         options |= {"window": self.plan["window"], "moved-from": self._home}  # See `move`.
         words = [*TESSEL, "run", *(f"--{name}={value}" for name, value in options.items())]
-        self.run = Run(self, next(self._numbers), [*self._load.prefix, *words], self._load.env)
+        self.run = Run(self, run, [*self._load.prefix, *words], self._load.env)
+
+    def _report_of(self, run):
+        """Each has its own, since one that was overtaken may end after the next."""
+        return self._home / f"report{run}.json"
 
     def note_end(self, run, status, harm):
         stem = self.history.folder / f"{self.name}-{run}"
         out, err = (Path(f"{stem}.{stream}") for stream in ("out", "err"))
-        reported = not status and self.report.exists()
+        reported = not status and self._report_of(run).exists()
         self.history.note(
             "ended",
             job=self.name,
@@ -160,7 +164,7 @@ class Job:
             harm=harm,
             stdout=out.read_text(),
             stderr=err.read_text(),
-            report=json.loads(self.report.read_text()) if reported else None,
+            report=json.loads(self._report_of(run).read_text()) if reported else None,
         )
 
     def drive(self):
