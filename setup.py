@@ -5,8 +5,8 @@ from pathlib import Path
 from setuptools import Extension, setup
 
 HEADERS = [str(header) for header in Path("src").rglob("*.h")]
-PRELOAD = sorted(Path("src/tessel/preload").glob("*.c"))
-VERSIONS = "src/tessel/preload/versions.h"
+PRELOAD = sorted(Path("src/tessel/intercept").glob("*.c"))
+VERSIONS = "src/tessel/intercept/versions.h"
 
 setup(
     ext_modules=[

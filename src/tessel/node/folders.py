@@ -13,7 +13,7 @@ from tessel.wire.removal import discard_folder
 # From linux/fs.h.
 _GET_FLAGS, _SET_FLAGS, _TOP_OF_HIERARCHY = 0x80086601, 0x40086602, 0x20000
 _POOL_FOLDER = re.compile(r"(tmp|[0-9a-f]{8,}-)[a-z0-9_]{8}")  # "tmp" before 0.3.0.
-#: `ROOT_MAX` in `preload/view.h`, less what a pool's and a worker's folders add.
+#: `ROOT_MAX` in `intercept/view.h`, less what a pool's and a worker's folders add.
 _LONGEST_WORK_BYTES = 1023 - len(f"/{'0' * 32}-12345678/999/files")
 
 

@@ -1,7 +1,7 @@
 """Noticing that a site's cleaner of old files has passed over a task's private ones.
 
 Those may have old dates, though they are new. What a cleaner takes would pass for the task's own
-removal. So beside them lies a file that is as old as the oldest. `preload/faults.c` dates it too.
+removal. So beside them lies a file that is as old as the oldest. `intercept/faults.c` dates it too.
 """
 
 import errno

@@ -65,7 +65,7 @@ class Collector:
         #: Of the call to collect: the folders that it has dated, and whether it has set owners.
         self.dated: list[str] = []
         self.has_owners = False
-        self.reopened: set[str] = set()  #: See `preload/stand_ins.c`. Or given its older file.
+        self.reopened: set[str] = set()  #: See `intercept/stand_ins.c`. Or given its older file.
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool

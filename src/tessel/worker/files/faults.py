@@ -1,6 +1,6 @@
 """Whether the node's disk has let a call down, whatever the task made of that.
 
-See `preload/faults.c`, which sees the errors of all but static programs.
+See `intercept/faults.c`, which sees the errors of all but static programs.
 """
 
 import contextlib

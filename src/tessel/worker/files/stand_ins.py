@@ -1,4 +1,4 @@
-"""Older files at the paths that a call only writes. See `preload/stand_ins.c`."""
+"""Older files at the paths that a call only writes. See `intercept/stand_ins.c`."""
 
 from collections.abc import Container, Iterable, Iterator, Mapping
 from stat import S_IFREG
