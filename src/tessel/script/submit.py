@@ -18,7 +18,6 @@ from tessel.script.files import Files
 from tessel.script.files.describe import UnusualPaths
 from tessel.script.files.operands import SETS_PERMISSIONS
 from tessel.script.files.undeclared import hints
-from tessel.script.files.uses import task_name
 from tessel.script.future import Future, pending_version, set_version
 from tessel.script.link import Link
 from tessel.script.modes import Mode, Shape, Use
@@ -178,11 +177,9 @@ class Submitter:
         if not form.is_simple:
             return planned
         reader, drop, table = self._reader, self._link.drop, self._objects.held
-        task = task_name(site.function)
-        commit = functools.partial(self._files.commit, task)
-        describe = self._files.describer(form.paths, task) if form.paths else None
+        describe = self._files.describer(form.paths) if form.paths else None
         send, send_replacing = (
-            form.packed.sender(site.number, known, self._before_call, commit)
+            form.packed.sender(site.number, known, self._before_call, self._files.commit)
             for known in (form.continuing, form.replacing)
         )
         key: Any = form.sole and form.sole.key
@@ -280,8 +277,7 @@ class Submitter:
         aliased: list[object] | None,
     ) -> tuple[int, Plan]:
         """`slots` has what the task gets in place of each argument with paths."""
-        task = task_name(site.function) if form.paths else ""
-        files = self._files.describe(task, form.paths, given, given) if form.paths else NO_FILES
+        files = self._files.describe(form.paths, given, given) if form.paths else NO_FILES
         given = given | slots
         plan = Plan(self._objects, aliased)
         for key, _, mode, depth in form.shape.objects:
@@ -293,7 +289,7 @@ class Submitter:
         skips = self._reader.plan is None
         ticket = form.packed.submit(site.number, args, kwargs, tuple(plan.writes), files, {}, skips)
         if form.paths:
-            self._files.commit(task, ticket, self._link.next_ticket)
+            self._files.commit(ticket, self._link.next_ticket)
         return ticket, plan
 
     def _rename(

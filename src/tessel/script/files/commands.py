@@ -9,7 +9,6 @@ import re
 import shlex
 import shutil
 from collections.abc import Iterator
-from itertools import groupby, pairwise
 from typing import Any, NamedTuple
 
 from tessel.script.files.merge import is_folder
@@ -27,18 +26,6 @@ _OPTIONS = {
 }
 #: Nothing that a shell would expand or redirect.
 _PLAIN_TEXT = re.compile(r"""[\w./=+:,@% '"-]+""")
-#: These read no file, and change only those that their commands name.
-_TEXT_TOOLS = {"date", "echo", "printf", "tee"}
-_CONVERTERS = {"awk", "cat", "cut", "grep", "head", "sed", "sort", "tail", "tr"}
-_CONVERTERS |= {"cdo", "ncap2", "ncatted", "ncks", "ncpdq", "ncwa"}
-_IN_PLACE = re.compile(r"-[Enrsz]*i|--in-place")
-#: Commands that make their output anew from the files that they name, unless they are told to add.
-_PACKS = re.compile(
-    r"\btar( \w*c|\b.* -\w*c|\b.* --create)|\b(cat|sort|paste) [^|;&]*[^2>]>[^>]"
-    r"|\bnc(rcat|ecat|ra|ea|es) |\bcdo\b.* -?(merge\w*|copy|ens\w+) "
-)
-#: With `mv` or `cp`, the output may take the place of an input.
-_ADDS = re.compile(r"(?<!2)>>| -A | --(apn|append|rec_apn)|\b(mv|cp) ")
 _SHELLS = "/bin/sh", "/bin/bash", "sh", "bash"
 
 
@@ -78,58 +65,6 @@ def started_by(event: str, arguments: tuple[Any, ...]) -> list[Command] | None:
             # From Python 3.14. It follows "subprocess.Popen", which has told of every path.
             return [Command("", "", [])]
     return None
-
-
-def edited_by(command: Any) -> list[str]:
-    """Return the words that may name the files which a command changes, if it only edits text.
-
-    It must take in no other file, which a resumed run may no longer find.
-    """
-    edited = []
-    for words in _lines(command):
-        program = os.path.basename(words[0])
-        is_in_place = program == "sed" and any(map(_IN_PLACE.match, words))
-        if not (is_in_place or program in _TEXT_TOOLS) or "<" in words:
-            return []
-        if is_in_place or program == "tee":
-            edited += words[1:]
-        edited += (word for before, word in pairwise(words) if before in (">", ">>"))
-    return edited
-
-
-def converts(command: Any) -> bool:
-    """Whether a command reads only the files that it names, and removes none."""
-    programs = {os.path.basename(words[0]) for words in _lines(command)}
-    return bool(programs) and programs <= _CONVERTERS
-
-
-def packs(command: Any) -> bool:
-    """Whether a command would lose what it had put in its output, if run again with fewer files."""
-    words = command if isinstance(command, list | tuple) else [command]
-    text = " ".join(os.fsdecode(word) for word in words if isinstance(word, str | bytes))
-    return bool(_PACKS.search(text)) and not _ADDS.search(text)
-
-
-def _lines(command: Any) -> list[list[str]]:
-    """The same as `_split`, for a program's arguments too."""
-    try:
-        if isinstance(command, str | bytes):
-            return _split(os.fsdecode(command))
-        if len(words := list(map(os.fsdecode, command))) == 3 and words[0] in _SHELLS:
-            return _split(words[2]) if words[1] == "-c" else []
-    except (TypeError, ValueError):
-        return []
-    return [words] if words else []
-
-
-def _split(line: str) -> list[list[str]]:
-    """Return the words of each command in a line of the shell, or none if it may hide others."""
-    if re.search(r"`|[$<>]\(|\n.", line):
-        return []
-    lexer = shlex.shlex(line, posix=True, punctuation_chars=True)
-    lexer.whitespace_split = True
-    parts = groupby(lexer, lambda word: word in (";", "&&", "||", "|", "&"))
-    return [list(words) for is_between, words in parts if not is_between]
 
 
 def events_of(commands: list[Command]) -> Iterator[Event]:

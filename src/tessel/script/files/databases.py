@@ -7,7 +7,7 @@ from os import readlink  # By name, because the one in `os` gets wrapped.
 
 from tessel.script.files.merge import is_held, open_paths
 from tessel.script.files.stashes import exists
-from tessel.script.files.tails import size_of
+from tessel.values.sights import status_of
 from tessel.wire import reading
 
 SIDES = "-wal", "-shm", "-journal"
@@ -82,21 +82,6 @@ def overwrite(source: str, target: str) -> None:
         ) from None
 
 
-def is_unsettled(path: str) -> bool:
-    """Whether the file will change when it is next closed or opened."""
-    return bool(exists(path + "-wal") or exists(path + "-journal"))
-
-
 def has_log(path: str) -> bool:
     """Whether changes have been committed that the file itself does not show."""
-    return (size_of(path + "-wal") or 0) > 0
-
-
-def settle(path: str) -> bool:
-    """Have SQLite bring all of a database into its file. Return False if it is in use."""
-    if exists(path) and is_unsettled(path):
-        import sqlite3  # Few runs need it.
-
-        with suppress(sqlite3.Error), closing(sqlite3.connect(path)) as connection:
-            connection.execute("pragma schema_version")
-    return not exists(path + "-wal")
+    return bool((status := status_of(path + "-wal")) and status.st_size)

@@ -6,14 +6,12 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 from tessel.script import spent
 from tessel.script.files import databases, grounds, hooks
 from tessel.script.files.describe import Describer, Paths
-from tessel.script.files.guards import Guards
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import Name, Names, parents
@@ -21,8 +19,6 @@ from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.queries import with_quoted
 from tessel.script.files.repeats import Describe, Repeats
-from tessel.script.files.reruns import Reruns
-from tessel.script.files.run import Run
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.showing import Shower
 from tessel.script.files.snapshots import Snapshots
@@ -105,7 +101,7 @@ class Files:
         #: Whether any path has ever been pending, or has a leftover.
         self.has_pending = disk.has_leftovers
         self._history = history = History(link, table, disk, hints := Hints(sites))
-        past, written = Past(link, table, disk, history, sites), Written()
+        past, written = Past(link, table, disk, history), Written()
         self._publisher = publisher = Publisher(
             link, table, names, snapshots, disk, staging, past, history, fail
         )
@@ -127,11 +123,7 @@ class Files:
         self.link_names = describer.link_names
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
-        self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
-        with unwatched:
-            reruns = Reruns(link, disk.originals, snapshots, cluster)
-        self._reruns = reruns
-        parts = table, names, snapshots, scratch, disk, publisher, describer, looks, guards, reruns
+        parts = table, names, snapshots, scratch, disk, publisher, describer, looks
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
         hooks.listen(self._closing)
@@ -142,29 +134,22 @@ class Files:
         self._doubting = dict.fromkeys((*hooks.SPAWNS, "os.link"), self._doubt_watches)
         hooks.listen(self._doubting)
 
-    def describe(
-        self, task: str, paths: Paths, args: Any, kwargs: Any
-    ) -> tuple[bytes, list[int], int]:
+    def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         """Return a call's description, its file inputs and its number of file outputs."""
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
-            self._describer.task = task
             return self._describer.describe(paths, args, kwargs)
 
-    def describer(self, paths: Paths, task: str) -> Describe:
+    def describer(self, paths: Paths) -> Describe:
         """Return a function that does as `describe`, for a site whose paths may recur."""
-        return self._repeats.describer(paths, partial(self.describe, task))
+        return self._repeats.describer(paths, self.describe)
 
-    def commit(self, task: str, ticket: int, end: int) -> None:
+    def commit(self, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""
         describer, table, drop = self._describer, self._table, self._link.drop
         with self._lock:
             for back, name, mode in describer.writes:
-                if self._disk.usage.firsts.updated and mode & (tree.READ | tree.DIRECTORY):
-                    self._note_update(task, name)
-                if _SCRATCH not in name.real:
-                    self._guards.saw_output(ticket, name.real, is_update=bool(mode & tree.READ))
                 if mode & tree.DIRECTORY and _SCRATCH in name.real:
                     self._unlisted[end - back] = name.real
                 path = name.real
@@ -227,9 +212,7 @@ class Files:
         paths = paths if explicit else with_quoted(paths)
         with unwatched:
             if self.has_pending:
-                self._watcher.sync(paths, explicit=explicit)
-            else:
-                self._watcher.see_passed(paths)
+                self._watcher.sync(paths)
             if for_library and self._link.settled < self._link.next_ticket:
                 self._watcher.pass_on(paths)
 
@@ -419,18 +402,6 @@ class Files:
         guard.expect_attribute(self._disk, "umask", self._disk.umask)
         guard.expect_empty(self._publisher.caught)
         guard.expect_empty(self._scratch.ended)
-
-    def _note_update(self, task: str, name: Name) -> None:
-        disk, path = self._disk, name.real
-        if path in disk.usage.firsts.updated or not disk.usage.firsts.updated.isdisjoint(
-            name.parents
-        ):
-            disk.usage.saw_update(path, task)
-        # What an earlier run published is being made again, and some of it may then be removed.
-        entry = self._table.entries.get(path) if path in disk.awaited else None
-        if entry and disk.reach(path, entry.ticket):  # noqa: SIM102
-            if not isinstance(value := self._link.fetch([entry.version])[0], Report):
-                disk.usage.saw_version(path, tree.Tree(value))
 
     def _publish_linked(self, ticket: int) -> None:
         """The script may use a file's other names or handles at any time, so the call waits."""

@@ -1,4 +1,4 @@
-"""What is on disk only because files were shown early, by this run or an earlier one.
+"""What is on disk only because files were shown early.
 
 A call must be described as if none of it were there, or a resumed run's calls would look new.
 """
@@ -32,8 +32,5 @@ class Hidden:
             return any(f"{folder}/{name}" not in self for name in os.listdir(folder))
 
     def _is_only_implied(self, folder: str) -> bool:
-        disk = self._disk
-        is_made = folder in self._table.below and (
-            folder in disk.made_ahead or folder in disk.made_earlier
-        )
+        is_made = folder in self._table.below and folder in self._disk.made_ahead
         return is_made and is_folder(folder) and not self.has_others(folder)

@@ -5,10 +5,9 @@ import fcntl
 import os
 import shutil
 import signal
-from collections.abc import Container
 from contextlib import suppress
 from functools import cache
-from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from os import lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.script.files.stashes import exists
@@ -18,11 +17,6 @@ from tessel.wire import reading
 
 def is_folder(path: str) -> bool:
     return exists(path) and S_ISDIR(lstat(path).st_mode)
-
-
-def has_links(path: str, skip: Container[str] = ()) -> bool:
-    """Whether any file at or under `path` has another name."""
-    return any(S_ISREG(s.st_mode) and s.st_nlink > 1 for _, s in tree.walk(path, skip))
 
 
 def open_paths(*, to_write: bool = False) -> set[str]:
@@ -36,10 +30,9 @@ def open_paths(*, to_write: bool = False) -> set[str]:
     return paths
 
 
-def is_in_use(path: str, *others: str) -> bool:
-    """Whether a folder holds one of `others`, or anything that this process has open."""
-    busy = {*others, *open_paths()} if is_folder(path) else ()
-    return any(f"{each}/".startswith(path + "/") for each in busy)
+def is_in_use(path: str) -> bool:
+    """Whether a folder holds anything that this process has open."""
+    return is_folder(path) and any(f"{each}/".startswith(path + "/") for each in open_paths())
 
 
 def _is_writable(descriptor: int) -> bool:
@@ -108,34 +101,3 @@ def replace(source: str, target: str) -> None:
         finally:
             tree.remove(draft)
         os.unlink(source)
-
-
-def merge(source: str, target: str, spared: set[str], written: set[str], new: set[str]) -> None:
-    """Make `target` like `source`, one file at a time, but for the paths under it in `spared`.
-
-    The files in `written` are open, and must stay the same files. Those in `new` must not.
-    """
-    if is_folder(source) and is_folder(target):
-        for name in {*os.listdir(source), *os.listdir(target)}:
-            if f"{target}/{name}" not in spared:
-                merge(f"{source}/{name}", f"{target}/{name}", spared, written, new)
-        shutil.copymode(source, target)
-    elif all(exists(path) and S_ISREG(lstat(path).st_mode) for path in (source, target)):
-        if target in new:
-            replace(source, target)
-        elif are_same(source, target):
-            shutil.copymode(source, target)
-        elif (
-            target in written
-            or lstat(target).st_nlink > 1
-            or not access(os.path.dirname(target), os.W_OK)
-        ):
-            shutil.copy(source, target)
-        else:
-            replace(source, target)
-    elif exists(source) and not is_folder(source) and not is_folder(target):
-        replace(source, target)
-    else:
-        tree.remove(target)
-        if exists(source):
-            shutil.move(source, target)

@@ -30,6 +30,10 @@ def parents(path: str) -> tuple[str, ...]:
     return _with_parents(path.rpartition("/")[0])
 
 
+def is_within(path: str, folder: str) -> bool:
+    return path == folder or path.startswith(folder + "/")
+
+
 @lru_cache(maxsize=64)
 def from_start(path: str) -> str:
     """Spell a real path from where the script started, so a job can resume in a moved folder."""

@@ -5,15 +5,12 @@ from collections.abc import Callable
 from fnmatch import fnmatchcase
 from itertools import takewhile
 
-from tessel.script.files.disk import Disk
 from tessel.script.files.names import Name
 from tessel.script.files.table import Table
 from tessel.values.tree import DIRECTORY, READ
 
 
-def matches(
-    pattern: str, resolve: Callable[[str], Name], table: Table, disk: Disk
-) -> list[tuple[str, int]]:
+def matches(pattern: str, resolve: Callable[[str], Name], table: Table) -> list[tuple[str, int]]:
     """Return the spelling and mode of each path that the task needs in order to expand it."""
     parts = pattern.split("/")
     plain = list(takewhile(lambda part: not glob.has_magic(part), parts))
@@ -21,7 +18,6 @@ def matches(
     folder, wanted = resolve(start or ".").real, [part for part in parts[len(plain) :] if part]
     if table.covers(folder):
         return [(start or ".", READ | DIRECTORY)]
-    disk.usage.saw_look(folder + "/")
     found = {path.rstrip("/") for path in glob.glob(pattern, recursive=True)}
     pending = (path[len(folder) + 1 :] for path in table.inside(folder))
     found.update(start + path for path in pending if _may_match(path.split("/"), wanted))

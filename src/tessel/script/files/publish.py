@@ -8,7 +8,6 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import ExitStack, nullcontext
 from functools import partial
 from os import lstat  # By name, because the one in `os` gets wrapped.
-from stat import S_ISDIR
 from typing import NamedTuple
 
 from tessel.script.files.attributes import give_attributes
@@ -132,15 +131,6 @@ class Publisher:
             if group == self.showable(group[0].path, cleared)
             and not self._finds_fault(group[0], contents[0])
         ]
-        # A resumed run fetches the folder that was last put at a path: see `Disk.awaited`.
-        entries = self._table.entries
-        if folders := [
-            group[0].version
-            for group, contents in placed
-            if contents[0].items and S_ISDIR(contents[0].items[0][1])
-            if entries[group[0].path].version == group[0].version
-        ]:
-            self._link.fetch(folders, early=True, most=0)
         self._put(placed, is_ahead=True)
 
     def write_ahead(self, contents: dict[int, Tree]) -> None:

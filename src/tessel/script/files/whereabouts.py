@@ -82,7 +82,6 @@ class Whereabouts:
         if leaves == GONE:
             if self._goals and place.kind != LINK:
                 self._goals = {k: v for k, v in self._goals.items() if not k.startswith(path + "/")}
-            self._disk.usage.saw_removal(path)
             if path in entries:
                 entries[path].links = ()
         old = self._goals.pop(path, None)

@@ -18,7 +18,7 @@ from tessel.script.files.operands import (
     Operand,
 )
 from tessel.script.files.scratch import ScratchPath, unwrap
-from tessel.script.files.uses import is_within
+from tessel.script.files.names import is_within
 from tessel.script.files.whereabouts import Place, Whereabouts
 from tessel.script.lifting.path_table import Deed, Row
 from tessel.values.tree import READ, WRITE

@@ -14,7 +14,7 @@ from tessel.script import engine
 from tessel.script.failures import Failures
 from tessel.script.files import Files, hooks
 from tessel.script.files.operands import FILE, FOLDER, GONE, LINK
-from tessel.script.files.uses import is_within
+from tessel.script.files.names import is_within
 from tessel.script.files.whereabouts import Place
 from tessel.script.future import value_of
 from tessel.script.lifting import operations

@@ -30,7 +30,6 @@ from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.open_files import OpenFiles
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.turns import Turns
-from tessel.script.files.uses import waiting_frame
 from tessel.script.gating import sources
 from tessel.script.link import Link
 from tessel.values import origin, sights, tree
@@ -352,7 +351,7 @@ def _find_caller(how: How) -> tuple[How, Look] | None:
         frame = frame.f_back
     if how is How.LIST and (pattern := pattern_at(sys._getframe(2))):
         look.patterns = {pattern}
-    if not frame and not _is_main() and (frame := waiting_frame()):
+    if not frame and not _is_main() and (frame := _waiting_frame()):
         look.is_relayed = True
         while frame and not sources.is_users((code := frame.f_code).co_filename):
             frame = frame.f_back
@@ -377,3 +376,11 @@ def _may_wait() -> bool:
     while frame and frame.f_globals.get("__name__") != "tessel.script.printing.output":
         frame = frame.f_back
     return frame is None
+
+
+def _waiting_frame() -> FrameType | None:
+    """Return the main thread's frame if it is in Zarr, which does its work on other threads."""
+    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    while frame and frame.f_globals.get("__name__", "").partition(".")[0] != "zarr":
+        frame = frame.f_back
+    return frame

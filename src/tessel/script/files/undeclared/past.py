@@ -13,7 +13,6 @@ from tessel.script.files.history import History
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.table import Entry, Table
-from tessel.script.files.uses import task_name
 from tessel.script.link import Link
 from tessel.script.sites import Sites
 from tessel.values import sights, tree
@@ -46,14 +45,9 @@ class Change(NamedTuple):
 class Past:
     """Its users hold the disk's lock."""
 
-    def __init__(
-        self, link: Link, table: Table, disk: Disk, history: History, sites: Sites
-    ) -> None:
+    def __init__(self, link: Link, table: Table, disk: Disk, history: History) -> None:
         self._link, self._table, self._disk, self._history = link, table, disk, history
-        self.viewer, self._sites = sights.Viewer(), sites
-        self._left_in: dict[str, list[str]] = {}  # What earlier runs made, by folder.
-        for path in disk.made_earlier | disk.parents_made_earlier:
-            self._left_in.setdefault(path.rpartition("/")[0], []).append(path)
+        self.viewer = sights.Viewer()
         self._changes: dict[str, deque[Change]] = {}
         self._changed_in: dict[str, set[str]] = {}  # Paths, by folder.
         self._order: deque[tuple[int, str, int]] = deque()  # Each change's ticket, path and bytes.
@@ -126,10 +120,6 @@ class Past:
         return changes
 
     def at(self, path: str, ticket: int) -> Held:
-        held = self._at(path, ticket)
-        return Held(MISSING) if held.sight == FOLDER and self._is_left_over(path) else held
-
-    def _at(self, path: str, ticket: int) -> Held:
         if not (self._changes or self._watched or self._table.entries):
             return self.now(path)
         steps = path, *parents(path)
@@ -192,20 +182,7 @@ class Past:
 
     def unsettled(self, folder: str) -> set[str]:
         """Return the paths in a folder for which `at` may not give what the disk has."""
-        pending, left = self._table.below.get(folder, {}).copy(), self._left_in.get(folder, ())
-        return {*self._changed_in.get(folder, ()), *pending, *left}
-
-    def _is_left_over(self, folder: str) -> bool:
-        """Whether an earlier run made a folder after a task had looked, and this one has not yet.
-
-        If no such task is called now, the script has been edited, and may want what is there.
-        """
-        if folder not in self._disk.made_earlier and folder not in self._disk.parents_made_earlier:
-            return False
-        paths = folder, folder.rpartition("/")[0]
-        uses = self._disk.journal.uses.get(folder, ())
-        lookers = {use.by for use in uses if use.path in paths}
-        return any(task_name(site.function) in lookers for site in self._sites.by_number)
+        return {*self._changed_in.get(folder, ()), *self._table.below.get(folder, {}).copy()}
 
     def _unannounced(self, path: str, ticket: int) -> Change | None:
         if (watched := self._watched.get(path)) and watched[0] != sights.identity_of(path):

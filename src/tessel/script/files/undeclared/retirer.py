@@ -183,11 +183,8 @@ class Retirer:
         for count, task in enumerate(batch):
             if task.uses is None:
                 continue
-            # To the journal, a listing must come after the writes that it follows.
-            lists = self._disk.has_leftovers and any(read.is_listing for read in task.uses.reads)
-            if not checker.can_tell(task) or (lists and checker.has_writes):
+            if not checker.can_tell(task):
                 return count, []
-            self._writes.note_reads(task, checker)
             fetches, stale = self._past.fetches, checker.stale_reads(task)
             if self._past.fetches > fetches and task.report.site not in self._distrusted:
                 self._distrusted.add(task.report.site)

@@ -20,7 +20,6 @@ from tessel.script.files.undeclared import live_databases
 from tessel.script.files.undeclared.checks import Checker, Settled, Written, restamps, touches
 from tessel.script.files.undeclared.looks import Looks
 from tessel.script.files.undeclared.past import Past
-from tessel.script.files.uses import TASK_READ, task_name
 from tessel.script.link import JobStopped
 from tessel.script.sites import Sites
 from tessel.values import sights, tree
@@ -30,7 +29,6 @@ from tessel.values.uses import Deed, Old, Write, path_of
 from tessel.wire import reading
 from tessel.wire.script import Report
 
-_MAX_NOTED_READS = 200_000
 _LARGEST_DATED_BYTES = 64 * 2**20
 
 
@@ -58,31 +56,7 @@ class Writes:
         self._disk, self._table, self._names, self._dates = disk, table, names, dates
         self._past, self._looks, self._written, self._sites = past, looks, written, sites
         self._ranks = 1  # The most writes that a task of this batch has.
-        self._overwritten: set[str] = set()  # Files that were there before any task's write.
         self._protected: set[str] = set()  # Folders that tasks have made, and then protected.
-        self._noted: set[tuple[int, bytes, bool]] = set()
-
-    def note_reads(self, task: Settled, checker: Checker) -> None:
-        """A resumed run must find what a task read, even if the job goes on to overwrite it."""
-        uses, site = task.uses, task.report.site
-        assert uses is not None
-        written = {write.name for write in uses.writes}
-        reads = [
-            (read.name, read.is_listing)
-            for read in uses.reads
-            if read.sight != FOLDER and not (read.or_folder and read.sight == MISSING)
-            if read.old not in (Old.ASSUMED, Old.COVERED)
-        ]
-        reads += [(w.name, False) for w in uses.writes if w.deed in (Deed.APPEND, Deed.REMOVE)]
-        for name, is_listed in reads:
-            if (key := (site, name, is_listed)) in self._noted:
-                continue
-            if len(self._noted) < _MAX_NOTED_READS:
-                self._noted.add(key)
-            elif name not in written:
-                continue
-            if not checker.is_written(path := path_of(name)) or is_listed:
-                self._note_read(task.report, path, is_listed)
 
     def make(self, tasks: list[Settled]) -> None:
         steps = self._without_live_databases(self._steps(tasks), tasks)
@@ -90,35 +64,17 @@ class Writes:
             return
         for step in steps:
             self._refuse_if_overtaken(step)
-            path, deed = step.write.path, step.write.deed
-            if deed is Deed.REMOVE and path in self._overwritten:
-                self._disk.usage.firsts.note_unlisting(path)
-            is_first = deed is Deed.PUT and self._written.ticket_of(path) < 0
-            if is_first and len(self._overwritten) < _MAX_NOTED_READS and exists(path):
-                self._overwritten.add(path)
         tickets = {step.write.path: step.report.ticket for step in steps}
         self._ranks = 1 + max(step.later for step in steps)
         self._dates.reach(tickets, [step.report.ticket for step in steps], self._ranks)
-        # A folder that is only made, or is there already, has no content that could be lost.
-        paths = {
-            step.write.path: None
-            for step in steps
-            if step.write.deed is not Deed.MAKE_FOLDER or self._disk.is_kept(step.write.path)
-        }
         modes = self._folder_modes(steps)
         around = self._protected.intersection(os.path.dirname(step.write.path) for step in steps)
-        with self._disk.publishing(list(paths)):
-            folders = (step.write.path for step in steps if step.write.deed is Deed.MAKE_FOLDER)
-            self._disk.expect_folders(
-                [path for path in folders if not is_folder(path) or path in paths]
-            )
+        with self._disk.publishing(list(tickets)):
             with opened(*around):
                 for _, its_steps in groupby(steps, lambda step: step.report.ticket):
                     self._make_all(list(its_steps))
             for folder in filter(is_folder, modes):
                 os.chmod(folder, S_IMODE(os.lstat(folder).st_mode) & ~S_IWUSR | modes[folder])
-                if folder in self._disk.journal.originals:
-                    self._disk.journal.note_state(folder)
         if any(step.write.sight.shape is sights.Shape.LINK for step in steps):
             self._names.forget()
 
@@ -145,14 +101,6 @@ class Writes:
                     self._past.saw_task_write(path)
                     self._record(lasts[path], [path, path + "-wal"], is_new_or_gone=False)
         return [step for step in steps if live_databases.database_of(step.write.path) not in live]
-
-    def _note_read(self, report: Report, path: str, is_listed: bool) -> None:
-        task = task_name(self._sites.by_number[report.site].function)
-        if is_listed:
-            self._disk.usage.saw_look(path + "/", task)
-        else:
-            self._disk.usage.saw_use(TASK_READ, path, task)
-            self._disk.usage.saw_read(path, by_task=True)
 
     def _steps(self, tasks: list[Settled]) -> list[_Step]:
         steps, appending = [], dict[bytes, _Step]()
@@ -200,8 +148,6 @@ class Writes:
             if is_dated and write.mtime_ns is not None:
                 with suppress(OSError):  # Only its owner can.
                     utime(write.path, ns=(write.mtime_ns, write.mtime_ns))
-            if write.path in self._disk.journal.originals:
-                self._disk.journal.note_state(write.path)
 
     def _make(self, step: _Step) -> None:
         path, deed, sight = step.write.path, step.write.deed, step.write.sight
