@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.releases import CURRENT, Installation, build_release
+from tests.support.releases import CURRENT, TAKE, Installation, build_release
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 START = """
@@ -67,7 +67,7 @@ def test_calls_that_leave_nothing_run_at_once(body, tmp_path):
     assert EMBEDDED.run(tmp_path, env={"TESSEL_SLOTS": "2"}).stdout == "1\n"
 
 
-def test_a_job_of_an_earlier_release_keeps_its_calls(tmp_path):
+def test_a_call_whose_form_has_been_mended_runs_again(tmp_path):
     script = """
 @task
 def member(key, out: Write[np.ndarray]):
@@ -81,7 +81,7 @@ raise NameError
 """
     installation = Installation(tmp_path / "environment")
     write_files(tmp_path / "work", {SCRIPT: START + script})
-    for source, count in (build_release("0.3.1", tmp_path), 1), (CURRENT, 0):
+    for source in build_release("0.3.1", tmp_path), CURRENT:
         installation.install(source)
-        outcome = installation.runner.run(tmp_path / "work", env={"TESSEL_SLOTS": "2"})
-        assert (outcome.stdout, outcome.stderr.count("<ran>")) == ("False True\n", count), outcome
+        outcome = installation.runner.run(tmp_path / "work", env=TAKE | {"TESSEL_SLOTS": "2"})
+        assert (outcome.stdout, outcome.stderr.count("<ran>")) == ("False True\n", 1), outcome

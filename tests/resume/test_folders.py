@@ -6,7 +6,7 @@ import shutil
 import pytest
 
 from tests.support.commands import Command, tessel
-from tests.support.releases import CURRENT, Installation, build_release
+from tests.support.releases import CURRENT, REDO, Installation, build_release
 from tests.support.scripts import EMBEDDED, Runner, write_files
 
 MEMBERS = """
@@ -117,6 +117,13 @@ def test_jobs_of_the_last_release_resume_in_their_own_folders(named, earlier, ro
     where = ("--cluster", str(root / "cluster")) if named else ()
     runner = Runner((*command, "run", *where), {"TESSEL_SLOTS": "2"})
 
+    def redone(*words, options=()):
+        assert (
+            "--old-results"
+            in runner.run(root / "a", "../run.py", options=options, args=words).stderr
+        )
+        return result(runner, root / "a", args=words, options=options, env=REDO)
+
     def manage(*words):
         if named:
             with Command([*command, *words, *where]) as running:
@@ -131,11 +138,11 @@ def test_jobs_of_the_last_release_resume_in_their_own_folders(named, earlier, ro
         installation.install(CURRENT)
         manage("up")
         assert result(runner, root / "b", args=["saves"]) == ("560", True)
-        assert result(runner, root / "a", args=["saves"]) == ("280", False)
+        assert redone("saves") == ("280", True)
         # This one changed no file, so nothing says where it ran.
         other = runner.run(root / "b", "../run.py")
         assert (other.stdout, "--moved-from ." in other.stderr) == ("560\n", True), str(other)
-        assert result(runner, root / "a", options=["--moved-from", "."]) == ("280", False)
+        assert redone(options=["--moved-from", "."]) == ("280", True)
     finally:
         manage("down")
 

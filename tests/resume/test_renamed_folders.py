@@ -8,7 +8,7 @@ import pytest
 from tessel.wire.cluster import ClusterError
 from tessel.wire.job_names import Folder, Known, Wanted, choose
 from tessel.wire.renames import identity_of
-from tests.support.releases import CURRENT, Installation, build_release
+from tests.support.releases import CURRENT, REDO, Installation, build_release
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 COUNTER = """
@@ -80,7 +80,7 @@ def test_a_job_of_the_first_release_is_known_by_the_file_that_it_updated(tmp_pat
     installation = Installation(tmp_path / "environment")
     for source, stdin in (build_release("0.1.0", tmp_path), "stop"), (CURRENT, ""):
         installation.install(source)
-        outcome = installation.runner.run(tmp_path / "study", "code/run.py", stdin=stdin)
+        outcome = installation.runner.run(tmp_path / "study", "code/run.py", stdin=stdin, env=REDO)
         assert (outcome.status, outcome.files["state"][1]) == (bool(stdin), b"0+"), str(outcome)
 
 
@@ -106,7 +106,7 @@ def test_a_result_of_the_first_release_that_shares_with_its_argument_is_refused(
     for source, stdin in (build_release("0.1.0", tmp_path), "stop"), (CURRENT, ""):
         installation.install(source)
         outcome = installation.runner.run(tmp_path / "study", stdin=stdin)
-    assert (outcome.status, "release 0.1.0" in outcome.stderr) == (1, True), str(outcome)
+    assert (outcome.status, "earlier release" in outcome.stderr) == (1, True), str(outcome)
 
 
 def test_a_run_that_took_up_a_kept_job_is_known_by_its_own_command(cluster, tmp_path):

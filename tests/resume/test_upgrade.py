@@ -1,4 +1,4 @@
-"""A job that an earlier release left unfinished resumes, and skips what is done.
+"""A job that an earlier release left unfinished resumes, once the user has chosen what to keep.
 
 A call's fingerprint holds paths and the Python version, so no stored job could be resumed in
 every checkout. The earlier release is built, and makes the job here.
@@ -6,13 +6,12 @@ every checkout. The earlier release is built, and makes the job here.
 
 import re
 import shutil
-import sys
 from collections import Counter
 
 import pytest
 
-from tests.support.releases import COMMITS, CURRENT, Installation, build_release
-from tests.support.scripts import ORACLE, SCRIPT, assert_same, write_files
+from tests.support.releases import COMMITS, CURRENT, REDO, TAKE, Installation, build_release
+from tests.support.scripts import ORACLE, SCRIPT, assert_same, read_files, write_files
 
 VARIED = """
     import dataclasses, enum, os, shutil, sys
@@ -160,9 +159,14 @@ def tasks_run(outcome):
     return Counter(re.findall(r"<ran (\w+)>", outcome.stderr))
 
 
-@pytest.fixture(scope="module", params=COMMITS)
+@pytest.fixture(scope="module")
 def earlier(request, tmp_path_factory):
-    return request.param, build_release(request.param, tmp_path_factory.mktemp("release"))
+    return build_release(request.param, tmp_path_factory.mktemp("release"))
+
+
+def since(first):
+    releases = [release for release in COMMITS if release >= first]
+    return pytest.mark.parametrize("earlier", releases, indirect=True)
 
 
 class UpgradedJob:
@@ -171,14 +175,8 @@ class UpgradedJob:
     def __init__(self, earlier, root):
         self.root, self.folder, self.files = root, root / "real/work", dict(FILES)
         self.installation = Installation(root / "environment")
-        release, source = earlier
-        self.installation.install(source)
+        self.installation.install(earlier)
         write_files(self.folder, FILES)
-        if release == "0.1.0" and sys.version_info >= (3, 14):
-            # There it left out a class's annotations, so tasks that get such a class run again.
-            self.edit("    @dataclasses.dataclass\n", "")
-            self.edit("rate: float", "def __init__(self, rate): self.rate = rate")
-            self.edit("scheme: Scheme =", "scheme =")
         assert tasks_run(self.stop_part_way()) == DONE
         self.installation.install(CURRENT)
 
@@ -187,38 +185,54 @@ class UpgradedJob:
         self.files[SCRIPT] = self.files[SCRIPT].replace(old, new)
         write_files(self.folder, {SCRIPT: self.files[SCRIPT]})
 
-    def run(self):
-        return self.installation.runner.run(self.folder, env={"TESSEL_SLOTS": "2"})
+    def run(self, choice=()):
+        return self.installation.runner.run(self.folder, env={"TESSEL_SLOTS": "2", **dict(choice)})
 
-    def stop_part_way(self):
+    def stop_part_way(self, choice=()):
         (self.root / "real/stop").touch()
-        outcome = self.run()
+        outcome = self.run(choice)
         (self.root / "real/stop").unlink()
         assert outcome.status == 9, str(outcome)
         return outcome
 
-    def finish(self):
+    def finish(self, choice=()):
         """Run to the end, and compare with the oracle. Return a count of the tasks that ran."""
         shutil.rmtree(self.root / "oracle", ignore_errors=True)
         write_files(self.root / "oracle/work", self.files)
-        outcome = self.run()
+        outcome = self.run(choice)
         assert_same(ORACLE.run(self.root / "oracle/work"), outcome)
         return tasks_run(outcome)
 
 
-def test_job_of_an_earlier_release_skips_its_done_tasks(earlier, tmp_path):
-    assert UpgradedJob(earlier, tmp_path).finish() == {"last": 1}
-
-
-def test_results_of_an_earlier_release_follow_their_calls_after_one_resume(earlier, tmp_path):
+@since("0.1.0")
+def test_old_results_are_asked_about_once_and_can_be_made_again(earlier, tmp_path):
     job = UpgradedJob(earlier, tmp_path)
-    # Skipped calls wait for no append. This new one does, and so the ledger has their new names.
-    job.edit("os._exit(9)", "sync(square(5)), os._exit(9)")
-    assert tasks_run(job.stop_part_way()) == {"square": 1}
-    job.edit("    grid, large =", "    log('new.txt', 1)\n    grid, large =")
-    assert job.finish() == {"log": 1, "last": 1}
+    before, asked = read_files(job.folder), job.run()
+    assert (asked.status, asked.stdout, asked.files) == (1, "", before), str(asked)
+    assert "Mended since" in asked.stderr and "--old-results redo" in asked.stderr
+    assert not tasks_run(asked)
+    assert tasks_run(job.stop_part_way(REDO)) == DONE
+    assert job.finish() == {"last": 1}
 
 
+@since("0.3.0")
+def test_old_results_that_are_taken_stay_taken(earlier, tmp_path):
+    job = UpgradedJob(earlier, tmp_path)
+    assert "--old-results take" in job.run().stderr
+    assert not tasks_run(job.stop_part_way(TAKE))
+    assert job.finish(REDO) == {"last": 1}
+
+
+@pytest.mark.parametrize("earlier", ["0.2.0"], indirect=True)
+def test_results_that_no_call_can_match_are_not_dropped_unasked(earlier, tmp_path):
+    job = UpgradedJob(earlier, tmp_path)
+    refused = job.run(TAKE)
+    assert (refused.status, "finish it on" in refused.stderr) == (1, True), str(refused)
+    job.installation.install(earlier)
+    assert job.finish() == {"last": 1}
+
+
+@since("0.3.0")
 @pytest.mark.parametrize(
     "edit", [("member in range(3)", "member in (0, 2, 1)"), ("rate=0.2", "rate=0.3")]
 )
@@ -229,14 +243,12 @@ def test_a_job_of_an_earlier_release_may_be_edited_before_it_resumes(edit, earli
     # Freed updates of `total` are needed again, and this release encodes them otherwise.
     for _ in range(2):
         (tmp_path / "real/stop").touch()
-        ran += tasks_run(outcome := job.run())
+        ran += tasks_run(outcome := job.run(TAKE))
         (tmp_path / "real/stop").unlink()
         if "done anew" not in outcome.stderr:
             break
         # Unless the script had printed its result, the stop may have come before it was done.
         cut_off = min(1, ran["overwrite"]) if "xxx" not in outcome.stdout else 0
     assert outcome.status == 9, str(outcome)  # So it has stopped for them once at most.
-    assert ran["overwrite"] >= 1 and not ran["lay_out"]
+    assert 1 <= ran["overwrite"] <= 1 + cut_off and not ran["lay_out"]
     assert job.finish() == {"last": 1}
-    if ran["overwrite"] > 1 + cut_off:
-        pytest.xfail(f"an open bug: a task ran {ran['overwrite']} times with no fault")

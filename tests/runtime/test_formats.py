@@ -32,13 +32,19 @@ def entries_of(stored):
     return [path.read_bytes() for path in sorted(stored.glob("ledger/*"))]
 
 
-def load(entries, folder):
+def load(entries, folder, old_results="redo"):
     spool = Spool(("master", 0), Shelf(Disk(folder / "spool")), None)
-    return Master(JobRecord("job", 2, len(entries)), entries, 10**6, spool, 0.0)
+    return Master(JobRecord("job", 2, len(entries)), entries, 10**6, spool, 0.0, 0, old_results)
 
 
+def test_a_stored_ledger_says_how_many_tasks_an_earlier_release_did(stored):
+    with pytest.raises(Halt, match="an earlier release did 6 of this job's tasks"):
+        load(entries_of(stored), stored, "")
+
+
+@pytest.mark.parametrize("stored", ["ledger-2-packs-1.zip"], indirect=True)
 def test_a_stored_ledger_and_its_packs_open_whole(stored):
-    master = load(entries_of(stored), stored)
+    master = load(entries_of(stored), stored, "take")
     graph, records = master.graph, master.resume._records
     directory = DataDirectory(stored / "node", 0)
     [job] = directory.stored_jobs()

@@ -15,7 +15,7 @@ from tessel.values.sheaves import StoredSheaf
 from tests.promises.testbed import send
 from tests.support.clusters import running_cluster
 from tests.support.commands import tessel
-from tests.support.releases import CURRENT, Installation, build_release
+from tests.support.releases import CURRENT, TAKE, Installation, build_release
 from tests.support.scripts import EMBEDDED, ORACLE, SCRIPT, write_files
 
 FIELD_BYTES = 1_200_000
@@ -145,9 +145,9 @@ def test_a_sum_that_the_last_release_left_unfinished_is_skipped(tmp_path):
     installation = Installation(tmp_path / "environment")
     (tmp_path / "release").mkdir()
     (folder / "stop").touch()
-    for source, count in (build_release("0.2.0", tmp_path / "release"), 48), (CURRENT, 0):
+    for source, count in (build_release("0.3.2", tmp_path / "release"), 48), (CURRENT, 0):
         installation.install(source)
-        run = installation.runner.run(folder, args=["slab"], env={"TESSEL_SLOTS": "2"})
+        run = installation.runner.run(folder, args=["slab"], env=TAKE | {"TESSEL_SLOTS": "2"})
         assert (run.stdout, members_run(run.stderr).total()) == (expected, count), str(run)
 
 

@@ -13,6 +13,9 @@ import tessel
 from tests.support.scripts import Runner
 
 COMMITS = {"0.1.0": "1425837", "0.2.0": "97f382e", "0.3.0": "36cc141", "0.3.1": "addd2ff"}
+COMMITS["0.3.2"] = "ab8a4c4"
+#: For a run that resumes a job of an earlier release.
+TAKE, REDO = ({"TESSEL_OLD_RESULTS": choice} for choice in ("take", "redo"))
 CURRENT = Path(tessel.__file__).parents[1]
 #: Before 0.3.0 a call waits if the collector happens to start while it is encoded. The
 #: next call then has other arguments, which no later run can match, not even one of that release.

@@ -34,6 +34,11 @@ def _json_output(text: str) -> Path:
     option("--moved-from", type=Path, metavar="FOLDER", help="resume here a job that ran there"),
     flag("--fresh", "discard an unfinished job of this name, or what --reuse would use"),
     flag("--reuse", "keep the results, and skip the calls that an earlier such run has done"),
+    option(
+        "--old-results",
+        choices=["take", "redo"],
+        help="take the results of a release whose answers have been mended since, or run again",
+    ),
     options.size("--window", "cap the graph's memory, such as 64MB"),
     option("--report", type=_json_output, metavar="FILE", help="write the run's figures, as JSON"),
     option("--trace", type=_json_output, metavar="FILE", help="write a timeline, for Perfetto"),

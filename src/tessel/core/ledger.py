@@ -18,6 +18,8 @@ from tessel.wire.script import Answer
 from tessel.wire.work import Stored
 
 FORMAT, _POSITIONAL_FORMAT = 2, 1
+#: A release that mends what tasks give raises this; see `tessel.core.resume.levels`.
+ANSWER_LEVEL = 1
 ENTRY_BYTES = 1_000_000 - 2
 _FIRST, _LAST = 1, 2
 
@@ -57,21 +59,16 @@ class Batch(msgspec.Struct, omit_defaults=True):
     units: list[Done] = []
     freed: list[int] = []
     notes: dict[str, bytes] = {}
-    #: Tickets of positional records, and the fingerprints that they have from now on.
-    renamed: list[tuple[list[int], list[int]]] = []
     revoked: list[int] = []  #: Fingerprints whose records in earlier batches may not be used.
     varying: list[str] = []  #: Task functions that may have failed to give a result a second time.
     timings: dict[str, dict[int, int]] = {}  #: By function; see `core/timings.py`.
     seen: list[Seen] = []
+    level: int = 0  #: The `ANSWER_LEVEL` of the release that wrote it.
+    voids_earlier: bool = False  #: No record of an earlier batch may be used.
 
 
 class PositionalBatch(Batch):
-    """From a release before 0.3; see `tessel.core.resume.positions`."""
-
-    digests: dict[str, int] = {}
-
-    def __post_init__(self) -> None:
-        self.kinds = list(self.digests.items())
+    """From a release before 0.3, which knew a call by its place in the script."""
 
 
 _BATCHES = {FORMAT: Batch, _POSITIONAL_FORMAT: PositionalBatch}
@@ -107,7 +104,7 @@ class Ledger:
     def pending(self) -> bool:
         """Whether the next batch is worth an append. What else it holds can wait."""
         batch = self.batch
-        return bool(batch.units or batch.freed or batch.revoked or batch.renamed or self._requests)
+        return bool(batch.units or batch.freed or batch.revoked or self._requests)
 
     @property
     def is_awaited(self) -> bool:
@@ -122,6 +119,7 @@ class Ledger:
         self._requests.append(request)
 
     def flush(self) -> None:
+        self.batch.level = ANSWER_LEVEL
         data = msgspec.msgpack.encode(self.batch)
         self._sent, self.batch = self.batch, Batch(self.batch.epoch)
         self._sent_requests, self._requests = self._requests, []
@@ -152,7 +150,7 @@ class Ledger:
             refused.nodes + later.nodes,
             freed=refused.freed + later.freed,
             notes=refused.notes | later.notes,
-            renamed=refused.renamed + later.renamed,
+            voids_earlier=refused.voids_earlier,
             revoked=refused.revoked + later.revoked,
             varying=refused.varying + later.varying,
             timings=later.timings | refused.timings,

@@ -72,6 +72,7 @@ class Master:
         spool: Spool,
         now: float,
         keep: int = 0,
+        old_results: str = "",
     ) -> None:
         """`keep` is the most bytes that the job may keep for `--reuse`, or 0 without that."""
         self.now = now  #: The caller keeps it up to date.
@@ -130,7 +131,7 @@ class Master:
         self._retiring = Retiring(
             self.graph, order, forwarding, redo, self.deliveries, self.lineage, outbox
         )
-        resume.begin()
+        resume.begin(old_results)
         self.graph.has_grounds, space = keep > 0, self.dispatcher.space
         self.keeping = (
             Keeping(self.graph, self.copies, space, resume, outbox, keep) if keep else None

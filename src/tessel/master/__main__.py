@@ -41,7 +41,6 @@ from tessel.wire.accounts import user_name
 from tessel.wire.background import spawn
 from tessel.wire.cluster import Cluster, ClusterError
 from tessel.wire.connection import Connection, adopt, listen
-from tessel.wire.editions import EDITION, LATEST_EDITION
 from tessel.wire.files import Lend, Reclaim, Stage
 from tessel.wire.framing import Message, ProtocolError
 from tessel.wire.head_client import Fenced, HeadClient
@@ -199,15 +198,12 @@ class MasterProcess:
         _, port = await listen((host, 0), credentials, nodes.Read | Find, opened, peers.give)
         spool = Spool((host, port), shelf, transfers)
         # On a thread, so that a long ledger doesn't make us seem dead to the heads.
-        master = await asyncio.to_thread(
-            Master, job, _consume(entries), start.window, spool, time.monotonic(), start.keep
-        )
+        given = start.window, spool, time.monotonic(), start.keep, start.job.old_results
+        master = await asyncio.to_thread(Master, job, _consume(entries), *given)
         master.graph.root = checksum(start.job.folder.path)
         environment = start.setup.environment | start.job.software
         verdict = variables.compare(environment, job.id, master.notes)
         self._salt, self._environment, notes, notice = verdict
-        if not job.length:
-            notes[EDITION] = master.notes[EDITION] = LATEST_EDITION
         master.ledger.batch.notes.update(notes)
         if notice:
             self._notify(notice)

@@ -46,7 +46,7 @@ from tessel.script.sites import Site, Sites
 from tessel.script.start.hosted import ipython
 from tessel.script.submit import Form, Submit
 from tessel.script.tasks import Task
-from tessel.values import builtin, hooks
+from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
 from tessel.values.errors import CannotTravel
@@ -265,7 +265,7 @@ class Caller:
         if line.sums and not is_discarded(caller, line.site.name):
             # Only the script could put the accumulator in place of the task's recorder.
             uses += [use for use in line.sums if not self._is_returned(line, use, args, kwargs)]
-        if not uses or hooks.is_older_job():
+        if not uses:
             return line
         if (key := tuple(uses)) not in line.wider:
             prepared, shape = task.prepared, line.shape.widened(uses)
@@ -291,7 +291,7 @@ class Caller:
         values = _values_of(line, operands.sources, args, kwargs)
         is_suspect = leads_to_taking_over(operands.sources, values)
         is_suspect |= not self._suspects.isdisjoint(map(pending_version, values.values()))
-        return False if is_suspect and not hooks.is_older_job() else None
+        return False if is_suspect else None
 
     def _stop_if_caught(self, error: CannotTravel, site: Site) -> None:
         if (stop := overruns.in_place_of(error, site)) is not error:

@@ -36,7 +36,7 @@ from tessel.wire.framing import Channel, Message
 from tessel.wire.insight import Doing, Observe, Snapshot
 from tessel.wire.job_names import Wanted
 from tessel.wire.peeks import Find, Layer, Layers
-from tessel.wire.script import BY_POSITION, INPUT_BYTES, Region, Report, Summary
+from tessel.wire.script import INPUT_BYTES, Region, Report, Summary
 from tessel.wire.sizes import format_size
 from tessel.wire.wording import as_text
 from tessel.wire.work import Define, Kind, Part, Setup
@@ -171,24 +171,8 @@ class Link(Batch):
         assert self._ready is not None
         return self._ready
 
-    @property
-    def began_by_position(self) -> bool:
-        """Whether calls must be encoded as before 0.3, to match the job's records."""
-        return self.has_earlier_note(BY_POSITION)
-
     def has_earlier_note(self, key: str) -> bool:
         return self._may_resume and key in self.ready().notes
-
-    def await_older_reports(self, versions: list[int], is_over: Callable[[], object]) -> None:
-        """A report from before 0.3 may stop the job, and the script must not use its task's result.
-
-        Wait for those up to the last of these versions', or until `is_over`.
-        """
-        end = int(self.ready().notes[BY_POSITION])
-        last = max(filter(end.__gt__, versions), default=0)
-        self.wait_until(lambda: self.settled > last or bool(is_over()))
-        if self._stopped:
-            raise self._stop_error()
 
     def submit(
         self, kind: int, site: int, arguments: bytes, inputs: list[int], outputs: int, /

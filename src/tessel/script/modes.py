@@ -14,8 +14,6 @@ import typing
 from collections.abc import Callable, Iterable, Iterator
 from typing import Annotated, Any, NamedTuple, TypeAlias, TypeVar
 
-from tessel.values import hooks
-
 
 class Mode(enum.Enum):
     READ = "Read"
@@ -207,11 +205,11 @@ def _suit_to_code(found: list[Declaration], function: Any, name: str) -> list[De
     if not found:
         is_wrapped = code is not getattr(function, "__code__", None)
         is_changed = side_writes.changes_cached_property(code, name, is_wrapped=is_wrapped)
-        return [Declaration(Mode.READ_WRITE, 0)] if is_changed and not hooks.is_older_job() else []
+        return [Declaration(Mode.READ_WRITE, 0)] if is_changed else []
     if all(each.mode is Mode.WRITE for each in found) and (
         reads.reads_first(code, name)
-        or (reads.lends_first(code, name) and not hooks.is_older_job())
-        or (reads.wraps_first(code, name) and hooks.is_latest_job())
+        or reads.lends_first(code, name)
+        or reads.wraps_first(code, name)
     ):
         return [each._replace(mode=Mode.READ_WRITE) for each in found]
     if not any(each.mode.is_path for each in found):

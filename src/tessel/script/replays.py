@@ -52,7 +52,6 @@ class Replays:
         #: The latest replays on a whole: the version made, the one updated, and the logs.
         self._latest: deque[tuple[int, int, slabs.Queue]] = deque(maxlen=_MOST_OF_A_CALL)
         self._logs = 0  # That are waiting.
-        self._replayed = 0  # Since everyone's were.
 
     @property
     def has_logs(self) -> bool:
@@ -62,7 +61,7 @@ class Replays:
         """A replay of no logs has put an accumulator on the cluster."""
         self.submitted += 1
         is_large = cell and cell.is_plain and slabs.is_worth_splitting(cell.regions[0].window)
-        if cell and is_large and not self._link.began_by_position:
+        if cell and is_large:
             cell.parts = slabs.Parts(cell.regions[0].window, cell.version, self._link)
 
     def add(self, cell: Cell, ticket: int, log: int, site: Site) -> bool:
@@ -75,15 +74,12 @@ class Replays:
         cell.sites.append(site.number)
         cell.logs.append(log)
         self._logs += 1
-        return self._logs + self._replayed >= _IN_ALL or bool(cell.parts) or self._is_due(cell)
+        return self._logs >= _IN_ALL or bool(cell.parts) or self._is_due(cell)
 
     def submit_due(self, cells: list[Cell]) -> None:
         cells = [cell for cell in cells if not (cell.parts and self._deal(cell, cell.parts))]
-        if self._logs + self._replayed >= _IN_ALL:
-            # Before 0.3 the replayed logs counted too, and such a job must submit what it did then.
-            if self._logs >= _IN_ALL or self._link.began_by_position:
-                self.submit()
-            self._replayed = 0
+        if self._logs >= _IN_ALL:
+            self.submit()
         self.submit(list(filter(self._is_due, cells)))
 
     def submit(self, cells: list[Cell] | None = None) -> None:
@@ -128,7 +124,6 @@ class Replays:
         logs = list(zip(cell.logs[:count], cell.sites, strict=False))
         del cell.logs[:count], cell.sites[:count]
         self._logs -= count
-        self._replayed += count
         batch = self._waiting.pop(cell)
         old, cell.version = cell.version, self._replay(self._task, cell.version, (), logs)
         self._latest.append((cell.version, old, logs))

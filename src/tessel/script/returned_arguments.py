@@ -20,7 +20,7 @@ from tessel.script import native
 from tessel.script.future import Future
 from tessel.script.gating import sources
 from tessel.script.gating.syntax import statements, walk
-from tessel.values import arrays, hooks
+from tessel.values import arrays
 from tessel.values.errors import TaskMisuse
 from tessel.values.nodes import ATOMS
 
@@ -73,7 +73,7 @@ class Operands:
     def keep_the_array(self, values: Mapping[str, Any]) -> bool | None:
         """Return True if they surely do, False if they are likely not to, and otherwise None."""
         numbers = {name for name in self._reduced if _reduces_to_number(values.get(name))}
-        names = self.names if hooks.is_older_job() else self._whole | (self._reduced - numbers)
+        names = self._whole | (self._reduced - numbers)
         classes = {native.real_type(values.get(name, self)) for name in names}
         unusual = [
             cls

@@ -357,8 +357,6 @@ class Session(engine.Engine):
                 failed.append(report.ticket)
             if report.data:
                 content = read_report(report.data)
-                if content.lost_sharing:
-                    self._link.stop(content.lost_sharing)
                 if content.reviews:
                     reviews[report.ticket] = content.reviews
                 if content.printed:

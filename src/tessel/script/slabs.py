@@ -28,7 +28,7 @@ Queue = list[tuple[int, int]]  #: Logs, each with the site of its call.
 
 def batch_length(size: int, link: Link) -> int:
     """Return how many logs to replay together. They wait in the store, and may have this size."""
-    room = 0 if link.began_by_position else link.room[0] // _ROOM_OVER_BATCH
+    room = link.room[0] // _ROOM_OVER_BATCH
     return min(PER_REPLAY, math.ceil(max(LEAST_BATCH_BYTES, min(room, _MOST_BATCH_BYTES)) / size))
 
 

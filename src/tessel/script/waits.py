@@ -37,7 +37,6 @@ from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
 from tessel.values import hooks
 from tessel.values.codec import decode_constants
-from tessel.wire.editions import EDITION, LATEST_EDITION
 from tessel.wire.script import Report
 
 _NUMBERS = frozenset({int, float, bool, np.float64})
@@ -59,8 +58,6 @@ class Waiter:
     ) -> None:
         self._link, self._failures = link, failures
         self._files, self._output, self._lock = files, output, lock
-        hooks.is_older_job = lambda: EDITION not in link.ready().notes
-        hooks.is_latest_job = lambda: link.ready().notes.get(EDITION) == LATEST_EDITION
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
@@ -70,7 +67,7 @@ class Waiter:
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)
         self.caller = Caller(link, self, sites, files.open_files, output, lock)
         self.mapper = Mapper(link, self, sites, failures, output)
-        self.paths = PathLifter(link, self, files, failures)
+        self.paths = PathLifter(self, files, failures)
 
     def sync(self, value: Any, *, paths: bool, explicit: bool = False) -> Any:
         """Wait for everything inside `value`, and return it with no future left in it."""
@@ -163,7 +160,7 @@ class Waiter:
         replays = self.submitter.replays
         if replays.has_logs and not (engine.is_plain() or self._output.is_replaying()):
             with self._lock:
-                replays.submit([] if hooks.is_older_job() else None)
+                replays.submit()
 
     def check_shared_state(self) -> None:
         """Raise if the script and its tasks have parted ways. Every task must have settled."""
@@ -178,10 +175,7 @@ class Waiter:
         if len(versions) == 1 and not partial and (own := self._failures.of_result(versions[0])):
             return [own]
         first = min(map(_ticket, known)) if known else 0
-        values = self._link.fetch(versions, partial=partial, hasty=known is not None, failure=first)
-        if self._link.began_by_position and Report not in map(type, values):
-            self._link.await_older_reports(versions, self._failures.earliest_unseen)
-        return values
+        return self._link.fetch(versions, partial=partial, hasty=known is not None, failure=first)
 
     def _update_cells(
         self, cells: list[Cell], *, partial: bool, known: list[Report] | None = None

@@ -374,7 +374,7 @@ def _can_be_found_again(entry: Entry) -> bool:
     sizes = (
         each.nbytes if issubclass(type(each), array) else sys.getsizeof(each) for each in inside
     )
-    return sum(sizes) <= _MAX_OWN_BYTES and not hooks.is_older_job()
+    return sum(sizes) <= _MAX_OWN_BYTES
 
 
 def _starts_with(items: list[Any], start: list[Any]) -> bool:

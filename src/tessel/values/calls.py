@@ -54,8 +54,6 @@ _TABLE, _BLOCKS, _STATE = 5, 6, 10  # Positions in a call.
 class Link(Protocol):
     @property
     def drop(self) -> Callable[[int], None]: ...
-    @property
-    def began_by_position(self) -> bool: ...
     def define(self, kind: Kind) -> int: ...
     def put(self, buffers: Sequence[codec.Buffer]) -> int: ...
     def submit(
@@ -159,7 +157,7 @@ class PackedTask:
             is_current = program.is_current
             if may_be_bare and not kwargs and is_flat(args):
                 # A first call must look like any other, or it would be new wherever it moved.
-                if not (is_ready := is_current()) and not self.packer.link.began_by_position:
+                if not (is_ready := is_current()):
                     is_ready = program.select(program.refresh()) is None
                 if (
                     is_ready

@@ -26,11 +26,6 @@ is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 #: Says whether none of the user's functions resets the attributes of this name.
 is_left_alone: Callable[[str], bool] = lambda name: False  # noqa: E731
 
-#: Says whether 0.3.0 or an earlier release began the job, whose calls must stay as they were then.
-is_older_job: Callable[[], bool] = bool
-#: Says whether a release after 0.3.1 began it.
-is_latest_job: Callable[[], bool] = lambda: True  # noqa: E731
-
 #: Whether a path is, or lies in, one that the script got from `mkdtemp` or its like.
 is_own_temporary: Callable[[str], bool] = lambda path: False  # noqa: E731
 

@@ -96,7 +96,7 @@ def _open_parts(value: Any) -> list[Any]:
 
 def _inside(attrs: Any) -> list[Any]:
     is_flat = type(attrs) is not dict or ATOMS.issuperset(map(type, attrs.values()))
-    return [] if is_flat or hooks.is_older_job() else mutable_objects([attrs], stop_at_pending)
+    return [] if is_flat else mutable_objects([attrs], stop_at_pending)
 
 
 def stop_at_pending(item: Any) -> Ref | None:

@@ -33,7 +33,6 @@ from tessel.values import (
     caches,
     codec,
     definitions,
-    hooks,
     imports,
     places,
     singletons,
@@ -263,7 +262,7 @@ class Reach:
         name = definitions.ANNOTATE if type(owner) is FunctionType else "__annotate_func__"
         place = catalog.keys[id(owner)], name
         found = None if place in self.static else annotations.stand_in(owner)
-        if found is not None and not hooks.is_older_job():
+        if found is not None:
             self._add_static(place, found)
 
     def _visit_place(self, owner: Any, name: str) -> None:

@@ -11,7 +11,7 @@ from tessel.values.tree import Buffer
 from tessel.values.uses import Uses
 from tessel.wire import tags
 
-_FORMAT, _FORMAT_WITH_FINGERPRINTS = 3, 2
+_FORMAT = 3
 MOST_MARSHALLED_BYTES = 2**30  #: In one string. `marshal` refuses 2 GiB.
 #: An array's shape and strides, and the offset, shape, strides and dtype of a view of it.
 Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int, ...], str]
@@ -19,7 +19,7 @@ Window = tuple[tuple[int, ...], tuple[int, ...], int, tuple[int, ...], tuple[int
 View = Window | tuple[()] | None
 #: Objects with consecutive tags: where they are, the first tag and how many; then where they go and
 #: the first tag there; then a `View`, or for a change where the log is that may have made it, or
-#: 0 if the call did. Before 0.3, that was how many tickets ago the log was made.
+#: 0 if the call did.
 Run = tuple[int, int, int, int, int, Any]
 
 
@@ -48,8 +48,6 @@ class Failure(NamedTuple):
 
 
 class TaskReport:
-    lost_sharing = ""  #: Why the task's results cannot be used, if they can't.
-
     def __init__(
         self,
         printed: bytes | list[bytes] = b"",
@@ -100,15 +98,6 @@ class TaskReport:
 
 def read_report(data: bytes | memoryview) -> TaskReport:
     stamp, *fields = marshal.loads(data) if data else (_FORMAT,)
-    if stamp == _FORMAT_WITH_FINGERPRINTS:  # What it says of sharing cannot be turned into tags.
-        printed, files, seeded, drew, shared, failure, *_ = fields
-        report = TaskReport(printed, files, seeded, drew, (), failure)
-        if shared:
-            report.lost_sharing = (
-                f"a task that release 0.1.0 ran returned part of `{shared[0][1]}`, and this release"
-                " cannot tell which part. Start the job again with --fresh"
-            )
-        return report
     if stamp != _FORMAT:
         raise ValueError(f"unknown report format {stamp}; is this another version of Tessel?")
     return TaskReport(*fields)

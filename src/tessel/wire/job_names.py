@@ -30,6 +30,7 @@ from tessel.wire.cluster import ClusterError
 from tessel.wire.renames import identity_of, new_places
 
 TAG_CHARACTERS = 18
+TAKE, REDO = "take", "redo"  #: What may become of results that an earlier release made.
 _RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for under new names.
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")
 ARRAY_INDICES = ["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"]
@@ -62,6 +63,7 @@ class Wanted(msgspec.Struct, frozen=True):
     variables: str = ""  #: A digest of those that its script names.
     #: What is installed; see `tessel.master.variables`.
     software: dict[bytes, bytes] = msgspec.field(default_factory=dict)
+    old_results: str = ""  #: TAKE or REDO, if the user has said.
 
 
 class Known(NamedTuple):

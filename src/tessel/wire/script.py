@@ -17,8 +17,6 @@ TASK_BYTES, INPUT_BYTES, VERSION_BYTES = 64, 12, 44
 MAX_USES_BYTES = 64 * 1024
 TOO_LARGE = b"\0"  #: No version of a path is this short.
 NOTE_PIECE_BYTES = 8 * 2**20
-#: The master adds this note if the job began before 0.3: where those runs' version numbers end.
-BY_POSITION = "by position"
 FILES_NOTE = "files."  #: Notes with keys that start so are forgotten when the job finishes.
 
 

@@ -1,7 +1,7 @@
 """Picking a job up from its ledger.
 
 records    the ledger's done calls, loaded and found by fingerprint
-positions  those of releases before 0.3, which knew a call by its place in the script
+levels     whether those of a release that had wrong answers are taken
 skips      which of the script's calls take a record's results
 reasons    telling the user why a call is not skipped
 keeping    what a run with `--reuse` stores for the next

@@ -93,7 +93,7 @@ class Records(Table):
         """Return the rows of records' results."""
         return joined(gather(self.first, records), gather(self.first, records, 1))
 
-    def add(self, batch: Batch, revived: list[tuple[int, int]]) -> range:
+    def _add(self, batch: Batch, revived: list[tuple[int, int]]) -> range:
         """Load a batch, given the record and the ticket of each task that it has redone."""
         self._batches += 1
         if batch.varying:  # What is done anew for one of them may need the others' outputs.
@@ -132,23 +132,22 @@ class Records(Table):
         return new
 
     def load(self, batch: Batch) -> None:
-        """Load a batch whose calls are known by content."""
         find = self._fingerprints.records
         for seen in batch.seen:
             if (record := self.places.record[seen.task]) in self._failed:
                 self._failed.remove(record)
                 self.seen[record], self.met[record] = seen, 0
-                self.name([record], [seen.fingerprint])
+                self._name([record], [seen.fingerprint])
         self.void(list(filter(None, find(batch.revoked))))
         revived = [entry for unit in batch.units for entry in unit.revived]
         records = find([fingerprint for fingerprint, _ in revived])
-        new = self.add(
+        new = self._add(
             batch, [(r, ticket) for r, (_, ticket) in zip(records, revived, strict=True)]
         )
         fingerprints = [one for unit in batch.units for one in unit.fingerprints]
-        self.name(new, fingerprints)
+        self._name(new, fingerprints)
 
-    def name(self, records: Sequence[int], fingerprints: list[int]) -> None:
+    def _name(self, records: Sequence[int], fingerprints: list[int]) -> None:
         """Let calls find these records, in place of any earlier ones."""
         useless = self._fingerprints.enter(fingerprints, records)
         self.void(useless)
@@ -163,6 +162,13 @@ class Records(Table):
         for record in records:
             self.batch[record] = VOID
             fill(self.results.extent, range(self.first[record], self.first[record + 1]), 0)
+
+    def void_all(self) -> None:
+        fill(self.batch, range(self.count), VOID)
+        fill(self.results.extent, range(self.first[self.count]), 0)
+
+    def count_valid(self) -> int:
+        return sum(batch != VOID for batch in self.batch[: self.count])
 
     def count_references(self) -> None:
         """End the loading. What no record holds is freed."""

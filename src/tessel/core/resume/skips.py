@@ -19,14 +19,14 @@ from operator import le
 
 from tessel.core.columns import copy, gather, joined, scatter
 from tessel.core.graph import FAILS, Graph
-from tessel.core.ledger import Batch, Ledger, PositionalBatch, Seen
-from tessel.core.resume.positions import Positions
+from tessel.core.ledger import Batch, Ledger, Seen
+from tessel.core.resume.levels import Levels
 from tessel.core.resume.reasons import Reasons
 from tessel.core.resume.records import VOID, Records, Results
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE
 from tessel.wire.ground import Ground
-from tessel.wire.script import BY_POSITION, FILES_NOTE
+from tessel.wire.script import FILES_NOTE
 
 _LEFT_NOTE = "left.1."
 _FAILS_AGAIN = "is not tried again: the script had seen it fail before it was stopped"
@@ -40,12 +40,11 @@ class Resume:
         self._left: set[int] = set()
         self.notes: dict[str, bytes] = {}
         self._graph, self._records = graph, Records(graph.fingerprints, graph.extents)
-        self._ledger = ledger
-        self._positions = Positions(graph, self._records, ledger)
+        self._ledger, self._outbox = ledger, outbox
+        self._levels = Levels(self._records, ledger)
         self._reasons = Reasons(graph, self._records, outbox, is_reused=since > 1)
         self._new_constants: set[int] = set()  # Outputs of those that are not skipped.
         self._shift = 0  # From the last skipped call's number to its record's place.
-        self._first_by_content = 1  # Earlier records are of releases before 0.3.
         self._shed = 1  # Records that had a place before this one, and were not met, are freed.
         self._standing: set[int] = set()  # Failed tasks that the next run would not try again.
         self._stored_errors: set[int] = set()  # Those whose errors an earlier run left on nodes.
@@ -56,20 +55,14 @@ class Resume:
                 self._left.update(array("Q", value))
             elif batch.epoch >= self._since or not key.startswith(FILES_NOTE):
                 self.notes[key] = value
-        if isinstance(batch, PositionalBatch):
-            self._positions.load(batch)
-            self.notes[BY_POSITION] = b"%d" % self._positions.end
-            self._first_by_content = self._records.count
-        else:
-            self._positions.load_names(batch)
-            self._records.load(batch)
+        self._levels.load(batch)
 
-    def begin(self) -> None:
-        """The whole ledger has been loaded."""
-        if self._since > 1:  # They do not say which undeclared files their tasks read.
-            self._records.void(list(range(1, self._first_by_content)))
+    def begin(self, old_results: str) -> None:
+        """The whole ledger has been loaded. See `Wanted.old_results`."""
         epoch = self._records.epoch
         self._records.void([one for one in self._records.seen if epoch[one] < self._since])
+        if notice := self._levels.settle(old_results):
+            self._outbox.notify(notice)
         self._records.count_references()
         self._graph.blobs.resuming = self._records.count > 1
 
@@ -78,7 +71,6 @@ class Resume:
         graph, records = self._graph, self._records
         if records.count == 1:
             return False
-        self._positions.match(rows, inputs)
         found = gather(graph.tasks.record, rows)
         graph.blobs.resuming = any(found) or rows.start + self._shift < records.end_place
         if not graph.blobs.resuming:
@@ -187,7 +179,6 @@ class Resume:
 
     def evict(self) -> None:
         self._records.evict()
-        self._positions.evict()
 
     def _skips(self, task: int, record: int, inputs: list[int], is_valid: bool) -> int:
         graph, records = self._graph, self._records

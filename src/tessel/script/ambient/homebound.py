@@ -23,7 +23,6 @@ from tessel.script.engine import Engine
 from tessel.script.sites import Site
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
-from tessel.values import hooks
 
 _NO_LIBRARY, _ONCE = "none", "once"
 _logging: set[object] = set()  # Functions that have had their chance to set up a log.
@@ -71,7 +70,7 @@ class Homebound:
                 f" state inside {library}. To run them in parallel, call it only in tasks, and"
                 " have each task set it up or seed it."
             )
-        before = variables.behind() if may_export(self._sight) and hooks.is_latest_job() else None
+        before = variables.behind() if may_export(self._sight) else None
         try:
             return _engine().call(task, args, kwargs, caller)
         finally:

@@ -15,7 +15,6 @@ from tessel.script.ambient.figures import Figures
 from tessel.script.ambient.foresight import Sight
 from tessel.script.printing.output import Output
 from tessel.script.sites import Site
-from tessel.values import hooks
 
 _PLOTTING = {"figure", "subplots", "gcf", "plot", "savefig"}
 
@@ -63,7 +62,7 @@ class Relays:
 
         def relay(args: tuple[Any, ...], kwargs: dict[str, Any]) -> tuple[int, Any, bool]:
             is_awaited = exports and (any(sight.exports) or not history.is_settled)
-            if not (is_awaited or sight.counts_figures) or not hooks.is_latest_job():
+            if not (is_awaited or sight.counts_figures):
                 return submit(args, kwargs)
             given = {
                 VARIABLES: is_awaited,

@@ -57,8 +57,6 @@ class Widening:
             if use.mode is Mode.WRITE and code and ipython() and reads.reads_part(code, use.name)
         ]
         self._globals = list(written_globals(shape.function, caller, site.name))
-        if (self._kept or self._globals) and not hooks.is_latest_job():
-            self._kept, self._globals = [], []
         self.is_needed = any((self._blanks, self._tables, self._sums, self._kept, self._globals))
 
     def globals(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> dict[str, Any]:
@@ -120,7 +118,7 @@ class Widening:
             return None
         kind, value = key
         if kind == "part":
-            value = self._part(value, given) if hooks.is_latest_job() else self
+            value = self._part(value, given)
         elif kind != "constant":
             if type(place := self._shape.keys.get(value)) not in (int, str):
                 return None

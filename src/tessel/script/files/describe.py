@@ -50,7 +50,6 @@ from tessel.script.files.updates import Base
 from tessel.script.files.uses import TASK_READ, UPDATE, is_within
 from tessel.script.files.vigils import Vigils
 from tessel.script.link import Link
-from tessel.values import hooks
 from tessel.values._marshal import dumps
 from tessel.values.nodes import ATOMS
 from tessel.values.sights import status_of
@@ -124,8 +123,6 @@ def _after(entry: Entry, mode: int) -> int:
 def _digit(mode: int, state: int) -> bytes:
     """Say what is at a written path, for the part of a description that no fingerprint includes."""
     is_occupied = mode & (OCCUPIED | READ | DIRECTORY | BY_SCRIPT) == OCCUPIED
-    if is_occupied and mode & REPLACES and hooks.is_older_job():  # Its tasks note no removals.
-        is_occupied = False
     return b"%x" % (bool(mode & REPLACES) + 2 * is_occupied + state)
 
 
@@ -219,7 +216,7 @@ class Describer:
         if count > 1:  # A folder goes before the paths inside it.
             self.writes.sort(key=lambda write: len(write[1].real))
         description = dumps((self._disk.umask, self._directory, arguments))
-        if count and self._spares_replaces:
+        if count:
             digits = [_digit(mode, self._state(name, mode)) for name, mode in self._writes]
             description += (replacing := REPLACING % b"".join(digits))
             if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
@@ -303,7 +300,7 @@ class Describer:
                             written.setdefault((status.st_dev, status.st_ino), (at, name))
                         elif not (name or mode & DIRECTORY):
                             read.append((at, (status.st_dev, status.st_ino), ()))
-                        elif name and hooks.is_latest_job():
+                        elif name:
                             read.append((at, (status.st_dev, status.st_ino), (name,)))
         return [["twin", at, *written[file], *inner] for at, file, inner in read if file in written]
 
@@ -418,12 +415,7 @@ class Describer:
         self._writes.append((name, mode))
         mode &= ~(BY_SCRIPT | KNOWN | SETS_PERMISSIONS | MAY_REMOVE | OCCUPIED)
         is_plain = not mode & (READ | DIRECTORY | _PERMISSIONS)
-        return mode & ~REPLACES if is_plain and self._spares_replaces else mode
-
-    @cached_property
-    def _spares_replaces(self) -> bool:
-        """Whether that flag goes after the description, where no fingerprint includes it."""
-        return not self._link.began_by_position
+        return mode & ~REPLACES if is_plain else mode
 
     def name(self, spelling: str) -> Name:
         """Resolve a spelling that the script has as text."""

@@ -185,9 +185,8 @@ class Scratch:
     def _make_root(self) -> None:
         temporary = os.path.realpath(tempfile.gettempdir())
         root = temporary + SCRATCH_MARK.decode() + self._link.ready().job_id
-        if not self._link.began_by_position:  # So fingerprints can leave the first part out.
-            root += f"_{len(os.fsencode(temporary))}"
-        self._first = self._count = 0 if self._link.began_by_position else FIRST_SCRATCH_NUMBER
+        root += f"_{len(os.fsencode(temporary))}"  # So fingerprints can leave the first part out.
+        self._first = self._count = FIRST_SCRATCH_NUMBER
         with self._disk.publishing():  # Every run of the job uses this name.
             self._disk.journal.litter(root)
             tree.remove(root)

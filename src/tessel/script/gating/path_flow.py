@@ -14,7 +14,6 @@ from pathlib import Path
 from types import CodeType
 
 from tessel.script.gating import sources
-from tessel.values import hooks
 
 
 class Holds(enum.IntEnum):
@@ -263,7 +262,7 @@ def sets_permissions(code: CodeType, parameter: str) -> bool:
     if any(map(_SHELL_PERMITTING.search, _scripts_run(code, parameter))):
         return True
     scripts = _scripts_run(code, parameter, _OTHER_SCRIPT)
-    return any(map(_OTHER_PERMITTING.search, scripts)) and hooks.is_latest_job()
+    return any(map(_OTHER_PERMITTING.search, scripts))
 
 
 def _scripts_run(

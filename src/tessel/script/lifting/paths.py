@@ -30,7 +30,6 @@ from tessel.script.lifting.path_plans import (
 )
 from tessel.script.lifting.path_table import ROWS, STARTERS, WITH_TARGET, Deed, Row
 from tessel.script.lifting.programs import plan_program
-from tessel.script.link import Link
 from tessel.script.tasks import Options, Task
 from tessel.values.errors import CannotTravel
 from tessel.values.nodes import ATOMS
@@ -50,8 +49,8 @@ _TEXT_OPTIONS = "encoding", "errors", "newline"
 
 
 class PathLifter:
-    def __init__(self, link: Link, waiter: "Waiter", files: Files, failures: Failures) -> None:
-        self._link, self._failures = link, failures
+    def __init__(self, waiter: "Waiter", files: Files, failures: Failures) -> None:
+        self._failures = failures
         self.drafts: weakref.WeakSet[Draft] = weakref.WeakSet()  #: Open, and not on disk.
         self._waiter, self._files, self._whereabouts = waiter, files, files.whereabouts
         self._task = Task(operations.on_paths, Options())
@@ -185,8 +184,7 @@ class PathLifter:
         return done
 
     def _may_lift(self, frame: FrameType) -> bool:
-        is_ordinary = not (engine.is_plain() or self._link.began_by_position)
-        return is_ordinary and self._waiter.mapper.is_uncaught(frame)
+        return not engine.is_plain() and self._waiter.mapper.is_uncaught(frame)
 
 
 def _test(row: Row, place: Place, options: Any) -> Any:

@@ -39,7 +39,7 @@ def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bo
     pointers.thaw()
     if site.has_escapes or any(map(_is_over_a_file, members)):
         return True
-    if any(map(addresses.is_taken, members)) and not hooks.is_older_job():
+    if any(map(addresses.is_taken, members)):
         site.has_escapes = True
         return True
     if confirmed(lambda: any(_is_lent(item, blocks) for item in members)):

@@ -27,6 +27,7 @@ def wanted_by(options: RunOptions) -> Wanted:
         is_named=options.job is not None,
         moved_from=bytes(options.moved_from.resolve()) if options.moved_from else None,
         reuse=options.reuse,
+        old_results=options.old_results or os.environ.get("TESSEL_OLD_RESULTS", ""),
         script="" if options.job else as_text(shlex.quote(os.path.realpath(options.script))),
     )
 

@@ -19,3 +19,4 @@ class RunOptions(NamedTuple):
     quiet: bool = False
     moved_from: Path | None = None  #: The folder in which the job ran before.
     reuse: bool = False
+    old_results: str | None = None  #: See `Wanted.old_results`.
