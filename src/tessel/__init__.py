@@ -65,11 +65,13 @@ def _join() -> None:
     from tessel.values import hooks
 
     if not hooks.in_worker and engine.current is None:
-        from tessel.script.start.hosted import gate_notebook
+        from tessel.script.start.hosted import begin_hosted, gate_notebook
         from tessel.script.start.takeover import take_over_if_script
 
-        gate_notebook()
         take_over_if_script()
+        if engine.current is None:
+            begin_hosted()
+            gate_notebook()
 
 
 def _is_imported_for_itself() -> bool:

@@ -33,7 +33,7 @@ def parse(words: list[str]) -> tuple[Callable[..., None], dict[str, Any]]:
     )
     for names, settings in command.options:
         parser.add_argument(*names, **settings)
-    return command.function, vars(parser.parse_args(words[1:]))
+    return command.function, vars(parser.parse_args(command.respell(words[1:])))
 
 
 def _load(name: str) -> Command:

@@ -47,7 +47,9 @@ def cancel(job: str, directory: Path | None, any_user: bool) -> None:
 )
 def discard(names: list[str], directory: Path | None, every: bool, any_user: bool) -> None:
     """Remove stopped or kept jobs and their data. They can no longer be resumed or reused."""
-    from tessel.script.files import recovery
+    from tessel import undo
+    from tessel.script.link import print_notice
+    from tessel.script.transaction import job_of
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")
@@ -71,7 +73,8 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
             embedded.discard_stopped(Path(job.cluster))
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
-        recovery.forget(job.stored_name, job.cluster, job.id)
+        if job.folder:
+            undo.discard(job_of(job.folder, job.name), print_notice)
         size = format_size(job.stored_bytes)
         print(f"Discarded {job.id[:SHORT_ID]} ({size}): {job.short_name}")
     if not chosen and not doubtful:

@@ -15,10 +15,13 @@ class Command(NamedTuple):
     function: Callable[..., None]  #: Its docstring is the help.
     options: tuple[Option, ...]
     usage: str | None
+    respell: Callable[[list[str]], list[str]] = list  #: For what `argparse` cannot tell apart.
 
 
-def command(*options: Option, usage: str | None = None) -> Callable[[Callable[..., None]], Command]:
-    return lambda function: Command(function, options, usage)
+def command(
+    *options: Option, usage: str | None = None, respell: Callable[[list[str]], list[str]] = list
+) -> Callable[[Callable[..., None]], Command]:
+    return lambda function: Command(function, options, usage, respell)
 
 
 def option(*names: str, **settings: Any) -> Option:

@@ -27,12 +27,27 @@ def _json_output(text: str) -> Path:
     return path.absolute()
 
 
+def _with_kept_paths(words: list[str]) -> list[str]:
+    """The word after `--keep` is a path to keep, unless it is the script or another option."""
+    end = next((at for at, word in enumerate(words) if word.endswith(".py")), 0)
+    own: list[str] = []
+    for word in words[:end]:
+        if own[-1:] == ["--keep"] and not word.startswith("-"):
+            own[-1] = f"--keep-path={word}"
+        else:
+            own.append(word.replace("=", "-path=", 1) if word.startswith("--keep=") else word)
+    return own + words[end:]
+
+
 @command(
     options.SCRIPT,
     options.cluster("an embedded cluster"),
     option("--job", metavar="NAME", help="the job's name (default: the script and its arguments)"),
     option("--moved-from", type=Path, metavar="FOLDER", help="resume here a job that ran there"),
     flag("--fresh", "discard an unfinished job of this name, or what --reuse would use"),
+    flag("--keep", "resume from the files as they are; `--keep PATH` undoes all but that path"),
+    option("--keep-path", dest="kept_paths", action="append", default=[], type=Path, help=SUPPRESS),
+    flag("--undo", "resume from the job's first files, and save your changes that are in the way"),
     flag("--reuse", "keep the results, and skip the calls that an earlier such run has done"),
     option(
         "--old-results",
@@ -47,6 +62,7 @@ def _json_output(text: str) -> Path:
     flag("--sequential", "run line by line in one process"),
     flag("--check", "also report wrong declarations and missing syncs"),
     usage=options.SCRIPT_USAGE,
+    respell=_with_kept_paths,
 )
 def run(script: list[str], directory: Path | None, **given: Any) -> None:
     """Run a script. After a crash or Ctrl-C, the same command resumes it."""
@@ -54,6 +70,10 @@ def run(script: list[str], directory: Path | None, **given: Any) -> None:
         sys.exit("tessel: --trace shows a parallel run, and cannot go with --sequential or --check")
     if given["reuse"] and (given["sequential"] or given["check"]):
         sys.exit("tessel: --sequential and --check run every call, and cannot go with --reuse")
+    if given["keep"] and given["undo"]:
+        sys.exit("tessel: --keep undoes nothing, and cannot go with --undo; `--keep PATH` can")
+    if given["fresh"] and (given["undo"] or given["kept_paths"]):
+        sys.exit("tessel: --fresh undoes nothing, and cannot go with --undo or `--keep PATH`")
 
     from tessel.script.start import runner
     from tessel.script.start.options import RunOptions

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from tessel.intercept import observer
 from tessel.launch.processes import lock, members_command
 from tessel.launch.resources import usable_cores
 from tessel.wire import kept
@@ -39,7 +40,7 @@ class Embedded:
         self.name = job
         self.path = home() / "jobs" / f"{label}-{xxhash.xxh3_128_hexdigest(os.fsencode(job))}"
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._lock = _lock_folder(self.path, job)
+        self._lock = lock_folder(self.path, job)
         write_durably(self.path / "name", os.fsencode(job))
         (self.path / "kept").unlink(missing_ok=True)
         if title and title != _title(self.path):
@@ -72,7 +73,8 @@ class Embedded:
                 with self._changing:
                     if self._is_stopping or self._supervisor.wait() > 0:
                         return
-                    self._supervisor = self._start()
+                    with observer.paused():
+                        self._supervisor = self._start()
 
     def dismiss(self, *, discard: bool, keep: bool) -> None:
         """Begin to `stop`. With either option, the job is no longer listed as unfinished."""
@@ -131,7 +133,7 @@ def drop_surplus() -> None:
         # The latest has held itself to the limit.
         over = [job for at, job in enumerate(jobs[:-1]) if sum([*sizes.values()][at:]) > limit]
         for path in map(Path, sorted({*over, *kept.to_drop(sizes, room), *kept.too_many(jobs)})):
-            descriptor = _lock_folder(path, "")
+            descriptor = lock_folder(path, "")
             try:
                 if _is_kept(path):
                     _remove(path)
@@ -171,7 +173,7 @@ def describe(path: Path) -> Stopped:
 
 
 def discard_stopped(path: Path) -> None:
-    descriptor = _lock_folder(path, describe(path).name)
+    descriptor = lock_folder(path, describe(path).name)
     _remove(path)
     os.close(descriptor)
 
@@ -204,7 +206,7 @@ def _is_kept(path: Path) -> bool:
     return (path / "kept").exists()
 
 
-def _lock_folder(path: Path, job: str) -> int:
+def lock_folder(path: Path, job: str) -> int:
     descriptor = lock(path / "script.lock")
     if descriptor is None:
         raise Busy(

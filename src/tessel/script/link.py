@@ -61,13 +61,8 @@ class JobStopped(BaseException):
     def is_replaced(self) -> bool:
         return "a later run" in str(self)  # A master gives its reason as text.
 
-    @property
-    def is_taken_over(self) -> bool:
-        """The later run has resumed the job, and not discarded it."""
-        return self.is_replaced and "a later run with --fresh" not in str(self)
 
-
-def _print_notice(text: str) -> None:
+def print_notice(text: str) -> None:
     """A stream that is closed, or that nothing reads, is no reason to stop the job."""
     line = f"tessel: {text}\n"
     with contextlib.suppress(OSError, ValueError):
@@ -120,13 +115,10 @@ class Link(Batch):
         self.is_reusable = keep > 0
         #: Both are called on a background thread.
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
-        self.on_notice: Callable[[str], None] = _print_notice
+        self.on_notice: Callable[[str], None] = print_notice
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
         self.on_resume: Callable[[], None] = lambda: None
-        #: Called on a thread that is about to hear that a later run has the job, with whether
-        #: that has resumed it.
-        self.on_replaced: Callable[[bool], None] = lambda is_taken_over: None
         #: Called by `tell_dropped`, with the versions that a batch has dropped.
         self.on_dropped: list[Callable[[list[int]], None]] = []
         self.drops = Drops(lambda: self.next_ticket)
@@ -144,8 +136,8 @@ class Link(Batch):
         self._window, self._released = window, 0
         self._may_resume = may_resume
         self.title = job.title  #: This run's command, or its name.
-        self.variables = job.variables  #: See `Wanted.variables`.
         self._ready: wire.Ready | None = None
+        self._on_ready: Callable[[wire.Ready], None] = lambda ready: None
         self._summary: Summary | None = None
         self._stopped: str | None = None
         self._values: dict[int, list[bytes | Region | Report | int]] = {}
@@ -170,6 +162,13 @@ class Link(Batch):
         self._wait(lambda: self._ready is not None)
         assert self._ready is not None
         return self._ready
+
+    def when_ready(self, action: Callable[[wire.Ready], None]) -> None:
+        """Have it called before `ready` returns anywhere, or else now."""
+        with self._changed:
+            self._on_ready = action
+            if self._ready:
+                action(self._ready)
 
     def has_earlier_note(self, key: str) -> bool:
         return self._may_resume and key in self.ready().notes
@@ -371,9 +370,7 @@ class Link(Batch):
             raise self._stop_error() from None
 
     def _stop_error(self) -> JobStopped:
-        if (error := JobStopped(self._stopped)).is_replaced:
-            self.on_replaced(error.is_taken_over)
-        return error
+        return JobStopped(self._stopped)
 
     def _make_room(self) -> None:
         self.flush()
@@ -485,7 +482,9 @@ class Link(Batch):
                 self._notes.setdefault(key, []).append(data)
             case wire.Ready():
                 message.notes = {key: b"".join(self._notes.pop(key)) for key in list(self._notes)}
-                self._ready = message
+                with self._changed:
+                    self._on_ready(message)
+                    self._ready = message
             case wire.Cramped():
                 self.drops.give_way()
             case wire.Notice(text):

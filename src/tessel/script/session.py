@@ -14,20 +14,18 @@ from typing import TYPE_CHECKING, Any
 from tessel.launch.embedded import Embedded, kept_limit
 from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
-from tessel.script import engine, native
+from tessel.script import engine, native, transaction
 from tessel.script.ambient.start import watch
 from tessel.script.ending import committing, is_cut_short, is_own_error, is_success
 from tessel.script.failures import Failures
 from tessel.script.files import Files
-from tessel.script.files.homes import home_of
-from tessel.script.files.stashes import exists
 from tessel.script.future import Future, Hooks, on_drop
 from tessel.script.gating import gate, loader
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
-from tessel.script.start import exits, half_written
+from tessel.script.start import exits
 from tessel.script.start.options import RunOptions
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -66,13 +64,12 @@ class Session(engine.Engine):
         assert cluster is not None
         self._report = options.report and options.report.absolute()
         self._embedded, self._started = embedded, started
-        self.is_resumable = True  #: False if no later run could have this job's name.
-        self.is_visit = False  #: A notebook's read of one of the job's files has started it.
+        self.is_resumable = options.is_resumable
         self._is_finished = False
         self._is_for_graph = bool(options.graph and embedded and embedded.is_new)
         self._lock = threading.RLock()
         self._built = threading.Event()
-        may_resume = not options.fresh and not (embedded and embedded.is_new)
+        is_new = bool(embedded and embedded.is_new)
         self._link = link = Link(
             master,
             cluster,
@@ -83,7 +80,7 @@ class Session(engine.Engine):
             before_waiting=self._before_waiting,
             name=embedded.name if embedded else None,
             fresh=options.fresh,
-            may_resume=may_resume,
+            may_resume=not (options.fresh or is_new),
             window=options.window or DEFAULT_WINDOW_BYTES,
             keep=max(1, kept_limit(is_embedded=bool(embedded))) if options.reuse else 0,
             layers_of=self._layers_of,
@@ -94,18 +91,21 @@ class Session(engine.Engine):
             link, self._sites, self._on_raise, lambda: bool(self._files.retirer.behind)
         )
         raise_error = self._failures.raise_error
-        name = embedded.name if embedded else link.ready().name
+        try:
+            begun = transaction.begin(options, job.title, None if is_new else link)
+        except JobStopped:
+            self._leave_untouched()
+            raise
+        self._transaction = begun
+        begun.join(link)
         self._files: Files = Files(
             link,
-            name,
-            str(cluster),
+            begun,
             gate.value,
             raise_error,
             self._sites,
             self._take_progress,
             lambda: self._output.cleared(),
-            may_resume=may_resume,
-            is_fresh=options.fresh,
         )
         self._output = Output(link)
         watch(self._output)
@@ -114,6 +114,12 @@ class Session(engine.Engine):
         self._built.set()
         exits.watch(self)
         os.register_at_fork(before=self._before_fork, after_in_child=self._leave_to_parent)
+
+    def _leave_untouched(self) -> None:
+        self._built.set()
+        self._link.close(finished=False)
+        if self._embedded:
+            self._embedded.stop(discard=self._embedded.is_new)
 
     def call(
         self, task: "Task", args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
@@ -219,6 +225,11 @@ class Session(engine.Engine):
             summary = self._end_job(is_success(error) or not self.is_resumable)
         except BaseException as late:
             error = _after(error, late)
+        if not self._is_finished and self.is_resumable:
+            try:
+                self._transaction.stop(error, has_progressed=bool(summary and summary.executed))
+            except JobStopped as refusal:
+                error = refusal
         with contextlib.ExitStack() as cleanup:
             finished = self._is_finished or not self.is_resumable
             cleanup.callback(self._progress.close, finished)
@@ -227,8 +238,9 @@ class Session(engine.Engine):
             keep = self._is_finished and summary is not None and summary.is_kept
             if self._embedded:
                 cleanup.callback(self._stop_embedded, self._embedded, finished, keep)
-            cleanup.callback(self._files.close, finished)
-            if self._embedded and self._is_finished:  # A listed job must still have its originals.
+            if finished:
+                cleanup.callback(self._transaction.commit)
+            if self._embedded and self._is_finished:  # A listed job must still have its log.
                 self._embedded.dismiss(discard=not keep, keep=keep)
         self._close("the job has ended")
         if self._report and summary:
@@ -240,7 +252,7 @@ class Session(engine.Engine):
 
     def _stop_embedded(self, embedded: Embedded, finished: bool, keep: bool) -> None:
         """`tessel graph` leaves a job only if a later run has files to put back."""
-        is_spare = self._is_for_graph and not exists(home_of(embedded.name, str(embedded.path)))
+        is_spare = self._is_for_graph and not self._transaction.run.has_changes
         embedded.stop(discard=(finished and not keep) or is_spare, keep=keep)
 
     def _close_output(self, error: BaseException | None) -> None:
@@ -256,19 +268,24 @@ class Session(engine.Engine):
 
     def _end_job(self, finished: bool) -> Summary | None:
         """All that may fail or take long comes before the commit, and only clearing up after."""
-        if finished and self.is_visit and not self.has_calls:
-            finished = (
-                False  # The job is left to be resumed, from the files as the cells left them.
-            )
-            self._files.let_changes_stand()
+        try:
+            left = self._files.left() if finished and self._link.is_reusable else []
+            self._files.close()
+            if finished:
+                self._transaction.prepare_commit()
+        except BaseException:
+            self._leave_job()
+            raise
         if not finished:
-            return self._link.close(finished=False)
-        self._files.prepare_to_finish()
-        left = self._files.left() if self._link.is_reusable else []
+            return self._leave_job()
         with committing():
             summary = self._link.close(finished=True, left=left)
             self._is_finished = True
         return summary
+
+    def _leave_job(self) -> Summary | None:
+        self._transaction.before_leaving()
+        return self._link.close(finished=False)
 
     def _settle(self, error: BaseException | None) -> BaseException | None:
         """Do what a sequential run would have, and return its exception."""
@@ -386,9 +403,7 @@ class Session(engine.Engine):
         """From here on tasks run inline, and nothing pending can be had."""
 
         def refuse(*_: object, **__: object) -> Any:
-            error = RuntimeError(f"a task's result or write was never synced, and {reason}")
-            half_written.note_refusal(error)
-            raise error
+            raise RuntimeError(f"a task's result or write was never synced, and {reason}")
 
         self._link.fetch = refuse  # type: ignore[method-assign]
         self._failures.may_stand = False

@@ -114,7 +114,7 @@ class Submitter:
         self, link: Link, waiter: "Waiter", sites: Sites, files: Files, output: Output
     ) -> None:
         self._link, self._waiter, self._objects = link, waiter, waiter.objects
-        self._files, self._before_call = files, output.before_call
+        self._files, self._output = files, output
         #: Versions that only say that a task which returns its argument has succeeded.
         self.verdicts: set[int] = set()
         link.on_dropped.append(self.verdicts.difference_update)
@@ -124,6 +124,10 @@ class Submitter:
         replay = self.packer.task(builtin.replay, results=0)
         self.replays = Replays(link, replay, sites, output)
         self._empty_replay = Form(replay, 0, Shape.writing_first(_READ_WRITE))
+
+    def _before_call(self) -> None:
+        self._output.before_call()
+        self._files.before_call()
 
     def way(self, form: Form, site: Site) -> Submit:
         """Return the function that submits a site's calls of this form."""

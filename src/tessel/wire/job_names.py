@@ -36,9 +36,9 @@ _TAG = re.compile(r" @[0-9a-f]{16}\Z")
 ARRAY_INDICES = ["SLURM_ARRAY_TASK_ID", "PBS_ARRAY_INDEX", "PBS_ARRAYID"]
 ARRAY_INDICES += ["LSB_JOBINDEX", "SGE_TASK_ID"]
 _INDEX = re.compile(rf" \[(?:{'|'.join(ARRAY_INDICES)})=\d+\]\Z")
-#: The heading of a run's journal, as 0.2.0 noted it in the ledger. See `script.files.trail`.
+#: The heading of a run's journal, as 0.2.0 noted it in the ledger.
 _HEADING = re.compile(rb"files\.1\.journal\.\d{6}\.0{12}(?:\xc4.|\xc5..)(\[[^\n]*)\n", re.DOTALL)
-#: A note of receipts, and the size of the first one's name. See `script.files.receipts`.
+#: A note of receipts, and the size of the first one's name.
 _RECEIPT = re.compile(rb"files\.1\.original\.\w{16}.{2,5}?(\[).{4}\(.{4}u(.{4})", re.DOTALL)
 
 
@@ -60,7 +60,6 @@ class Wanted(msgspec.Struct, frozen=True):
     moved_from: bytes | None = None  #: The user says that the job ran in or below this.
     reuse: bool = False
     script: str = ""  #: How the titles of its script start, unless it is named.
-    variables: str = ""  #: A digest of those that its script names.
     #: What is installed; see `tessel.master.variables`.
     software: dict[bytes, bytes] = msgspec.field(default_factory=dict)
     old_results: str = ""  #: TAKE or REDO, if the user has said.

@@ -12,9 +12,8 @@ from typing import Any
 from threadpoolctl import ThreadpoolController
 
 from tessel.launch.resources import peak_memory
-from tessel.script.checking.unfinished import UnfinishedJob
+from tessel.script.checking.unfinished import refuse_if_unfinished
 from tessel.script.engine import Engine
-from tessel.script.start.naming import wanted_by
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
 from tessel.values.origin import THREAD_VARIABLES
@@ -26,15 +25,13 @@ class Sequential(Engine):
         self._report_path = options.report and options.report.absolute()
         self._started, self._calls = time.perf_counter(), 0
         self._modules, self._pools = 0, ThreadpoolController()
-        self._job = None if options.fresh else UnfinishedJob.watch(wanted_by(options).title)
+        refuse_if_unfinished(options)
 
     def call(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
         if self.in_task:
             return task.function(*args, **kwargs)
-        if self._job:
-            self._job.before_call(task.function, (args, kwargs))
         self._calls += 1
         self.in_task = True
         try:

@@ -202,33 +202,8 @@ static PyObject *watch(PyObject *module, PyObject *unused) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
-#define FAST (METH_FASTCALL | METH_KEYWORDS)
-static PyObject *(*plain_system)(PyObject *, PyObject *const *, Py_ssize_t, PyObject *);
-
-static PyObject *told_system(PyObject *module, PyObject *const *arguments, Py_ssize_t count,
-                             PyObject *names) {
-    PyObject *status = plain_system(module, arguments, count, names);
-    if (status != NULL && PySys_Audit("tessel.ended", "(O)", status) < 0) {
-        Py_CLEAR(status);
-    }
-    return status;
-}
-
-/* The function stays the same object, since calls are lifted and fingerprinted by what they name. */
-static PyObject *report_ends(PyObject *module, PyObject *system) {
-    static PyMethodDef told;
-    if (!plain_system && PyCFunction_CheckExact(system) && PyCFunction_GetFlags(system) == FAST) {
-        told = *((PyCFunctionObject *)system)->m_ml;
-        plain_system = (void *)told.ml_meth;
-        told.ml_meth = (void *)told_system;
-        ((PyCFunctionObject *)system)->m_ml = &told;
-    }
-    Py_RETURN_NONE;
-}
-
 static PyMethodDef functions[] = {
     {"watch", watch, METH_NOARGS},
-    {"report_ends", report_ends, METH_O},
     {NULL},
 };
 

@@ -3,13 +3,12 @@
 A description is (umask, directory, arguments). An argument is None, a path, or a list that starts
 with the name of a container type. A path is (mode, type, spelling, route, sources), and each source
 takes the call's next input: (the part of that version, its place under the path). If the task asks
-for them, the modification times of the script's own files come last. Nothing else in it may depend
-on what an earlier run of the job left on disk, or a resumed call would look new.
+for them, the modification times of the script's own files come last. Nothing in it may depend on how
+far tasks have got, or a resumed call would look new.
 """
 
 import os
 import sys
-import time
 from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
 from functools import cached_property
@@ -27,7 +26,7 @@ from tessel.script.files.hidden import Hidden
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
-from tessel.script.files.names import Name, Names, parents
+from tessel.script.files.names import Name, Names, is_within, parents
 from tessel.script.files.operands import (
     BY_SCRIPT,
     GONE,
@@ -47,7 +46,6 @@ from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.looks import How, Looks
 from tessel.script.files.updates import Base
-from tessel.script.files.uses import TASK_READ, UPDATE, is_within
 from tessel.script.files.vigils import Vigils
 from tessel.script.link import Link
 from tessel.values._marshal import dumps
@@ -83,7 +81,6 @@ _PERMISSIONS = 0o7777 << PERMISSIONS_SHIFT
 _MAX_LINKED_BYTES = 256 * 2**20
 _MAX_PLACED = 500_000
 _UPDATE = READ | WRITE
-_BEGAN_NOTE = "began.%d"
 
 
 class UnusualPaths(BaseException):
@@ -171,11 +168,10 @@ class Describer:
         self._looks, self._resolve, self._discard = looks, resolve, snapshots.discard
         self._entries, self._below, self._cache = table.entries, table.below, names.cache
         self._link, self._grounds = link, Grounds(link, snapshots)
-        self._hidden, self._started_ns = Hidden(table, disk), time.time_ns()
+        self._hidden = Hidden(table, disk)
         self.vigils = Vigils(table, snapshots)
         self._inputs: list[int] = []
         self._directory = ""
-        self.task = ""  #: The name of the one whose call is being described.
         self.link_names: set[str] = set()  #: Of those that tasks' code makes in output folders.
         self._linked: list[str] = []
         self._sides: list[object] = []
@@ -254,7 +250,7 @@ class Describer:
             self._publisher.overwriting[path] = ticket, _calling_line()
             with unwatched:
                 entry.guarded = self._disk.guard(path, base, is_linked=bool(mode & LINKED))
-        if entry.guarded and (path in self._publisher.overwriting or self._disk.has_leftovers):
+        if entry.guarded and self._disk.run.is_resumed:
             with unwatched:
                 self._disk.offer_old(path, version)
 
@@ -309,11 +305,7 @@ class Describer:
         firsts: dict[str, int] = {}
         with self._disk.lock, unwatched:
             paths = list(self._table.inside(folder))
-            # What was only shown must not be taken for an earlier run's, and come back at the end.
             placed = set(filter(self._publisher.is_placed, paths))
-            for trace in {each for path in placed for each in (path, *parents(path))}:
-                if is_within(trace, folder) and trace in self._hidden:
-                    self._disk.journal.record("written", trace)
             for path in paths:
                 entry = self._table.remove(path)
                 firsts |= {path: entry.first, **entry.absorbed}
@@ -462,10 +454,10 @@ class Describer:
                 waits_again = bool(mode & READ) and self._looks.before(
                     How.DECLARE, path, may_wait=may_wait
                 )
-                self._disk.usage.saw_use(UPDATE if mode & WRITE else TASK_READ, path, self.task)
+                self._disk.run.saw(path, listed=bool(mode & DIRECTORY))
         if not mode & WRITE and top != path and has_magic(spelling) and not exists(path):
             with unwatched:
-                self._matched += matches(spelling, self.name, table, self._disk)
+                self._matched += matches(spelling, self.name, table)
         if top is None:
             if mode & WRITE and name.parents and not exists(name.parents[0]):
                 self._await_folder(name.parents[0])
@@ -495,7 +487,7 @@ class Describer:
             self._bases.pop(path, None)
             if mode & READ and sources[:1] == _WHOLE:
                 self._bases[path] = self._snapshots.known[path].base()
-            elif mode & READ and path not in self._disk.made_earlier:
+            elif mode & READ:
                 self._bases[path] = Base()
         if top is None and sources[:1] == _WHOLE and self._snapshots.known[path].is_database:
             with unwatched:
@@ -539,17 +531,10 @@ class Describer:
 
     def _mode_on_disk(self, mode: int, name: Name) -> int | None:
         """Adjust a mode to what is at a path that is not pending. None for a device."""
-        path, made_earlier = name.real, self._disk.made_earlier
+        path = name.real
         folder = name.parents[0] if name.parents else ""
         if not path:
             raise ValueError("the root directory cannot be a task's file parameter")
-        is_new = folder in made_earlier or (
-            folder in self._disk.parents_made_earlier
-            and not mode & READ
-            and (path in made_earlier or not is_folder(path))  # Nothing of the user's is dropped.
-        )
-        if is_new and folder not in self._below:
-            return mode | NO_FOLDER
         if not self._hidden.exists(path):
             if folder and folder not in self._below and not exists(folder):
                 number = self._scratch.number(path)
@@ -563,39 +548,25 @@ class Describer:
         if mode & WRITE:
             if (snapshot := self._snapshots.known.get(path)) and snapshot.version > 0:
                 mode |= REPLACES
-            if S_ISREG(kind) and not mode & READ and (mode & REPLACES or self._is_not_left(path)):
+            if S_ISREG(kind) and not mode & READ:
                 mode |= OCCUPIED
-            if path not in made_earlier:
-                mode |= self._disk.unusual_permissions(path) << PERMISSIONS_SHIFT
-            if S_ISDIR(kind) and not mode & READ and path not in made_earlier:
+            mode |= self._disk.unusual_permissions(path) << PERMISSIONS_SHIFT
+            if S_ISDIR(kind) and not mode & READ:
                 # Line by line, the task would find the old files, and might leave some.
                 with unwatched:
                     mode |= READ | (_MERGING if self._hidden.has_others(path) else 0)
             with unwatched:  # Only a task that finds such a file can show if it replaces it.
                 found = walk(path, self._hidden)
                 files = [(path + name, s) for name, s in found if S_ISREG(s.st_mode)]
-                if self._disk.usage.is_followed(path) or any(
+                if self._disk.opened.is_followed(path) or any(
                     s.st_nlink > 1 or rights.is_forbidden(file, s) for file, s in files
                 ):
                     mode |= READ | LINKED
-                if path not in made_earlier and any(rights.is_protected(*each) for each in files):
+                if any(rights.is_protected(*each) for each in files):
                     mode |= PROTECTED
                 if S_ISREG(kind) and databases.is_live(path):
                     mode |= READ
         return mode
-
-    def _is_not_left(self, path: str) -> bool:
-        """Whether a file is sure not to come from an earlier run of this job."""
-        return not self._began_ns <= lstat(path).st_mtime_ns < self._started_ns
-
-    @cached_property
-    def _began_ns(self) -> int:
-        """When the job's first run started, or 0 if that did not say."""
-        ready = self._link.ready()
-        if ready.epoch > ready.since:
-            return int(ready.notes.get(_BEGAN_NOTE % ready.since, 0))
-        self._link.note(_BEGAN_NOTE % ready.since, b"%d" % self._started_ns)
-        return self._started_ns
 
     def _sources(self, path: str, top: str | None) -> tuple[tuple[str, str], ...]:
         sources, entries = [], self._entries
@@ -604,21 +575,14 @@ class Describer:
                 self._inputs.append(entries[top].version)
                 self._linked += entries[top].links
                 sources.append((path[len(top) :], ""))
-        elif path not in self._below or (
-            path not in self._disk.made_earlier and self._hidden.exists(path)
-        ):
+        elif path not in self._below or self._hidden.exists(path):
             with unwatched:
                 version = self.vigils.take(path, self._hidden)
-            if not path.startswith(self._scratch.root):
-                self._disk.usage.saw_read(path, by_task=True)
             if version is not None:
                 self._linked += self._snapshots.known[path].links
                 self._inputs.append(version)
                 sources.append(("", ""))
         for inside in self._table.inside(path):
-            self._disk.usage.firsts.note_write(
-                inside
-            )  # What the disk has there is no part of the snapshot.
             self._inputs.append(entries[inside].version)
             self._linked += entries[inside].links
             sources.append(("", inside[len(path) :]))

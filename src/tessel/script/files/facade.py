@@ -11,6 +11,7 @@ from typing import Any
 
 from tessel.script import spent
 from tessel.script.files import databases, grounds, hooks
+from tessel.script.files.ahead import Ahead
 from tessel.script.files.describe import Describer, Paths
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
@@ -38,6 +39,7 @@ from tessel.script.files.watcher import Watcher
 from tessel.script.files.whereabouts import Whereabouts
 from tessel.script.link import Link
 from tessel.script.sites import Sites
+from tessel.script.transaction import Transaction
 from tessel.values import tree
 from tessel.values._guard import Guard
 from tessel.wire.peeks import Layer
@@ -56,18 +58,14 @@ class Files:
     def __init__(
         self,
         link: Link,
-        name: str,
-        cluster: str,
+        transaction: Transaction,
         resolve: Callable[[object], object],
         fail: Callable[[Report], None],
         sites: Sites,
         settle: Callable[[int, list[Report]], None],
         cleared: Callable[[], int],
-        *,
-        may_resume: bool,
-        is_fresh: bool,
     ) -> None:
-        """Undo what an earlier run of the job `name` overwrote, and start watching the script.
+        """Start watching the script.
 
         `resolve` gives the value of a future, and `fail` raises a failed task's exception.
         `settle` takes the progress that the `retirer` has put off. `cleared` gives the first task
@@ -94,12 +92,10 @@ class Files:
         self._table = table = Table()
         names = Names(table.covers)
         with unwatched:
-            self._run = Run(link, name, cluster, may_resume=may_resume, is_fresh=is_fresh)
-        self._disk = disk = self._run.disk
+            self._disk = disk = Disk(link, transaction)
         self._snapshots = snapshots = Snapshots(link, table, disk, discard)
         staging = Staging(link, disk)
-        #: Whether any path has ever been pending, or has a leftover.
-        self.has_pending = disk.has_leftovers
+        self.has_pending = False  #: Whether any path has ever been pending.
         self._history = history = History(link, table, disk, hints := Hints(sites))
         past, written = Past(link, table, disk, history), Written()
         self._publisher = publisher = Publisher(
@@ -123,13 +119,14 @@ class Files:
         self.link_names = describer.link_names
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
-        parts = table, names, snapshots, scratch, disk, publisher, describer, looks
+        self._ahead = ahead = Ahead(link, disk, self._is_behind, self._await_files)
+        self.before_call = ahead.before_call
+        parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
         hooks.listen(self._closing)
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
-        hooks.has_stashes_in_sight = disk.has_stashes_in_sight
         self._doubting: dict[str, hooks.Handler]
         self._doubting = dict.fromkeys((*hooks.SPAWNS, "os.link"), self._doubt_watches)
         hooks.listen(self._doubting)
@@ -233,6 +230,7 @@ class Files:
 
     def caught(self, ticket: int) -> None:
         """The script has seen this task's exception, so its files are as it left them."""
+        self._ahead.saw_raise(ticket)
         self._publisher.caught.add(ticket)
         self.retirer.caught(ticket)
         if held := self._held_back.pop(ticket, None):  # A handler may write to such a file at once.
@@ -248,6 +246,7 @@ class Files:
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
         self._history.progress(settled, failed)
+        self._ahead.release(self._history.safe_until())
         for ticket, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
@@ -343,7 +342,12 @@ class Files:
                     "the failure had been replaced, and were not made again",
                     file=sys.stderr,
                 )
+            self._disk.put_all_back()
+            if failure and has_raised:
+                self._ahead.go_back(failure)
             self._disk.flush()
+            if not paths:
+                self._ahead.saw_all_published()
 
     def layers_of(self, path: str) -> list[Layer]:
         """Say what a pending path holds. Any thread may ask, so this only takes a copy."""
@@ -370,16 +374,7 @@ class Files:
         with self._lock, unwatched:
             return list(grounds.left(self._snapshots, self._disk))
 
-    def prepare_to_finish(self) -> None:
-        with self._lock, unwatched:
-            self._guards.finish()
-            self._run.prepare_to_finish()
-
-    def let_changes_stand(self) -> None:
-        with self._lock, unwatched:
-            self._run.let_changes_stand()
-
-    def close(self, finished: bool) -> None:
+    def close(self) -> None:
         """Stop watching, and put back the old content of paths that were never published."""
         hooks.stop_listening(self._closing)
         hooks.stop_listening(self._handlers)
@@ -387,8 +382,18 @@ class Files:
         self.active = False
         with unwatched:
             self.temporaries.close()
-            self._reruns.close()
-            self._run.close(finished)
+            self._disk.put_all_back()
+
+    def _is_behind(self) -> bool:
+        root, link = self._scratch.root, self._link
+        is_running = link.settled < link.next_ticket
+        return is_running or any(not path.startswith(root) for path in list(self._table.entries))
+
+    def _await_files(self) -> None:
+        self._link.wait()
+        with self._lock:
+            root = self._scratch.root
+            self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
 
     def _doubt_watches(self, _: tuple[Any, ...]) -> None:
         self._disk.programs.saw_start()

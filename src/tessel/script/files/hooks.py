@@ -6,14 +6,11 @@ made to raise the same events, by `_compiled`.
 """
 
 import _imp
-import functools
 import os
-import re
-import subprocess
 import sys
 import threading
 from collections.abc import Callable
-from typing import Any, Self
+from typing import Any
 
 from tessel.script.files import _compiled, commands
 from tessel.script.threads import is_own_thread
@@ -36,15 +33,10 @@ SPAWNS = (
 #: Brings a path up to date for a task to read, and says whether it may change again unseen.
 before_snapshot: Callable[[str], bool] = lambda path: False  # noqa: E731
 
-#: Says whether a stash lies among the user's folders, as it must on another file system.
-has_stashes_in_sight: Callable[[], bool] = lambda: False  # noqa: E731
-_STASH = re.compile(r"\.tessel-[0-9a-f]{16}\b")
-
 #: Open files that hold pending text, which a flush waits for.
 queued_files: set[Any] = set()
 
 _handlers: dict[str, list[Handler]] = {}
-_LISTINGS = "listdir", "scandir"
 
 
 class _Unwatched(threading.local):
@@ -105,55 +97,12 @@ class _Wrapped:
         return self.__name__
 
 
-class _Listing(_Wrapped):
-    """Stands in for `os.listdir` or `os.scandir`, and leaves Tessel's stashes out."""
-
-    def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        found = self.__wrapped__(*args, **kwargs)
-        if unwatched.depth or not has_stashes_in_sight():
-            return found
-        return list(filter(_is_users, found)) if type(found) is list else _Entries(found)
-
-
-class _Entries:
-    def __init__(self, entries: Any) -> None:
-        self._entries, self.close = entries, entries.close
-
-    def __iter__(self) -> Self:
-        return self
-
-    def __next__(self) -> Any:
-        return next(entry for entry in self._entries if _is_users(entry.name))
-
-    __enter__ = __iter__
-
-    def __exit__(self, *_: object) -> None:
-        self.close()
-
-
-def _is_users(name: str | bytes) -> bool:
-    return not _STASH.match(os.fsdecode(name))
-
-
 def _watch_and_run(module: Any, run: Any = _imp.exec_dynamic) -> Any:
     _compiled.watch()
     return run(module)
 
 
-def _reporting_end(wait: Callable[..., int]) -> Any:
-    @functools.wraps(wait)
-    def waiting(process: subprocess.Popen[Any], *args: Any, **kwargs: Any) -> int:
-        was_running, status = process.returncode is None, wait(process, *args, **kwargs)
-        if was_running:
-            _report("tessel.ended", (status,))
-        return status
-
-    return waiting
-
-
 def _install() -> None:
-    _compiled.report_ends(os.system)
-    subprocess.Popen.wait = _reporting_end(subprocess.Popen.wait)  # type: ignore[method-assign]
     _audit.install(_report)
     _compiled.watch()
     _imp.exec_dynamic = _watch_and_run
@@ -169,8 +118,8 @@ def _install() -> None:
         sys.modules.get("__main__"),
         getattr(sys.modules.get("glob"), "_StringGlobber", None),
     ]
-    for name in "stat", "lstat", "access", "readlink", "open", "umask", *_LISTINGS:
-        function, wrapped = getattr(os, name), (_Listing if name in _LISTINGS else _Wrapped)(name)
+    for name in "stat", "lstat", "access", "readlink", "open", "umask":
+        function, wrapped = getattr(os, name), _Wrapped(name)
         for holder in holders:
             if getattr(holder, name, None) is function:
                 setattr(holder, name, wrapped)

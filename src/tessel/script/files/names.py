@@ -7,9 +7,7 @@ from contextlib import suppress
 from functools import lru_cache
 from os import access, readlink  # By name, because the ones in `os` get wrapped.
 
-from tessel.script.files.hooks import unwatched
-from tessel.script.files.sealing import put_back_if_abandoned
-from tessel.script.files.stashes import PLACEHOLDER
+from tessel.undo import PLACEHOLDER
 from tessel.values import origin
 
 _MAX_CACHED = 8192
@@ -139,11 +137,7 @@ class Names:
             target = readlink(path)
         except OSError:
             return None
-        if not target.endswith(PLACEHOLDER):
-            return target
-        with unwatched:
-            put_back_if_abandoned(path)
-        return None
+        return None if target.endswith(PLACEHOLDER) else target
 
     def _home(self, path: str) -> str | None:
         """Libraries such as pandas expand a leading "~", so it counts as a link."""

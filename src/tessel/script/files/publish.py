@@ -321,7 +321,7 @@ class Publisher:
         tickets = {each.path: each.ticket for group, _ in placed for each in group}
         ranks = max(last_rank(content) for _, contents in placed for content in contents)
         lendable = []
-        with disk.publishing([group[0].path for group, _ in placed], has_asked=is_ahead):
+        with disk.publishing(has_asked=is_ahead):
             self.dates.reach(tickets, self._tickets(), ranks)
             layers = {group[0].path: self._layers(group, contents) for group, contents in placed}
             for one in {top.rpartition("/")[0]: top for top in layers}.values() if is_ahead else ():
@@ -329,12 +329,11 @@ class Publisher:
             with ExitStack() as stack:
                 # A try that fails has used up what was staged too.
                 stack.callback(self.staging.drop, [e.version for group, _ in placed for e in group])
-                guarded = {top: layers[top] for top in layers if entries[top].guarded}
-                stack.enter_context(disk.preparing(guarded))
                 for group, contents in placed:
                     for each in group:
                         self._past.before_publishing(each.path, entries[each.path])
-                    self._put_group(group, layers[group[0].path], is_ahead=is_ahead)
+                    with disk.acting_for(max(each.ticket for each in group)):
+                        self._put_group(group, layers[group[0].path], is_ahead=is_ahead)
                     # A resumed run takes the file for its first write there: see `Disk.offer_old`.
                     top = group[0]
                     is_first = entries[top.path].first == top.ticket and not top.mode & REPLACES
@@ -353,8 +352,6 @@ class Publisher:
             layers.append(Layer(each.path[len(top) :], content, span, each.ticket, spare))
             if not isinstance(content, StagedTree):
                 self.fetched_bytes += sum(size for _, _, size in content.items)
-            elif content.is_lent:
-                content.must_copy = content.path == self._disk.journal.originals.get(top)
         return layers
 
     def _put_group(self, group: Group, layers: list[Layer], *, is_ahead: bool) -> None:

@@ -188,7 +188,7 @@ class Scratch:
         root += f"_{len(os.fsencode(temporary))}"  # So fingerprints can leave the first part out.
         self._first = self._count = FIRST_SCRATCH_NUMBER
         with self._disk.publishing():  # Every run of the job uses this name.
-            self._disk.journal.litter(root)
+            self._disk.run.litter(root)
             tree.remove(root)
             os.mkdir(root, 0o700)
         self.root = root + "/"

@@ -103,7 +103,7 @@ class Shower:
                     self._wanted.wait()
                 time.sleep(self._pause)
                 self._wanted.clear()
-                while not (self._is_closed or self._staging.is_hidden):
+                while not self._is_closed:
                     with _giving_way():
                         self._cleared = self._ask_cleared()
                         self._notice(time.monotonic())
@@ -191,7 +191,7 @@ class Shower:
             if all(found):
                 ready.append((group, list(filter(None, found))))
         if ready:
-            self._disk.originals.fence()  # Not under the locks, for which others would wait.
+            self._link.fence()  # Not under the locks, for which others would wait.
             began, calls = time.monotonic(), self._calls
             with self._disk.lock:
                 if not self._is_closed:

@@ -14,8 +14,7 @@ from stat import S_ISLNK, S_ISREG
 from tessel.script.files import databases, hooks
 from tessel.script.files.disk import Disk
 from tessel.script.files.loans import may_lend
-from tessel.script.files.sealing import put_back_if_abandoned
-from tessel.script.files.stashes import exists, is_placeholder, refuse_placeholder
+from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Table
 from tessel.script.files.updates import Base, digests_of
 from tessel.script.link import Link
@@ -103,11 +102,6 @@ class Snapshots:
         """Return the version of what is at `path`, less `skip`, or None if nothing is there."""
         is_volatile = hooks.before_snapshot(path)
         signature = tree.signature(path, skip)
-        links = (path + item[0] for item in signature if S_ISLNK(item[1]))
-        if placeholders := list(filter(is_placeholder, links)):
-            for placeholder in placeholders:
-                put_back_if_abandoned(placeholder)
-            signature = tree.signature(path, skip)
         if not signature:
             return None
         if exists(path + "-shm") or any(item[0].endswith("-shm") for item in signature):
@@ -176,8 +170,7 @@ class Snapshots:
             and is_steady
             and may_lend(status := lstat(path))
             and status.st_size == size
-            and not self._disk.usage.is_open_to_write(path)
-            and not self._disk.may_give_back(path)
+            and not self._disk.opened.is_open_to_write(path)
         ):
             self.hashed_bytes += size
             return self.remember(path, self._disk.loans.put(path, status, checksum), checksum)

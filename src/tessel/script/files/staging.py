@@ -8,23 +8,22 @@ they inherit the same group and ACL, and is then moved out of sight. See `tessel
 
 import os
 import shutil
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISGID, S_ISREG
 
+from tessel import undo
 from tessel.script.files.dates import set_times
 from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
-from tessel.script.files.stashes import exists, link_or_copy, remove_litter
+from tessel.script.files.stashes import exists
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree
 from tessel.wire.files import Stage, Staged
 
-_HIDDEN_SECONDS = 1.0  # After the script has begun to list a folder.
 _MAX_CACHED = 8192
 
 
@@ -35,7 +34,6 @@ class StagedTree(tree.Tree):
         super().__init__(staged.tail)
         self.path, self.checksum = os.fsdecode(staged.path), staged.checksum
         self.is_lent = staged.is_lent
-        self.must_copy = False
         self.is_dropped = False
 
     @property
@@ -56,7 +54,7 @@ class StagedTree(tree.Tree):
         relink: Callable[[str, str], str] | None = None,
     ) -> None:
         if self.is_lent:
-            (shutil.copy if self.must_copy else link_or_copy)(self.path, path)
+            shutil.copy(self.path, path)
         else:
             try:
                 tree.move(self.path, path)
@@ -82,13 +80,6 @@ class Staging:
         self.written: dict[int, StagedTree] = {}  #: The small ones, by version.
         self._by_kind: dict[tuple[int, int, bytes], str] = {}
         self._by_folder: dict[str, str] = {}
-        self._hosts: set[str] = set()
-        self._hidden_until = 0.0
-
-    @property
-    def is_hidden(self) -> bool:
-        """Whether a new staging folder might show in a listing that the script is making."""
-        return time.monotonic() < self._hidden_until
 
     def ask(self, paths: dict[int, str], *, is_due: bool = False) -> None:
         """Have these versions of paths staged, unless they have been asked for already."""
@@ -143,16 +134,6 @@ class Staging:
         if unanswered:
             self._link.tell_in_turn(Stage({}, [], unanswered))
 
-    def hide(self, host: str | None = None) -> None:
-        """The script is about to list a folder, or to start a program that may list any."""
-        if host in self._hosts or (host is None and self._hosts):
-            with self._disk.lock:
-                self._hidden_until = time.monotonic() + _HIDDEN_SECONDS
-                self.drop(list(self._asked))
-                for folder in filter(None, self._by_kind.values()):
-                    remove_litter(folder)
-                self._by_kind, self._by_folder, self._hosts = {}, {}, set()
-
     def _folder_for(self, path: str) -> str:
         """Return "" if there can be none."""
         if (found := self._by_folder.get(parent := path.rpartition("/")[0])) is None:
@@ -169,21 +150,14 @@ class Staging:
         return found
 
     def _make(self, near: str) -> str:
-        journal = self._disk.journal
-        with self._disk.moving_aside():
-            name = f"{journal.tag}.{os.urandom(12).hex()}"
-            hosts = dict.fromkeys([*journal.hosts_near(near or "/"), near])
-            for folder in {near, *hosts}:
-                journal.litter(f"{folder}/{name}")
-            journal.sync()
-            with suppress(OSError):
-                os.mkdir(made := f"{near}/{name}", 0o700)
-                for host in hosts:
-                    with suppress(OSError):
-                        os.rename(made, f"{host}/{name}")
-                        if host != os.path.dirname(journal.file):
-                            self._hosts.add(host)
-                        return f"{host}/{name}"
+        name = f".tessel-{os.urandom(8).hex()}"
+        with suppress(OSError), undo.paused():
+            place = f"{self._disk.run.scratch(near or '/')}/{name}"
+            os.mkdir(made := f"{near}/{name}", 0o700)
+            try:
+                os.rename(made, place)
+                return place
+            except OSError:
                 os.rmdir(made)
         return ""
 

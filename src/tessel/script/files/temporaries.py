@@ -123,7 +123,7 @@ class Temporaries:
         with unwatched, self._disk.publishing():
             temporary = os.path.realpath(tempfile.gettempdir())
             root = f"{temporary}/tessel-temporary-{self._link.ready().job_id}"
-            self._disk.journal.litter(root)
+            self._disk.run.litter(root)
             tree.remove(root)
             os.mkdir(root, 0o700)
         self.track(root)

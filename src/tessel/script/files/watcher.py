@@ -13,6 +13,7 @@ from typing import Any
 from urllib.parse import unquote
 
 from tessel.ambient import workdir
+from tessel.script.files.ahead import Ahead
 from tessel.script.files.describe import Describer
 from tessel.script.files.disk import Disk
 from tessel.script.files.hidden import Hidden
@@ -29,6 +30,7 @@ from tessel.script.files.undeclared.looks import How, Looks
 ITSELF, CHILDREN, CONTENTS = range(3)
 _MAX_PATH, _MAX_PASSED = 4096, 4096
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_TRUNC
+_CHANGES = How.WRITE, How.REMOVE, How.CHMOD, How.UTIME
 _ANEW = os.O_TRUNC | os.O_EXCL
 
 
@@ -58,10 +60,12 @@ class Watcher:
         publisher: Publisher,
         describer: Describer,
         looks: Looks,
+        ahead: Ahead,
     ) -> None:
         self._lock, self._table, self._names, self._snapshots = lock, table, names, snapshots
         self._scratch, self._disk, self._publisher = scratch, disk, publisher
         self._describer, self._looks, self._hidden = describer, looks, Hidden(table, disk)
+        self._ahead = ahead
 
     def handlers(self) -> dict[str, Handler]:
         def on(action: Callable[..., object], *positions: int) -> Handler:
@@ -118,6 +122,8 @@ class Watcher:
 
     def _note(self, how: How, name: Name | None, *, may_wait: bool = True) -> None:
         if name and not name.real.startswith(self._scratch.root):
+            if how in _CHANGES:
+                self._ahead.before_change(name.real)
             self._looks.before(how, name.real, may_wait=may_wait)
 
     def _unfollowed(self, path: Any, folder: int | None) -> Name | None:
@@ -213,6 +219,7 @@ class Watcher:
                 self._disk.opened.saw_read(name.real)
             if flags & _WRITING:
                 self._disk.opened.saw_write(name.real)
+                self._ahead.saw_open(name.real)
                 self._publisher.dates.saw_write(name.real)
                 self._changing(name.real, leaving=False)
 
@@ -235,7 +242,6 @@ class Watcher:
         where = (".", path) if isinstance(path, int) else ("." if path is None else path, None)
         if (name := self._look(CHILDREN, *where)) and not name.real.startswith(self._scratch.root):
             self._note(How.LIST, name)
-            self._publisher.staging.hide(name.real)
 
     def _import(self, module: str) -> None:
         """A task may be writing the module."""
@@ -302,6 +308,6 @@ class Watcher:
         self.sync(re.findall(re.escape(root) + r"\d+", told) if root in told else ())
         with self._lock:
             self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
-        self._publisher.staging.hide()
+        self._ahead.before_change()
         self._publisher.dates.date_own_files()
         self._names.forget()

@@ -46,7 +46,7 @@ class _Ending:
             elif isinstance(first, int) and not _is_in_mid_step():
                 session.note_end(SystemExit(first))
         if engine.current is not session and os.getpid() == self._process:
-            ctypes.CDLL(None).fflush(None)  # See `at_last`, in `script/files/homes.py`.
+            ctypes.CDLL(None).fflush(None)  # The commit's last step waits for this.
         return self._function(*args, **kwargs)
 
     def __reduce__(self) -> str:

@@ -12,6 +12,7 @@ from typing import Any
 
 from tessel.script import engine
 from tessel.script.start import runner, startup
+from tessel.script.start.options import RunOptions
 from tessel.values.finalizers import flush_open_files
 from tessel.values.modules import is_user_file
 
@@ -38,27 +39,58 @@ def _watch_exits() -> Callable[[], SystemExit | None]:
 
 def start_hosted() -> engine.Engine:
     """Start a job for this process. Only one with a lasting name can be resumed."""
-    main = getattr(sys.modules["__main__"], "__file__", None)
-    if main and is_user_file(main) and _is_run_as_script():
-        options = startup.options_from_environment(main, sys.argv[1:])
-    else:
-        options = startup.notebook_options()
-    keep = bool(options.job or options.script.name)
-    if not keep:
-        options = options._replace(job=f"interactive {os.getpid()} {time.time_ns()}")
-    if shell := ipython():
-        from tessel.script.start import early_reads
-
-        early_reads.stop()
+    options = _options()
+    if not (options.job or options.script.name):
+        name = f"interactive {os.getpid()} {time.time_ns()}"
+        options = options._replace(job=name, is_resumable=False)
     session = startup.start_session(options)
-    session.is_resumable = keep
-    if shell:
+    if shell := ipython():
         from tessel.script.start.notebook import Cells
 
-        session.is_visit = early_reads.report()
         Cells(shell, session)
-    finish_at_exit(session, _watch_exits() if keep else lambda: None)
+    finish_at_exit(session, _watch_exits() if options.is_resumable else lambda: None)
     return session
+
+
+def begin_hosted() -> None:
+    """Begin the transaction of a job with a lasting name, which only a first call will start."""
+    from tessel.intercept import observer
+
+    if not (ipython() or "pytest" in sys.modules or _script()) or observer.is_observed():
+        return
+    if not ((options := _options()).job or options.script.name):
+        return
+    from tessel.script import transaction
+    from tessel.script.link import JobStopped
+    from tessel.script.start import naming
+
+    wanted, process = naming.wanted_by(options), os.getpid()
+    if options.cluster is None:
+        naming.refuse_if_running(wanted)
+    try:
+        begun = transaction.begin(options, wanted.title)
+    except JobStopped as stop:
+        raise RuntimeError(f"tessel: {stop}") from None
+
+    @atexit.register
+    def end_if_never_started() -> None:
+        if os.getpid() == process and engine.current is None:
+            try:
+                begun.prepare_commit()
+                begun.commit()
+            except JobStopped as stop:
+                print(f"tessel: {stop}", file=sys.stderr)
+
+
+def _options() -> RunOptions:
+    if script := _script():
+        return startup.with_choice(startup.options_from_environment(script, sys.argv[1:]))
+    return startup.with_choice(startup.notebook_options())
+
+
+def _script() -> str:
+    main = getattr(sys.modules["__main__"], "__file__", None)
+    return main if main and is_user_file(main) and _is_run_as_script() else ""
 
 
 def _is_run_as_script() -> bool:
@@ -78,10 +110,6 @@ def gate_notebook() -> None:
         loader.gate_imports()
         loader.note_running_cell()
         shell.showtraceback = functools.partial(_show_traceback, shell.showtraceback)
-        if startup.notebook_options().job:
-            from tessel.script.start import early_reads
-
-            early_reads.watch(shell.user_global_ns)
 
 
 def _show_traceback(show: Callable[..., None], *arguments: Any, **options: Any) -> None:

@@ -1,7 +1,6 @@
 """The script's part in finding its job; see `tessel.wire.job_names`."""
 
 import os
-import re
 import shlex
 import sys
 from fnmatch import fnmatchcase
@@ -51,6 +50,12 @@ def start_embedded(wanted: Wanted) -> embedded.Embedded:
         jobs = [job._replace(kept=False) if job.name == name else job for job in jobs]
 
 
+def refuse_if_running(wanted: Wanted) -> None:
+    for path, job in embedded.known().items():
+        if job.title == wanted.title and job.folder and job.folder.path == wanted.folder.path:
+            os.close(embedded.lock_folder(path, job.name))
+
+
 def _notify(text: str) -> None:
     print(f"tessel: {text}", file=sys.stderr, flush=True)
 
@@ -71,17 +76,20 @@ def _title(options: RunOptions) -> str:
 
 
 def _array_index(options: RunOptions) -> str:
-    """A script that reads its index in a batch array has other work to do for each."""
+    """A script that reads its index in a batch array has other work to do for each.
+
+    A name that the user gives is one job, whatever the index, as in a chain of restarts.
+    """
+    if options.job:
+        return ""
     if not (indices := [name for name in job_names.ARRAY_INDICES if name in os.environ]):
         return ""
     from tessel.script.start.software import variables_read
 
     ignored = os.environ.get("TESSEL_IGNORE_ENV", "").replace(",", " ").split()
     for name in filter(variables_read(options.script, but_printed=True).__contains__, indices):
-        is_in_name = (index := os.environ[name]) in re.findall(r"0*(\d+)", options.job or "")
-        if index.isdecimal() and not (
-            is_in_name or any(fnmatchcase(name, each) for each in ignored)
-        ):
+        index = os.environ[name]
+        if index.isdecimal() and not any(fnmatchcase(name, each) for each in ignored):
             return job_names.with_index(name, index)
     return ""
 

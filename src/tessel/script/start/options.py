@@ -1,5 +1,6 @@
 """How a script is to be run."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,3 +21,8 @@ class RunOptions(NamedTuple):
     moved_from: Path | None = None  #: The folder in which the job ran before.
     reuse: bool = False
     old_results: str | None = None  #: See `Wanted.old_results`.
+    keep: bool = False  #: A resume undoes nothing.
+    kept_paths: Sequence[Path] = ()  #: It undoes all but these.
+    undo: bool = False  #: It undoes all, and saves what is in the way.
+    has_flags: bool = True  #: False unless this is `tessel run`.
+    is_resumable: bool = True  #: False if no later run could have this job's name.

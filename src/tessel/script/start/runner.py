@@ -68,6 +68,7 @@ def start(options: RunOptions) -> None:
     from tessel.wire.cluster import ClusterError
 
     try:
+        options = startup.with_choice(options)
         if options.check:
             from tessel.script.checking.check import Checker
 
@@ -104,9 +105,7 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
     from tessel.script.start import teardown
 
     if os.getpid() == process and isinstance(error, KeyboardInterrupt):
-        from tessel.script.start import half_written
-
-        with suppress(KeyboardInterrupt), half_written.put_back():
+        with suppress(KeyboardInterrupt):
             _run_exit_handlers()
     teardown.arrange()
     sys.exit(status)

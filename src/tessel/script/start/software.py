@@ -13,14 +13,11 @@ import xxhash
 
 from tessel.values.modules import library_folders
 from tessel.values.setup import installed
-from tessel.wire.environment import NODES_OWN
 
 _WITHOUT_EFFECT = re.compile(r"tessel|python[\d.]*|pip[\d.]*|setuptools|wheel|uv")
 _VARIABLE = re.compile(r"""(?:environ\[|environ\.get\(|getenv\()\s*["'](\w+)""")
 _NAMING = re.compile(r"(?m)^( *(\w+) *= *(?:int\()?os\.(?:environ(?:\.get)?|getenv)[(\[][^(;\n]*)$")
 _PLAIN_PRINT = re.compile(r"(?m)^ *print\([^(;\n]*$")  # It calls nothing else.
-#: These differ between one member's runs too.
-_OF_RUN = re.compile(rf"_|.*JOB_ID|RESTARTED|NSLOTS|NCPUS|PWD|DISPLAY|{NODES_OWN.pattern}")
 _PRINTING = re.compile(r"^\s*(print|log\w*\.\w+)\(.*", re.MULTILINE)
 #: A line of a package's RECORD for a file that is the same in every installation of one build.
 _RECORDED = re.compile(rb"^(?!\.\./|[^/\n]*\.dist-info/|_*editable).*,sha256=[\w-]+", re.MULTILINE)
@@ -62,15 +59,6 @@ def variables_read(script: Path, *, but_printed: bool = False) -> set[str]:
     """Return those that these texts read by name."""
     texts = (_without_printed(text, script) if but_printed else text for text in texts_used(script))
     return {name for text in texts for name in _VARIABLE.findall(text)}
-
-
-def digest_of_variables(script: Path) -> str:
-    """Return one of the values of all those whose names are in these texts."""
-    words = {word for text in texts_used(script) for word in re.findall(r"\w+", text)}
-    named = sorted(
-        (w, os.environ[w]) for w in words & os.environ.keys() if not _OF_RUN.fullmatch(w)
-    )
-    return xxhash.xxh3_64_hexdigest(ascii(named).encode())
 
 
 def _without_printed(text: str, script: Path) -> str:

@@ -28,6 +28,7 @@ def start_session(options: RunOptions) -> "Session":
     started = time.perf_counter()
     _fill_standard_descriptors()
 
+    from tessel.intercept import observer
     from tessel.launch import masters
     from tessel.launch.embedded import check_home, kept_limit
     from tessel.script.start import naming, tested
@@ -40,15 +41,15 @@ def start_session(options: RunOptions) -> "Session":
     job = naming.wanted_by(options)
     embedded = None
     if options.cluster is None:
-        embedded = naming.start_embedded(job)
+        with observer.paused():  # A notebook is observed already.
+            embedded = naming.start_embedded(job)
     else:
         from tessel.wire.cluster import Cluster
 
         options = options._replace(cluster=options.cluster.absolute())
         Cluster(options.cluster).settings()  # type: ignore[arg-type]
-    master = masters.start()
-
-    from msgspec.structs import replace
+    with observer.paused():
+        master = masters.start()
 
     from tessel.script.session import Session
     from tessel.script.start import software
@@ -59,7 +60,6 @@ def start_session(options: RunOptions) -> "Session":
     for name, value in borrowed_names().items():
         job.software[f"variable:{name}".encode()] = os.fsencode(value)
     job.software.update(software.survey(options.script, is_thorough=options.reuse))
-    job = replace(job, variables=software.digest_of_variables(options.script))
     return Session(options, job, embedded, master, started)
 
 
@@ -77,7 +77,28 @@ def options_from_environment(
 
     cluster = os.environ.get("TESSEL_CLUSTER")
     job = os.environ.get("TESSEL_JOB") or job
-    return RunOptions(Path(script), arguments, Path(cluster) if cluster else None, job)
+    options = RunOptions(Path(script), arguments, Path(cluster) if cluster else None, job)
+    return options._replace(has_flags=False)
+
+
+def with_choice(options: RunOptions) -> RunOptions:
+    """Add what TESSEL_RESUME says, unless a flag says how to resume."""
+    from pathlib import Path
+
+    from tessel.wire.cluster import ClusterError
+
+    text = os.environ.get("TESSEL_RESUME", "")
+    if not text or options.keep or options.kept_paths or options.undo or options.fresh:
+        return options
+    word, *paths = text.split(":")
+    if word not in (("keep",) if paths else ("keep", "undo", "fresh")) or not all(paths):
+        raise ClusterError(f"TESSEL_RESUME must be keep, keep:PATH, undo or fresh, not {text!r}")
+    return options._replace(
+        keep=text == "keep",
+        kept_paths=[Path(path) for path in paths],
+        undo=text == "undo",
+        fresh=text == "fresh",
+    )
 
 
 def notebook_options() -> RunOptions:

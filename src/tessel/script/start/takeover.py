@@ -27,13 +27,14 @@ def take_over_if_script() -> None:
     file, line = main.f_code.co_filename, main.f_lineno
     with open(file, "rb") as stream:
         data = stream.read()
-    if _has_only_imported(ast.parse(data, file), line):
+    if _has_only_imported(plain := ast.parse(data, file), line):
         startup.fix_hash_seed()
     runner.start(startup.options_from_environment(file, sys.argv[1:]))
 
     from tessel.script.gating import loader
     from tessel.script.start import before_import, hosted
 
+    _name_earlier_lines(plain, file, line)
     tree = loader.parse(file, data)
     loader.has_script = True
     loader.gate_imports()
@@ -69,6 +70,26 @@ def take_over_if_script() -> None:
 
     sys.settrace(lambda *_: None)
     main.f_trace = on_event
+
+
+def _name_earlier_lines(tree: ast.Module, file: str, line: int) -> None:
+    """The job begins at the import, so a resume can undo nothing that came before."""
+    from tessel.script import transaction
+    from tessel.script.link import print_notice
+
+    earlier = [
+        statement.lineno
+        for statement in tree.body
+        if statement.lineno < line and not isinstance(statement, ast.FunctionDef)
+        if any(isinstance(node, ast.Call) and node.lineno < line for node in ast.walk(statement))
+    ]
+    if earlier and transaction.current and transaction.current.run.is_resumed:
+        lines = f"line {earlier[0]}" if len(earlier) == 1 else f"lines {earlier[0]} to {line - 1}"
+        print_notice(
+            f"{lines} of {file} ran before `import tessel`, on the files as the last run left them."
+            " A change of files there is not undone, and so is repeated. To include it, import"
+            " tessel first, or use `tessel run`"
+        )
 
 
 def _is_returning(frame: FrameType) -> bool:

@@ -1,27 +1,10 @@
 """The folders that tasks use in place and unwatched."""
 
 import os
-import site
-import sys
 from functools import lru_cache
-from pathlib import Path
 
-from tessel.values.modules import library_folders
+from tessel.values.places import cache_folders, installed_folders
 from tessel.worker.files.table import DIRECT, EXEMPT, FOLDER, TRACKED
-
-_SYSTEM = """/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /usr/include /usr/lib
-    /usr/lib32 /usr/lib64 /usr/libexec /usr/local /usr/sbin /usr/share /var/cache /var/lib
-    /var/run /var/spool""".split()  # noqa: SIM905  (Some sites keep users' data in /usr.)
-_IN_PREFIX = "bin", "conda-meta", "etc", "include", "lib", "lib64", "libexec", "share", "pyvenv.cfg"
-_CACHES = {
-    "TESSEL_HOME": "~/.cache/tessel",
-    "XDG_CACHE_HOME": "~/.cache",
-    "XDG_CONFIG_HOME": "~/.config",
-    "XDG_DATA_HOME": "~/.local/share",
-    "MPLCONFIGDIR": "~/.matplotlib",
-    "NUMBA_CACHE_DIR": "~/.numba",
-    "CUDA_CACHE_PATH": "~/.nv",
-}
 
 
 @lru_cache(maxsize=1024)
@@ -53,11 +36,7 @@ def _real(folder: str) -> str:
 
 def lasting_marks(start: str, chosen: dict[str, int]) -> dict[str, int]:
     """Return the marks for a script that started in `start`. Those that are `chosen` prevail."""
-    prefixes = {sys.prefix, sys.base_prefix, site.getuserbase()}
-    installed = [f"{prefix}/{name}" for prefix in prefixes for name in _IN_PREFIX]
-    installed += [folder for folder in library_folders() if folder.endswith("-packages")]
-    installed += [str(Path(__file__).parents[2]), *_SYSTEM]
-    caches = [os.environ.get(name) or os.path.expanduser(usual) for name, usual in _CACHES.items()]
+    installed, caches = installed_folders(), cache_folders()
     temporary = temporary_folders()
     marks = dict.fromkeys([*installed, *map(_real, installed)], DIRECT)
     marks |= dict.fromkeys([*map(os.path.realpath, caches), *temporary], EXEMPT)

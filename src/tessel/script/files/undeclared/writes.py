@@ -69,10 +69,11 @@ class Writes:
         self._dates.reach(tickets, [step.report.ticket for step in steps], self._ranks)
         modes = self._folder_modes(steps)
         around = self._protected.intersection(os.path.dirname(step.write.path) for step in steps)
-        with self._disk.publishing(list(tickets)):
+        with self._disk.publishing():
             with opened(*around):
-                for _, its_steps in groupby(steps, lambda step: step.report.ticket):
-                    self._make_all(list(its_steps))
+                for ticket, its_steps in groupby(steps, lambda step: step.report.ticket):
+                    with self._disk.acting_for(ticket):
+                        self._make_all(list(its_steps))
             for folder in filter(is_folder, modes):
                 os.chmod(folder, S_IMODE(os.lstat(folder).st_mode) & ~S_IWUSR | modes[folder])
         if any(step.write.sight.shape is sights.Shape.LINK for step in steps):

@@ -1,0 +1,158 @@
+"""The job's transaction on its files, as the script's process begins and ends it.
+
+`tessel.undo` keeps the log. This module says which job it is, and ties the log to the job's ledger:
+before a run's first change, the ledger gets a note of the log. A later run that finds the note and
+not that log stops, since it could only apply the job's changes twice.
+"""
+
+import json
+import os
+import sys
+import tempfile
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import xxhash
+
+from tessel import undo
+from tessel.script.link import JobStopped, Link, print_notice
+from tessel.script.start.options import RunOptions
+from tessel.values import untracked
+from tessel.values.places import cache_folders, installed_folders
+from tessel.wire.wording import as_text
+
+_NOTE = "undo.%d"  # Each time that a kept job is taken up, it has another.
+_WITHOUT_FLAGS = (
+    ". Without `tessel run`, set TESSEL_RESUME to keep, keep:PATH, undo or fresh for such a flag"
+)
+
+current: "Transaction | None" = None
+
+
+def job_of(directory: str, title: str) -> undo.Job:
+    """Name a job in a way that stays if its folder is renamed."""
+    return undo.Job(directory, title.replace(as_text(directory.rstrip("/") or "//") + "/", ""))
+
+
+def begin(options: RunOptions, title: str, link: Link | None = None) -> "Transaction":
+    """Undo the job's last run, and observe this one. `link` is given if it may have a note."""
+    global current
+    job, token = job_of(os.getcwd(), title), None
+    if link and (note := _note_in(link)):
+        job, token = undo.Job(job.directory, note[0]), None if options.keep else note[1]
+    if current and current.job.title != job.title:  # A cell has named the job since the import.
+        current.prepare_commit()
+        current.commit()
+    if not current:
+        current = Transaction(options, job, token)
+    elif token and not current.run.keeps:
+        with current.refusing():
+            current.run.check(token)
+    return current
+
+
+def _note_in(link: Link) -> list[str]:
+    ready = link.ready()
+    return list(json.loads(ready.notes.get(_NOTE % ready.since, b"[]")))
+
+
+class Transaction:
+    def __init__(self, options: RunOptions, job: undo.Job, token: str | None) -> None:
+        self.job, self._has_flags = job, options.has_flags
+        self._link: Link | None = None
+        self._is_noted, self._noting = False, threading.Lock()
+        choice = undo.Choice(
+            keep=options.keep,
+            kept_paths=tuple(map(_unfollowed, options.kept_paths)),
+            undo=options.undo,
+            fresh=options.fresh,
+            moved_from=options.moved_from and os.path.realpath(options.moved_from),
+        )
+        tempfile.gettempdir()  # It tries each candidate by writing a file there.
+        with self.refusing():
+            self.run = undo.begin(
+                job,
+                version=_version_of(options),
+                script=os.path.realpath(options.script) if options.script.name else "",
+                choice=choice,
+                exempt=_exempt(options, job.directory),
+                notify=print_notice,
+                expected=token,
+                is_resumable=options.is_resumable,
+            )
+        untracked.listeners.append(self.run.exempt)
+
+    @contextmanager
+    def refusing(self) -> Iterator[None]:
+        try:
+            yield
+        except undo.Refused as refusal:
+            is_hinted = "--" in str(refusal) and not self._has_flags
+            raise JobStopped(f"{refusal}{_WITHOUT_FLAGS * is_hinted}") from None
+
+    def join(self, link: Link) -> None:
+        """The job has started on a cluster."""
+        self._link = link
+        link.when_ready(lambda ready: self.run.exempt(ready.spool))
+        if self.run.has_changes:
+            self.before_change()
+
+    def before_change(self) -> None:
+        if self._is_noted or not (link := self._link):
+            return
+        with self._noting:
+            if not self._is_noted:
+                note = json.dumps([self.job.title, self.run.token]).encode()
+                link.note(_NOTE % link.ready().since, note)
+                self._is_noted = True
+
+    def before_leaving(self) -> None:
+        """The master is about to go, and the job is unfinished."""
+        if self.run.has_changes:
+            with suppress(JobStopped):
+                self.before_change()
+        self._link = None
+
+    def prepare_commit(self) -> None:
+        with self.refusing():
+            self.run.prepare_commit()
+
+    def commit(self) -> None:
+        global current
+        untracked.listeners.remove(self.run.exempt)
+        self._link = current = None
+        self.run.commit()
+
+    def stop(self, error: BaseException | None, *, has_progressed: bool) -> None:
+        """The run ends with this, and leaves the job to be resumed."""
+        status = error.code if isinstance(error, SystemExit) else None
+        with self.refusing():
+            self.run.stop(status if isinstance(status, int) else None, has_progressed)
+
+
+def _unfollowed(path: Path) -> str:
+    whole = Path(os.path.abspath(path))
+    return str(whole.parent.resolve() / whole.name)
+
+
+def _exempt(options: RunOptions, directory: str) -> list[str]:
+    """Return the paths whose changes no resume undoes. The job's own folder is never one."""
+    own = options.cluster, options.report, options.trace, options.graph
+    paths = [*installed_folders(), *cache_folders(), *(str(path) for path in own if path)]
+    real = {os.path.realpath(path) for path in paths}
+    return [*untracked.paths, *(p for p in real if not f"{directory}/".startswith(p + "/"))]
+
+
+def _version_of(options: RunOptions) -> str:
+    """Return a digest that changes when the user edits the script, or its arguments."""
+    text: object = ""
+    with suppress(OSError, ValueError, LookupError, TypeError):
+        if options.script.name:
+            text = options.script.read_bytes()
+        elif (options.job or "").endswith(".ipynb"):
+            cells = json.loads(Path(options.job or "").read_bytes())["cells"]
+            text = [cell["source"] for cell in cells if cell["cell_type"] == "code"]
+    arguments = sys.argv[1:] if "pytest" in sys.modules else options.arguments
+    return xxhash.xxh3_64_hexdigest(ascii((text, arguments)).encode())
