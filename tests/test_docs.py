@@ -8,6 +8,7 @@ import pytest
 
 from tessel.cli.app import parse
 from tessel.launch.hosts import read_hosts
+from tests.open_bugs.pages import current_pages
 from tests.support.scripts import ORACLE, PYTHON
 
 ROOT = Path(__file__).parents[1]
@@ -56,13 +57,9 @@ def test_the_readme_names_every_page_and_every_link_leads_somewhere():
                 assert anchor in anchors, (page, name, anchor)
 
 
-def test_each_known_issue_has_one_script_and_each_script_one_issue():
-    readme = (ROOT / "README.md").read_text()
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    issues = re.findall(r"(?m)^- .*(?:\n  .*)*", section)
-    names = [issue.rpartition("(`")[2].removesuffix("`)") for issue in issues]
-    scripts = (ROOT / "tests/open_bugs/scripts").iterdir()
-    assert sorted(names) == sorted(path.stem for path in scripts if path.suffix in (".py", ".sh"))
+def test_the_known_issues_are_those_of_the_open_bugs_scripts():
+    for page, text in current_pages().items():
+        assert page.read_text() == text, "Run scripts/known-issues."
 
 
 def test_the_example_hosts_file_is_understood(tmp_path):

@@ -1,33 +1,40 @@
-"""A script for each of the README's known issues. Each is expected to fail; see README.md here."""
+"""A script for each known issue. Each must fail, in the way that it states; see README.md here."""
 
 import contextlib
 import ctypes
 import os
+import re
 import tempfile
-from pathlib import Path
 
 import psutil
 import pytest
 
+from tests.open_bugs.entries import read_entries
 from tests.support.commands import TESSEL, Command
 from tests.support.releases import COMMITS, Installation, build_release
-from tests.support.scripts import EMBEDDED, ORACLE, assert_same
+from tests.support.scripts import EMBEDDED, ORACLE
 
-FOLDER = Path(__file__).with_name("scripts")
-SCRIPTS = sorted(FOLDER.glob("*.sh")) + sorted(FOLDER.glob("*.py"))  # The slow ones first.
-NOT_SET_UP = 2  # A shell script's status.
-HANG_SECONDS = 300 if "OPEN_BUGS_LARGE" in os.environ else 120
+RIGHT, FAULT, CANNOT_RUN_HERE = 0, 1, 3  # A shell script's status.
+HANG_SECONDS = 300
 PR_SET_CHILD_SUBREAPER = 36
 
 
-@pytest.mark.xfail(strict=False, reason="an open bug")
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
-def test_open_bug(script, tmp_path):
+class BugShows(Exception):
+    """The only outcome that is expected. Any other failure is the script's, or another bug."""
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="an open bug")
+@pytest.mark.parametrize("entry", read_entries(), ids=lambda entry: entry.script.stem)
+def test_open_bug(entry, tmp_path):
+    find_fault = compare_with_oracle if entry.script.suffix == ".py" else run_shell
     # Not under `tmp_path`, which other accounts cannot enter.
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder, no_process_left():
         os.chmod(folder, 0o755)
         settings = {"TMPDIR": folder, "TESSEL_SLOTS": "4", "PYTHONDONTWRITEBYTECODE": "1"}
-        (compare_with_oracle if script.suffix == ".py" else run_shell)(script, tmp_path, settings)
+        fault = find_fault(entry.script, tmp_path, settings)
+    if fault:
+        assert re.search(entry.symptom, fault), f"It fails in another way:\n{fault}"
+        raise BugShows(fault)
 
 
 @contextlib.contextmanager
@@ -48,25 +55,30 @@ def no_process_left():
 
 
 def compare_with_oracle(script, tmp_path, settings):
+    """Describe how Tessel's run differs from the oracle's, if it does."""
     outcomes = []
     for name, runner in ("expected", ORACLE), ("actual", EMBEDDED):
         (folder := tmp_path / "work").mkdir()
         outcomes.append(runner.run(folder, script, env=settings, timeout=HANG_SECONDS))
         folder.rename(tmp_path / name)
-        if "ModuleNotFoundError" in outcomes[0].stderr:
-            pytest.skip(outcomes[0].stderr.splitlines()[-1])
-    assert_same(*outcomes)
+    expected, actual = outcomes
+    assert expected.status == 0, f"The script is broken: {expected}"
+    for part in "status", "stdout", "files":
+        if getattr(expected, part) != getattr(actual, part):
+            return f"another {part}: {actual}\n--- line by line\n{expected.stdout}"
 
 
 def run_shell(script, tmp_path, settings):
+    """Return what the script printed, if it found the fault."""
     for release in COMMITS:
         if (variable := "TESSEL_" + release.replace(".", "")) in script.read_text():
             settings[variable] = install(release, tmp_path / release)
     with Command(["bash", script, TESSEL], folder=tmp_path, env=settings) as command:
         status = command.wait(HANG_SECONDS)
-        if status == NOT_SET_UP:
-            pytest.skip(command.stdout.rpartition("NOT SET UP: ")[2].strip())
-        assert status == 0, str(command)
+        if status == CANNOT_RUN_HERE:
+            pytest.skip(command.stdout.splitlines()[-1])
+        assert status in (RIGHT, FAULT), str(command)
+        return str(command) if status == FAULT else None
 
 
 def install(release, folder):

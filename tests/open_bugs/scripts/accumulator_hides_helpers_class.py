@@ -1,3 +1,7 @@
+#: Wrong answers
+#: `x += load(); return x` on an `Accumulate` array gives the array, where a `DataArray` from `load` would make
+#: it a `DataArray`.
+#: Shows: another stdout: exit status 0
 """A task adds a DataArray that a helper makes to an Accumulate array, and returns the sum."""
 
 import numpy as np

@@ -1,3 +1,7 @@
+#: Correct scripts that are refused
+#: A run in a backup that was made while a task updated a file: the backup has a dangling link in that file's
+#: place.
+#: Shows: FAULT: exit 1, state.txt is a dangling link
 # The folder is backed up while a task updates a file, and restored after the job. control: the backup is made before the run.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work; echo 100 > state.txt

@@ -1,3 +1,7 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: A task's program reads or moves what an earlier task left at its `WriteFile`, and that task is not repeatable:
+#: the job stops once, and the same command finishes it. Use `ReadWriteFile`.
+#: Shows: had to run again because its output is no longer stored
 """A wrapper moves the old output aside, then writes one with a time in it. The job stops."""
 
 import os

@@ -1,3 +1,6 @@
+#: Lost data
+#: Both disks that hold a new result are lost. If its task is not repeatable, the job stops and needs `--fresh`.
+#: Shows: FAULT: exit 1, ''
 # A result that cannot be made again is done. Both disks that hold it are then lost, on a cluster of three nodes.
 # Right: the resume prints the same number.
 . "$(dirname "$0")/lib.bash"

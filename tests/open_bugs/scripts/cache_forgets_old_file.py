@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: The script overwrites a file that tasks have cached, and calls more tasks.
+#: Shows: an earlier task filled the cache of baseline
 """Tasks load 40 baselines through a cache. The script then overwrites one; line by line the cache keeps the old.
 The argument `control` overwrites none."""
 

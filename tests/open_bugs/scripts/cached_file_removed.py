@@ -1,3 +1,6 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: Tasks cache a file's content, and the script removes the file: later tasks raise `FileNotFoundError`.
+#: Shows: FileNotFoundError: .* 'staged'
 """Tasks load a staged table through a cache, and the script then removes the file. The argument `control` keeps it."""
 
 import functools

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A cached function that tasks call adds a row to a file. Each worker has added one by then.
+#: Shows: FAULT: exit 1, \d+ rows
 # No fault. A @functools.cache function, which tasks call, adds a row to a file. Line by line it runs once.
 # Right: one row. The fault: one for each worker, exit 0. (What such a function prints is shown only once.)
 # Second argument: `control` has the script fill the cache first.

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A cached function that tasks call runs a program that adds a row to a file: you get up to a row for each task.
+#: Shows: another files: exit status 0
 """A cached function that tasks call runs a program, which adds a row to a file."""
 
 import functools

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A cached loader of a file whose content changes between calls.
+#: Shows: an earlier task filled the cache of load
 """A cached loader reads a ReadFile whose name is reused."""
 
 import functools

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A cached object lists what tasks have put in its private dict: each worker lists only its own.
+#: Shows: another stdout: exit status 0
 """A cached object notes the names that it meets in a private dict, and lists them."""
 
 import functools

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A task sets items, with `=`, of an array that a global makes in a `cached_property`: the change is lost.
+#: Shows: another stdout: exit status 0
 """Tasks set the items of an array that a global makes in a cached_property."""
 
 import functools

@@ -1,7 +1,10 @@
-# 200 tasks each look up one row of a cached table. `control`: the rows are tuples.
+#: Hangs, crashes, stopped jobs and slowness
+#: A large cached table of lists or dicts slows every task that uses it.
+#: Shows: FAULT: 200 look-ups took
+# 200 tasks each look up one row of a cached table. Right: under 5 times the workers' CPU that rows of tuples take.
 . "$(dirname "$0")/lib.bash"
 cat > s.py <<'P'
-import functools, sys, time
+import functools, os, sys, time
 from tessel import sync, task
 PLAIN = sys.argv[1] == "control"
 
@@ -11,13 +14,14 @@ def stations():
 
 @task
 def look(k):
-    return stations()[k][0]
+    return stations()[k][0], os.getpid(), time.process_time()
 
 sync([look(k) for k in range(16)])
-began = time.time()
-sync([look(k) for k in range(200)])
-print(round(time.time() - began, 2))
+clocks = {}
+for _, worker, seconds in sync([look(k) for k in range(200)]):
+    clocks.setdefault(worker, []).append(seconds)
+print(1 + int(1000 * sum(max(each) - min(each) for each in clocks.values())))
 P
 unset TESSEL_CLUSTER
-seconds=$("$T" run s.py "${2:-dicts}") || broken "the run failed"
-verdict "$(( ${seconds%.*} >= 3 ))" "200 look-ups took $seconds s"
+dicts=$("$T" run s.py dicts) && tuples=$("$T" run s.py control) || broken "the run failed"
+verdict "$((dicts > 5 * tuples))" "200 look-ups took $dicts ms of CPU, and $tuples with tuples"

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A task that changes what a `functools.cache` keeps.
+#: Shows: a random generator that the cache of seeds keeps
 """Tasks change what a functools.cache keeps: they spawn their seeds from one cached SeedSequence."""
 
 import functools

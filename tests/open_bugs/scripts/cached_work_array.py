@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A cached work array that each task overwrites.
+#: Shows: that the cache of workspace keeps
 """Tasks reuse a work array from a cache, and overwrite it whole before they read it."""
 
 import functools

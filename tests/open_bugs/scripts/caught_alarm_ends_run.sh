@@ -1,3 +1,6 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: An exception from the script's signal handler can end the run, resumably, though you catch it.
+#: Shows: FAULT: exit 1, ''
 # The script's signal handler raises while Tessel sends a call, and the script catches that. A profiler picks the
 # moment. Right: the script goes on.
 . "$(dirname "$0")/lib.bash"

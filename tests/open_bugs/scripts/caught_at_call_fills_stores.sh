@@ -1,3 +1,7 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: The inputs of a failed task that is called inside the `try` stay even on full disks, and stop the job. Call it
+#: outside, and sync inside.
+#: Shows: FAULT: exit 1, printed ''
 # A loop calls each member inside `try`, and catches its error. Right: the failed members' inputs give way when
 # the stores run low. The fault: the job stops for full disks. Second argument: `control` calls outside the `try`.
 . "$(dirname "$0")/lib.bash"

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: The script catches a task's failure, and later ends with an error of its own: the resume tries that task
+#: again, and may take the other branch.
+#: Shows: FAULT: first run: forcing 1.0; resume: forcing 1.5, exit 0
 # A download fails once, and the script catches that and uses a fallback. Later it ends with an error of its own,
 # and the same command is run. By then the download would work. Right: the resume prints what the first run printed.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

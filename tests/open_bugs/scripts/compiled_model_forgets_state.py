@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A compiled model forgets what an earlier task left in its variables.
+#: Shows: another stdout: exit status 0
 """A compiled model keeps its heat from one task to the next."""
 
 import ctypes

@@ -1,3 +1,7 @@
+#: Security
+#: A compiled program makes its output private, and a later task rewrites it as a `WriteFile`: others can read
+#: it.
+#: Shows: another stdout: exit status 0
 """A task's compiled program makes its output private; a later task rewrites it as a WriteFile."""
 
 import os

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: Two jobs append to one table at once: a resume adds its rows again, with a notice.
+#: Shows: FAULT: exit 0, the rows are A B A
 # Two jobs append a row each to one table while both run. The first stops, and is resumed. control: no second job.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 echo 'import tessel; print("B", file=open("rows", "a"))' > b.py

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: A task looks up a key that it has computed, such as `name.lower()`, in a global `defaultdict`: the new key is
+#: missing when the script lists it.
+#: Shows: another stdout: exit status 0
 """A task computes a key that a global defaultdict lacks; the script then averages the table."""
 
 import collections

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: A daemon that the script started, with a directory and an environment of its own, reads a folder's old content
+#: while a task's update is pending. Sync first.
+#: Shows: another stdout: exit status 0
 """A daemon with a directory and environment of its own reads a folder that a task is updating."""
 
 import os

@@ -1,6 +1,10 @@
+#: Lost data
+#: A node's disk that had 1 GiB or more free is full for a moment, while a static program writes and ignores the
+#: error: the output is empty.
+#: Shows: FAULT: exit 0; the output has 0 bytes
 # The nodes' disk has 4 GB free when a task's static program starts. It is full for a moment while that writes and ignores
 # the error. Right: the task runs again. Needs root and cc. `control` fills nothing. To fill quickly, the disk shrinks first.
-[ "$OWN_MOUNTS" ] || { unshare -m true || { echo "NOT SET UP: it needs root"; exit 2; }; OWN_MOUNTS=1 exec unshare -m bash "$0" "$@"; }
+[ "$OWN_MOUNTS" ] || { unshare -m true || { echo "It needs root."; exit 3; }; OWN_MOUNTS=1 exec unshare -m bash "$0" "$@"; }
 . "$(dirname "$0")/lib.bash"
 trap '{ "$T" down; umount -l "$D"/cluster/data/node? "$D/disk"; clean_up; } >/dev/null 2>&1' EXIT
 cat > model.c <<'P'

@@ -1,3 +1,6 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: A resume that fails before it has caught up runs a done leg of a model again, and throws that result away.
+#: Shows: exit 0; 1 done legs ran again
 # A model runs 20 legs on one restart file, with unseeded noise. The script prints the last result, and is stopped. The
 # resume raises at leg 10, since a file is out of reach. The next one gets through.
 # Right: it prints the same result, and no done leg has run again. With `control`, the resume does not raise.

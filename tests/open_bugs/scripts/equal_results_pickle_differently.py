@@ -1,3 +1,6 @@
+#: Wrong answers
+#: Results that share a tuple have another pickle than line by line.
+#: Shows: another stdout: exit status 0
 """Two results hold one tuple, and the script pickles them together."""
 
 import pickle

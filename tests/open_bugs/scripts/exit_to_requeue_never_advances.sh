@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A script that exits with a status such as 99, to be submitted again, repeats its first leg for ever.
+#: Shows: FAULT: statuses 99 99 99 ; year 1
 # A script advances a restart file by a year, and exits 99 for "submit me again" (Grid Engine, Slurm's
 # RequeueExit) until year 3. Right: three runs reach year 3. control: it exits 0 each time.
 . "$(dirname "$0")/lib.bash"; up --nodes 2 --slots 1

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: The first call of a task that opens a shared log in mode `"w"` runs again on a resume, and may give another
+#: result.
+#: Shows: FAULT: got 2
 # A task that calls basicConfig(filemode='w') runs again on a resume, though it was done.
 . "$(dirname "$0")/lib.bash"
 mkdir work && cd work || broken setup

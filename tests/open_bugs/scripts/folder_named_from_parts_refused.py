@@ -1,3 +1,7 @@
+#: Correct scripts that are refused
+#: The script removes a run folder that a task has yet to write in, and whose name the task puts together from
+#: its arguments. Sync first.
+#: Shows: storm.txt without declaring it
 """The script removes each run folder. The task puts its name together from the arguments."""
 
 import os

@@ -1,3 +1,7 @@
+#: Security
+#: A task write-protects a folder that it made for its output, and the script reads that output while an earlier
+#: task still runs: the folder stays writable.
+#: Shows: another stdout: exit status 0
 """A task write-protects the folder of its output, which the script reads while another task runs."""
 
 import os

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: A loop gathers results, starts programs and removes the inputs that it listed: a resume runs those programs
+#: again.
+#: Shows: FAULT: total 10, 6 rows
 # A loop gathers results, has a program add a row, and removes each input that it listed. It stops half way.
 . "$(dirname "$0")/lib.bash"
 unset TESSEL_CLUSTER; mkdir -p work/in && cd work || broken setup

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: Tasks that draw from a generator inside a container that a `cached_property` makes. Use `ReadWrite`.
+#: Shows: changed its argument `model`
 """A model keeps its generators in a dict that a `cached_property` makes, and tasks draw from one."""
 
 import functools

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A written argument whose `__getstate__` returns only a slice of its array.
+#: Shows: its pickle has only a view
 """A written object pickles only a slice of its array."""
 
 import numpy as np

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A hard link that a task makes between two arguments becomes two files.
+#: Shows: another stdout: exit status 0
 """A task makes a hard link between two of its arguments, and a later task changes one."""
 
 import os

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: `x += y; return x`, if a helper makes a sparse `y`.
+#: Shows: add returns `jacobian`
 """A task adds a sparse matrix that a helper makes to its argument, and returns the sum."""
 
 import numpy as np

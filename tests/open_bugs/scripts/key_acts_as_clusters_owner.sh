@@ -1,8 +1,11 @@
+#: Security
+#: Tasks run as the account that started the node, so whoever has the cluster's key can use that account's files.
+#: Shows: FAULT
 # One account runs a cluster, and shares its key. Another account's task reads a file that is private to the first.
 # Right: it may not, as line by line. Needs root, to play both.
 . "$(dirname "$0")/lib.bash"
 guest() { setpriv --reuid 65534 --regid 65534 --clear-groups env HOME="$D/guest" TESSEL_HOME="$D/guest/home" TMPDIR="$D/guest" "$@"; }
-chmod 755 "$D"; guest "$T" --version > /dev/null || broken "it needs root, and a Python that others may run"
+chmod 755 "$D"; guest "$T" --version > /dev/null || needs "root, and a Python that others may run"
 (umask 077; echo embargoed > private.txt)
 "$T" init --head "127.0.0.1:$("$PYTHON" -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])')" > /dev/null || broken "init failed"
 "$T" head & started+=($!)

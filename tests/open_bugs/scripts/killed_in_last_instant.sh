@@ -1,7 +1,10 @@
+#: Wrong answers
+#: `kill -9` in a finished job's last milliseconds: the same command applies its updates again.
+#: Shows: FAULT: state.txt is 120
 # A finished job is killed as its process exits, so its status is 137. The same command is run. Right: the balance is
 # 101, or a refusal.
 . "$(dirname "$0")/lib.bash"
-unset TESSEL_CLUSTER; strace -o /dev/null true || broken "it needs strace"
+unset TESSEL_CLUSTER; strace -o /dev/null true || needs "strace"
 counter study.py; echo 100 > state.txt
 strace -o /dev/null -e trace=exit_group -e inject=exit_group:error=EINTR:signal=KILL "$T" run study.py
 [ "$? $(cat state.txt)" = "137 110" ] || broken "the kill did not come at the end"

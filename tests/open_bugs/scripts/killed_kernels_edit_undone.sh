@@ -1,7 +1,10 @@
+#: Wrong answers
+#: After a killed kernel, a kernel that calls no task rewrites a file that the job updates, and is killed too:
+#: the next one undoes that edit, and saves it.
+#: Shows: FAULT: the state is 102
 # A named notebook's kernel is killed. In the next, a cell reads the state file and sets it to 50, with no call,
 # and that kernel is killed too. Right: the third starts from 50, as on 0.3.0. control: the first kernel is not killed.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
-"$PYTHON" -c 'import IPython' || broken "needs IPython"
 mkdir work; cd work; printf 100 > state
 export TESSEL_SLOTS=1 IPYTHONDIR=$D/ipython JPY_SESSION_NAME=$PWD/a.ipynb
 kernel() { timeout 60 "$PYTHON" -m IPython --simple-prompt --no-banner >> "$D/out" 2>&1 <<P

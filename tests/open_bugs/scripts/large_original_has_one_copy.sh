@@ -1,3 +1,6 @@
+#: Lost data
+#: A job's overwritten inputs beyond 16 MB are kept in one copy. If that is lost, the resume stops.
+#: Shows: FAULT: exit 1, restart has 20000001 bytes
 # A job overwrites a 20 MB input, and stops. The original that Tessel put aside is lost. Right: the resume ends, from
 # a second copy of the input.
 . "$(dirname "$0")/lib.bash"

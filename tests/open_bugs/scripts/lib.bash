@@ -1,5 +1,5 @@
 # Sourced by the shell scripts here. Usage of each: bash NAME.sh PATH/TO/tessel
-# Exit status: 0 the behaviour is right, 1 the fault is present, 2 the case could not be set up.
+# Exit status: 0 the behaviour is right, 1 the fault is present, 2 the set-up failed, 3 this machine lacks something.
 [ -x "$1" ] || { echo "usage: bash $0 PATH/TO/tessel"; exit 2; }
 HERE=$(dirname "$(realpath "$0")")
 T=$(realpath -s "$1"); PYTHON=$(dirname "$T")/python; D=$(mktemp -d) && cd "$D" && mkdir tmp || exit 2
@@ -20,7 +20,8 @@ figure() { "$PYTHON" -c 'import json, sys; print(json.load(open(sys.argv[1]))[sy
 refused() { [ "$1" -gt 0 ] && [ "$1" -lt 124 ] && grep -q '^tessel: ' "$2" && ! grep -q Traceback "$2"; }
 # verdict FAULTS FIGURE...: print the last line and exit.
 verdict() { if [ "$1" = 0 ]; then echo "RIGHT: ${*:2}"; exit 0; else echo "FAULT: ${*:2}"; exit 1; fi; }
-large() { [ "$OPEN_BUGS_LARGE" ] || broken "it needs $*; set OPEN_BUGS_LARGE=1"; }
+needs() { echo "It needs $*."; exit 3; }
+large() { [ "$OPEN_BUGS_LARGE" ] || needs "$*; set OPEN_BUGS_LARGE=1"; }
 # `counter FILE` writes a script that adds 1, ten times, to state.txt (or to its argument). It raises half way while $D/stop exists.
 counter() { cat > "$1" <<P
 import os, sys, tessel

@@ -1,3 +1,7 @@
+#: Lost data
+#: A lock file does not make tasks take turns at a file in `/tmp`, so updates to it can be lost. Pass that file
+#: to `tessel.untracked`.
+#: Shows: another stdout: exit status 0
 """Tasks take turns at a file in the temporary folder, by a lock on a file in the script's."""
 
 import fcntl

@@ -1,3 +1,7 @@
+#: Lost data
+#: While a program that the script started is running, a task rewrites and renames a log that the script has open
+#: and locked: the script's later lines are lost.
+#: Shows: another files: exit status 0
 """A task rewrites and renames the script's locked log, while a program of the script's runs."""
 
 import fcntl

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: A log handler's filter does not find what the script put in a `threading.local` for a task's records. Use a
+#: `ContextVar`.
+#: Shows: FAULT: exit 0, \[None\] m0 \[None\] m1 \[None\] m2
 # A filter reads a threading.local that the loop sets. control: the script calls the function, as no task.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=2
 mkdir plain job; cat > s.py <<'P'

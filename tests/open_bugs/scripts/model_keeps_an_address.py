@@ -1,3 +1,6 @@
+#: Wrong answers
+#: Compiled code in the script keeps an array's address: it misses a task's write. Sync first.
+#: Shows: another stdout: exit status 0
 """Compiled code in the script keeps an array's address, and reads it after a task's write."""
 
 import ctypes

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: A done task wrote an absolute path into a file of over 64 kB. After `--moved-from`, you get the old folder's
+#: answer.
+#: Shows: FAULT: exit 0, 280
 # A task writes a 100 kB namelist with the absolute path of the forcing; the model reads what that names. The run is kept (--reuse).
 # The folder is copied, the forcing is doubled there, and the run is repeated with --moved-from.
 # `control`: no --moved-from. Right: 560, as line by line, or a refusal.

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A written argument that holds an array of objects and a view of it, though no task changes them.
+#: Shows: an array of dtype object and a view
 """A written model keeps station names (dtype object) and a slice of them. No task changes either."""
 
 import numpy as np

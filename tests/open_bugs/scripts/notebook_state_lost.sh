@@ -1,7 +1,9 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: In a notebook, a call fails and the same cell makes a second call on its argument: that variable is lost.
+#: Shows: FAULT: the state is lost, and 3 cells raised the TypeError
 # In IPython a state is spun up, one step is called with a bad argument and raises before it changes anything,
 # and the same cell calls it again. Right: the state goes on from the spin-up. Control: no bad step.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=2 IPYTHONDIR=$D/ipython
-"$PYTHON" -c 'import IPython' || broken "needs IPython"
 [ "$2" = control ] && bad="pass" || bad='step(state, "1"); step(state, 1);'
 cat > cells <<P
 import numpy as np, tessel

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: Tasks that draw from Numba's generator, seeded once by the script.
+#: Shows: global generator of numpy.random in Numba
 """A Numba kernel draws from Numba's generator, seeded once."""
 
 import numba

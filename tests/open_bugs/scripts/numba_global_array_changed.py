@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A change to a global array that a Numba kernel reads.
+#: Shows: `PARAMETERS` has changed
 """A Numba kernel reads a global array, which the script changes between calls."""
 
 import time

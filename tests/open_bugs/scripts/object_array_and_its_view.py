@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A written argument that holds an array of objects and a view of it.
+#: Shows: an array of dtype object and a view
 """A written model holds an array of labels and a slice of it."""
 
 import numpy as np

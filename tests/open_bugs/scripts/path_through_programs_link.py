@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A path through a link that a task's program has yet to make. Sync first.
+#: Shows: lies behind a link
 """A task's program links to a folder from its output folder. The next call reads through the link."""
 
 import subprocess

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A pint quantity whose registry redefines a unit.
+#: Shows: its own definition of `year`
 """pint 725; needs pint. The script defines a 360-day year in its own unit registry, and a task converts a quantity."""
 
 import pint

@@ -1,3 +1,7 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: While the script has a process pool or a daemon running, old versions of a folder are kept, and fill the
+#: disks.
+#: Shows: FAULT: exit (1|124) at year
 # A model steps 40 times through one run folder with a 4 MB restart file, on stores of 60 MB. The script
 # syncs nothing, but has a process pool open. Right: the job finishes, as dead versions are freed.
 # control: no pool.

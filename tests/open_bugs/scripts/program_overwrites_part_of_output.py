@@ -1,3 +1,7 @@
+#: Lost data
+#: A task's program writes over the start of a `WriteFile` that an earlier task has yet to finish: the rest of
+#: that file is lost. Use `ReadWriteFile`.
+#: Shows: another stdout: exit status 0
 """A task's program writes over the start of a longer file that an earlier task has yet to write."""
 
 import subprocess

@@ -1,3 +1,7 @@
+#: Wrong answers
+#: In a test module, or for calls in a loop at a plain prompt, `result is None` and `type(result)` see the
+#: future. Sync first.
+#: Shows: FAULT: it printed False
 # At a plain prompt, the result of a call in a loop is compared with None. Right: True.
 . "$(dirname "$0")/lib.bash"
 unset TESSEL_CLUSTER

@@ -1,9 +1,12 @@
+#: Correct scripts that are refused
+#: A write to a colleague's read-only file inside a `ReadWriteDir`, though the script catches the error.
+#: Shows: FAULT: exit 1, 'skipped'
 # A task writes a colleague's read-only file in its ReadWriteDir, and the script catches the PermissionError.
 # Right: it goes on. Needs root, which gives up its right to write any file. control: line by line.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 guest() { setpriv --bounding-set=-dac_override "$@"; }
 mkdir tables; echo theirs > tables/co2.txt; chmod 644 tables/co2.txt
-guest true && chown 65534 tables/co2.txt || broken "it needs root"
+guest true && chown 65534 tables/co2.txt || needs "root"
 [ "$2" != control ] || option=--sequential
 cat > job.py <<'P'
 import tessel

@@ -1,3 +1,7 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: Both copies of a result are lost, and it has bytes that were never set, as `masked_all` and `cKDTree` do: the
+#: job stops, and needs `--fresh`.
+#: Shows: FAULT: the resume exits with 1
 # A repeatable task returns a `masked_all` array (or, with `tree`, SciPy's cKDTree). Both copies are lost.
 # Right: it is remade. Second argument: `control` starts from zeros.
 . "$(dirname "$0")/lib.bash"

@@ -1,3 +1,7 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: Both copies of a result are lost, and its task took a large array long ago: the job stops, and must be
+#: resumed.
+#: Shows: FAULT: exit 1, result '' \(sequential: 1.0\)
 # Both copies of a repeatable task's result are destroyed. It is the first of 40 calls that each took a 20 MB array.
 # Right: the value is remade. The fault: the job stops, and asks to be run again.
 # Second argument: `control` uses 2 MB arrays.

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A resume in a copy at the job's old path, while the old folder lies beside it. Add `--moved-from .`.
+#: Shows: FAULT: exit 1, state.txt is 105
 # A job stops half way. I keep its folder as a backup and go on in a copy at the same path (`mv exp exp.bak; cp -r exp.bak exp`).
 # `control`: the old folder is moved out of the neighbourhood. Right: 110.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A task that gets an unsynced result and a part of it, and copies both at once.
+#: Shows: gets both and tests for identity
 """A task gets a result and the part that it shares, and copies both at once."""
 
 import copy

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: `x += y; return x` called twice on a task's result, if the script keeps both names.
+#: Shows: one of the two was changed
 """A task makes a state. Another adds to it and returns it, and is called twice."""
 
 import numpy as np

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: Tasks that draw from NumPy's or SciPy's global generator, seeded once by the script.
+#: Shows: draws from a library's `random_state`
 """The script seeds a SciPy distribution by assigning its random_state, and tasks draw from it."""
 
 import time

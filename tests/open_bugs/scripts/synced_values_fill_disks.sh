@@ -1,3 +1,6 @@
+#: Hangs, crashes, stopped jobs and slowness
+#: Values that the script has synced and dropped are kept, and stop the job if they fill the nodes' disks.
+#: Shows: FAULT: exit 1, ''
 # A script syncs 60 fields of 2 MB, one at a time, and keeps none. The stores hold 40 MB each. Right: it ends.
 . "$(dirname "$0")/lib.bash"
 cat > job.py <<'P'

@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A task that leaves a pyplot figure for the next one.
+#: Shows: current figure passes between
 """Tasks reuse pyplot's figure with clf()."""
 
 import matplotlib.pyplot as plt

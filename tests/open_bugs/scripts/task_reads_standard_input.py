@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A task or its program that reads text piped to the script.
+#: Shows: reads the script's standard input
 """A model reads its input deck from standard input, as under `tessel run job.py < deck`; it must not find it empty."""
 
 import os

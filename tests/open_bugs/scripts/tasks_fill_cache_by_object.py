@@ -1,3 +1,6 @@
+#: Wrong answers
+#: Tasks fill a cache, with your own object as its key: each repeats what it prints.
+#: Shows: another stdout: exit status 0
 """Tasks call a cached function that prints, with the script's own object as its key."""
 
 import functools

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: Tasks that find the script's `mkdtemp` folder only in the environment are not ordered. Declare it.
+#: Shows: another stdout: exit status 0
 """Tasks find the script's mkdtemp folder in the environment. One writes there, the next reads."""
 
 import os

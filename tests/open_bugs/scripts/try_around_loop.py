@@ -1,3 +1,6 @@
+#: Correct scripts that are refused
+#: A `try` around a loop of calls, if one fails after the script has gone on.
+#: Shows: TooLateToCatch
 """A try around the loop falls back when a member fails."""
 
 from tessel import task

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: Rows that the script appended under 0.2.0 are added again by a resume after the upgrade.
+#: Shows: FAULT: exit 0, the table holds: title 0 10 0 10 20 30
 # A job of 0.2.0 whose script appends a row to a table for each member is stopped. Then the new release, and the same
 # command. `control`: the first run is of the new release too. Right: each row once, or a refusal.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: After an upgrade, done tasks keep the results that the old release got wrong. Use `--fresh`.
+#: Shows: FAULT: exit 0, \[\] 
 # A job is stopped under 0.1.0, which lost tasks' log records. It is resumed under this release.
 # Right: the sequential output, or a clear error. The fault: 0.1.0's wrong outcome is kept, with exit 0.
 . "$(dirname "$0")/lib.bash"; old=$TESSEL_010; [ -x "$old" ] || broken "no 0.1.0"

@@ -1,3 +1,6 @@
+#: Wrong answers
+#: A task misses an environment variable that a compiled model set as it ran in an earlier task.
+#: Shows: another stdout: exit status 0
 """A compiled model sets an environment variable as it runs; a later task's program reads it."""
 
 import ctypes

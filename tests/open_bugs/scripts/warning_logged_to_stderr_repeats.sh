@@ -1,3 +1,7 @@
+#: Wrong answers
+#: With `logging.captureWarnings` and a log on standard error, each task logs a warning that line by line is
+#: logged once.
+#: Shows: FAULT: exit 0, WARNING WARNING
 # Warnings go to a log on standard error, and each task raises the same one. control: the script calls it, as no task.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=2
 mkdir plain job; cat > s.py <<'P'

@@ -1,0 +1,36 @@
+"""The parts of the docs that are made from the open bugs' entries."""
+
+import re
+import textwrap
+from pathlib import Path
+
+from tests.open_bugs.entries import KINDS, read_entries
+
+ROOT = Path(__file__).parents[2]
+_GENERATED = re.compile(r"(?s)(?<=<!-- From scripts/known-issues -->\n).*?(?=<!-- End -->)")
+
+
+def current_pages():
+    """Return the text that each page should have."""
+    entries = read_entries()
+    groups = {kind: [entry for entry in entries if entry.kind == kind] for kind in KINDS}
+    counts = "".join(f"| {kind} | {len(group)} |\n" for kind, group in groups.items())
+    lists = "".join(
+        f"\n## {kind}\n\n{''.join(map(_item, group))}" for kind, group in groups.items() if group
+    )
+    parts = {
+        "README.md": f"\n| Kind | Open |\n| --- | --- |\n{counts}",
+        "docs/known-issues.md": lists,
+    }
+    return {ROOT / page: _filled(ROOT / page, part) for page, part in parts.items()}
+
+
+def _item(entry):
+    link = f"([`{entry.script.stem}`](../{entry.script.relative_to(ROOT)}))"
+    lines = textwrap.wrap(entry.text, 118, break_on_hyphens=False, break_long_words=False)
+    return "- " + "\n  ".join([*lines, link]) + "\n"
+
+
+def _filled(page, part):
+    before, after = _GENERATED.split(page.read_text())
+    return f"{before}{part}\n{after}"
