@@ -13,6 +13,8 @@ from tests.support.cases import lines_named
 from tests.support.scripts import SCRIPT, assert_same
 
 SEEDS = range(*map(int, os.environ.get("TESSEL_TEST_SEEDS", "0:12").split(":")))
+# Of the first 12 seeds, four race. Only these may be refused.
+REFUSED = {2, 8, 11}
 PRELUDE = """
 import os, shutil, time
 from pathlib import Path
@@ -99,9 +101,11 @@ def test_right_or_refused(seed, cluster, tmp_path):
     job = Job(tmp_path, cluster.runner, {SCRIPT: script, "d/a": "first", "d/e/b": "first"})
     outcome, _ = job.run()
     expected = job.expected()
-    if may_stop and outcome.status:
+    if may_stop and outcome.status and (seed in REFUSED or seed >= 12):
         assert "without declaring it" in outcome.stderr and lines_named(outcome.stderr)
         assert expected.stdout.startswith(outcome.stdout)
+        waiting = script.replace("\nprint(do(", "\nbarrier()\nprint(do(")  # What the error advises.
+        Job(tmp_path / "mended", cluster.runner, job.files | {SCRIPT: waiting}).finish()
     else:
         assert_same(expected, outcome)
 
