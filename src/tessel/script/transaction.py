@@ -20,7 +20,7 @@ from tessel import undo
 from tessel.script.link import JobStopped, Link, print_notice
 from tessel.script.start.options import RunOptions
 from tessel.values import untracked
-from tessel.values.places import cache_folders, installed_folders
+from tessel.values.software import cache_folders, installed_folders
 from tessel.wire.wording import as_text
 
 _NOTE = "undo.%d"  # Each time that a kept job is taken up, it has another.

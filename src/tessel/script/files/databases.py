@@ -85,3 +85,13 @@ def overwrite(source: str, target: str) -> None:
 def has_log(path: str) -> bool:
     """Whether changes have been committed that the file itself does not show."""
     return bool((status := status_of(path + "-wal")) and status.st_size)
+
+
+def settle(path: str) -> bool:
+    """Have SQLite bring all of a database into its file. Return False if it is in use."""
+    if exists(path) and (exists(path + "-wal") or exists(path + "-journal")):
+        import sqlite3  # Few runs need it.
+
+        with suppress(sqlite3.Error), closing(sqlite3.connect(path)) as connection:
+            connection.execute("pragma schema_version")
+    return not exists(path + "-wal")

@@ -3,15 +3,14 @@
 A description is (umask, directory, arguments). An argument is None, a path, or a list that starts
 with the name of a container type. A path is (mode, type, spelling, route, sources), and each source
 takes the call's next input: (the part of that version, its place under the path). If the task asks
-for them, the modification times of the script's own files come last. Nothing in it may depend on how
-far tasks have got, or a resumed call would look new.
+for them, the modification times of the script's own files come last. Nothing in it may depend on
+how far tasks have got, or a resumed call would look new.
 """
 
 import os
 import sys
 from collections import deque
 from collections.abc import Callable, Iterator, KeysView, ValuesView
-from functools import cached_property
 from glob import has_magic
 from os import lstat
 from pathlib import Path, PosixPath, PurePath
@@ -25,7 +24,6 @@ from tessel.script.files.grounds import Grounds
 from tessel.script.files.hidden import Hidden
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Name, Names, is_within, parents
 from tessel.script.files.operands import (
     BY_SCRIPT,

@@ -187,7 +187,7 @@ class Disk:
 
     @contextmanager
     def publishing(self, *, has_asked: bool = False) -> Iterator[None]:
-        """Hold the right to change files. `has_asked` says that the heads have just confirmed it."""
+        """Hold the right to change files. `has_asked` says that the heads have just said so."""
         with self.lock, self.acting_for(0):
             self._transaction.before_change()
             if not has_asked:

@@ -13,9 +13,10 @@ from tessel.script import spent
 from tessel.script.files import databases, grounds, hooks
 from tessel.script.files.ahead import Ahead
 from tessel.script.files.describe import Describer, Paths
+from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.names import Name, Names, parents
+from tessel.script.files.names import Names, parents
 from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.queries import with_quoted

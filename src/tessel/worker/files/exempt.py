@@ -3,7 +3,7 @@
 import os
 from functools import lru_cache
 
-from tessel.values.places import cache_folders, installed_folders
+from tessel.values.software import cache_folders, installed_folders
 from tessel.worker.files.table import DIRECT, EXEMPT, FOLDER, TRACKED
 
 

@@ -14,7 +14,6 @@ from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.table import Entry, Table
 from tessel.script.link import Link
-from tessel.script.sites import Sites
 from tessel.values import sights, tree
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.values.tree import Tree

@@ -14,18 +14,18 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Names, shown
 from tessel.script.files.placing import Layer
-from tessel.script.files.stashes import exists, opened
+from tessel.script.files.stashes import opened
 from tessel.script.files.table import Table
 from tessel.script.files.undeclared import live_databases
-from tessel.script.files.undeclared.checks import Checker, Settled, Written, restamps, touches
+from tessel.script.files.undeclared.checks import Settled, Written, restamps, touches
 from tessel.script.files.undeclared.looks import Looks
 from tessel.script.files.undeclared.past import Past
 from tessel.script.link import JobStopped
 from tessel.script.sites import Sites
 from tessel.values import sights, tree
-from tessel.values.sights import FOLDER, MISSING
+from tessel.values.sights import MISSING
 from tessel.values.tree import Packed, Tree
-from tessel.values.uses import Deed, Old, Write, path_of
+from tessel.values.uses import Deed, Write
 from tessel.wire import reading
 from tessel.wire.script import Report
 
