@@ -22,7 +22,7 @@ from msgspec.msgpack import decode, encode
 
 from tessel.wire.environment import NODES_OWN
 
-#: docs/resuming.md has this list. Those that tasks take from their node are ignored too.
+#: docs/jobs.md has this list. Those that tasks take from their node are ignored too.
 IGNORED = """
     _ SHLVL PWD OLDPWD SHELL PS[0-4] PROMPT_* HISTCONTROL HISTFILE* HISTIGNORE HISTSIZE
     HISTTIMEFORMAT MAIL MOTD_SHOWN EDITOR VISUAL PAGER LESS LESSOPEN LESSCLOSE LESS_TERMCAP_*

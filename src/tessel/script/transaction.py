@@ -17,6 +17,7 @@ from pathlib import Path
 import xxhash
 
 from tessel import undo
+from tessel.launch import embedded
 from tessel.script.link import JobStopped, Link, print_notice
 from tessel.script.start.options import RunOptions
 from tessel.values import untracked
@@ -41,10 +42,11 @@ def begin(options: RunOptions, title: str, link: Link | None = None) -> "Transac
     global current
     job, token = job_of(os.getcwd(), title), None
     if link and (note := _note_in(link)):
-        job, token = undo.Job(job.directory, note[0]), None if options.keep else note[1]
+        job = undo.Job(job.directory, note[0])
+        token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
     if current and current.job.title != job.title:  # A cell has named the job since the import.
         current.prepare_commit()
-        current.commit()
+        current.commit(leaves_job=True)
     if not current:
         current = Transaction(options, job, token)
     elif token and not current.run.keeps:
@@ -56,6 +58,12 @@ def begin(options: RunOptions, title: str, link: Link | None = None) -> "Transac
 def _note_in(link: Link) -> list[str]:
     ready = link.ready()
     return list(json.loads(ready.notes.get(_NOTE % ready.since, b"[]")))
+
+
+def _ended_elsewhere(job: undo.Job) -> Path:
+    """Return the file which says that a run with no ledger has committed the log in the note."""
+    name = xxhash.xxh3_64_hexdigest(os.fsencode(f"{job.directory} {job.title}"))
+    return embedded.home() / "committed" / name
 
 
 class Transaction:
@@ -107,6 +115,7 @@ class Transaction:
                 note = json.dumps([self.job.title, self.run.token]).encode()
                 link.note(_NOTE % link.ready().since, note)
                 self._is_noted = True
+                _ended_elsewhere(self.job).unlink(missing_ok=True)
 
     def before_leaving(self) -> None:
         """The master is about to go, and the job is unfinished."""
@@ -119,8 +128,15 @@ class Transaction:
         with self.refusing():
             self.run.prepare_commit()
 
-    def commit(self) -> None:
+    def commit(self, *, leaves_job: bool = False) -> None:
+        """`leaves_job` says that the run had no cluster, where its job may still be unfinished."""
         global current
+        with suppress(OSError), undo.paused():
+            if leaves_job and self.run.is_resumed:
+                _ended_elsewhere(self.job).parent.mkdir(parents=True, exist_ok=True)
+                _ended_elsewhere(self.job).touch()
+            elif not leaves_job:
+                _ended_elsewhere(self.job).unlink()
         untracked.listeners.remove(self.run.exempt)
         self._link = current = None
         self.run.commit()

@@ -107,12 +107,11 @@ class Checker(Sequential):
     def finish(self, error: BaseException | None) -> BaseException | None:
         self.barrier()
         self._files.look_at_links()
-        super().finish(error)
         count = self._findings.faults
         if count or not isinstance(error, JobStopped):
             faults = f"{count or 'no'} fault{'s' * (count != 1)}"
             print(f"tessel: --check found {faults}", file=sys.stderr)
-        return error or (SystemExit(1) if count else None)
+        return super().finish(error or (SystemExit(1) if count else None))
 
     def _run_watched(self, task: Task, shape: Shape, given: dict[Any, Any]) -> Any:
         written: list[tuple[Any, Mode, Any, str]] = []

@@ -12,7 +12,7 @@ from typing import Any
 from threadpoolctl import ThreadpoolController
 
 from tessel.launch.resources import peak_memory
-from tessel.script.checking.unfinished import refuse_if_unfinished
+from tessel.script.checking.unfinished import join_unfinished, leave_unfinished
 from tessel.script.engine import Engine
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
@@ -25,7 +25,7 @@ class Sequential(Engine):
         self._report_path = options.report and options.report.absolute()
         self._started, self._calls = time.perf_counter(), 0
         self._modules, self._pools = 0, ThreadpoolController()
-        refuse_if_unfinished(options)
+        join_unfinished(options)
 
     def call(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
@@ -58,7 +58,7 @@ class Sequential(Engine):
                 "stored_peak_bytes": 0,
             }
             self._report_path.write_text(json.dumps(figures, indent=2) + "\n")
-        return error
+        return leave_unfinished(error)
 
     @contextlib.contextmanager
     def _threads(self, cores: int) -> Iterator[None]:

@@ -1,27 +1,40 @@
 """A run line by line, beside an unfinished job of the same command.
 
-It undoes nothing, so it would build on what that job has half done.
+It is a resume that skips no task: the job's changes go back first, and its own go into the job's
+log. If it gets to its end, its files stand.
 """
 
 import os
 
 from tessel import undo
 from tessel.script import transaction
-from tessel.script.files.names import shown
-from tessel.script.link import JobStopped, print_notice
+from tessel.script.ending import is_success
+from tessel.script.link import JobStopped
 from tessel.script.start.naming import wanted_by
 from tessel.script.start.options import RunOptions
 
 
-def refuse_if_unfinished(options: RunOptions) -> None:
-    job = transaction.job_of(os.getcwd(), wanted_by(options).title)
-    if options.keep or not undo.is_open(job):
+def join_unfinished(options: RunOptions) -> None:
+    title = wanted_by(options).title
+    if not undo.is_open(job := transaction.job_of(os.getcwd(), title)):
         return
-    if options.fresh:
-        undo.discard(job, print_notice)
-    elif paths := sorted(undo.changed_paths(job)):
+    if undo.is_running(job):
         raise JobStopped(
-            f"an unfinished job of this command has changed {shown(paths[0])}, and --sequential and"
-            " --check undo nothing. Resume the job without them, or add --keep to go on from the"
-            " files as they are"
+            "this command is running in this folder already; wait for it, or use `tessel cancel`"
         )
+    transaction.begin(options, title)
+
+
+def leave_unfinished(error: BaseException | None) -> BaseException | None:
+    """Return what to report."""
+    if not (begun := transaction.current):
+        return error
+    try:
+        if is_success(error):
+            begun.prepare_commit()
+            begun.commit(leaves_job=True)
+        else:
+            begun.stop(error, has_progressed=False)
+    except JobStopped as refusal:
+        return refusal
+    return error

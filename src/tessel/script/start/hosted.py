@@ -77,7 +77,7 @@ def begin_hosted() -> None:
         if os.getpid() == process and engine.current is None:
             try:
                 begun.prepare_commit()
-                begun.commit()
+                begun.commit(leaves_job=True)
             except JobStopped as stop:
                 print(f"tessel: {stop}", file=sys.stderr)
 
