@@ -192,6 +192,7 @@ class Session(engine.Engine):
         return self._link.submitted > 0
 
     def unwind(self, error: BaseException | None) -> None:
+        self._files.saw_last_line()
         if not is_success(error):
             self._link.drops.seal()
 

@@ -2,18 +2,39 @@
 
 - If a task fails and ends the run, what the script changed since that call goes back. So each call
   sets a *mark* in the undo log: twice its ticket. Its task's own files are published just under it.
+  What runs line by line as well, such as a `finally` block or an exit handler, is spared.
 - Under `--keep` nothing goes back on a resume, so a change waits for the files of earlier tasks.
 """
 
+import ast
 import os
+import sys
+from collections import deque
 from collections.abc import Callable
+from traceback import walk_stack
 
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import open_paths
-from tessel.script.gating import loader
+from tessel.script.gating import loader, sources
 from tessel.script.link import Link
 from tessel.values.untracked import is_untracked
+
+
+@sources.of_text
+def _final_lines(file: str) -> set[int]:
+    tries = (n for n in ast.walk(sources.tree_of(file)) if isinstance(n, ast.Try | ast.TryStar))
+    blocks = (statement for each in tries for statement in each.finalbody)
+    return {line for s in blocks for line in range(s.lineno, (s.end_lineno or 0) + 1)}
+
+
+def _is_cleaning_up() -> bool:
+    """Whether an exception from an earlier line could have led here too."""
+    return any(
+        (code := frame.f_code).co_name == "__exit__"
+        or (sources.is_users(code.co_filename) and line in _final_lines(code.co_filename))
+        for frame, line in walk_stack(sys._getframe())
+    )
 
 
 class Ahead:
@@ -23,11 +44,14 @@ class Ahead:
         """`is_behind` says whether tasks may owe the disk a file, and `catch_up` waits for all."""
         self._link, self._disk, self._run = link, disk, disk.run
         self._is_behind, self._catch_up = is_behind, catch_up
-        self._has_run_ahead, self._released = False, 0
+        self._has_run_ahead = False
+        self._released = 1  # No call before this one can be gone back to.
         self._opened: set[str] = set()  # For writing, since the last call.
-        self._held: dict[str, int] = {}  # Those that were open at it, with the mark since when.
-        self._spans: list[tuple[str, int, int]] = []  # The same, and until when, for closed ones.
-        self._raised: dict[int, int] = {}  # By ticket: the mark at which the script got its error.
+        self._held: dict[str, int] = {}  # Those that were open at it, and the first such call.
+        # A path stays as it is if a call from the first of these up to the second fails.
+        self._spared: deque[tuple[str, int, int]] = deque()
+        self._raised: dict[int, int] = {}  # By ticket: the next, as the script got its error.
+        self._ended = 0  # The next ticket at the script's last line.
 
     def before_change(self, path: str = "") -> None:
         """The script changes this path, or starts a program that may change any."""
@@ -36,62 +60,68 @@ class Ahead:
         self._disk.before_change()
         if self._run.keeps and self._is_behind():
             self._catch_up()
-        self._note_if_ahead()
+        if not self._has_run_ahead and self._is_behind():
+            self._set_ahead(True)
+        if self._released < (ticket := self._link.next_ticket) and _is_cleaning_up():
+            self._spared.append((path, 0, ticket))
 
     def saw_open(self, path: str) -> None:
         if not is_untracked(path):
             self._opened.add(path)
 
     def before_call(self) -> None:
-        mark = 2 * self._link.next_ticket
+        ticket = self._link.next_ticket
         if self._opened:
-            self._note_held(mark)
+            self._note_held(ticket)
         if self._held and not self._has_run_ahead:  # A write to an open file raises no event.
-            self._has_run_ahead = True
-            self._run.set_pending(True)
+            self._set_ahead(True)
         if loader.has_script:  # A notebook or a test runner goes on after a failure.
-            self._run.mark(mark)
+            self._run.mark(2 * ticket)
 
     def saw_raise(self, ticket: int) -> None:
-        """What the script does from now on, as in a `finally`, it does line by line too."""
-        if loader.has_script:
-            self._run.mark(mark := 2 * self._link.next_ticket - 1)
-            self._raised.setdefault(ticket, mark)
+        self._raised.setdefault(ticket, self._close_stretch())
+
+    def saw_last_line(self) -> None:
+        self._ended = self._ended or self._close_stretch()
 
     def release(self, ticket: int) -> None:
         """Each call before this one is done, or its error has been raised in the script."""
-        for raised, mark in list(self._raised.items()):
-            if mark < 2 * self._link.next_ticket - 1:  # The script has gone on to other calls.
+        for raised, then in self._raised.copy().items():
+            if then < self._link.next_ticket:  # The script has gone on to other calls.
                 del self._raised[raised]
-        self._released = ticket = max(self._released, min([ticket, *self._raised.copy()]))
-        self._run.release(2 * ticket - 1)
-        if self._spans and self._spans[0][2] < 2 * ticket:
-            del self._spans[: sum(end < 2 * ticket for _, _, end in self._spans)]
+        self._released = max(self._released, min([ticket, *self._raised.copy()]))
+        self._run.release(2 * self._released - 1)
+        while self._spared and self._spared[0][2] <= self._released:
+            self._spared.popleft()
 
     def go_back(self, ticket: int) -> None:
         """This task's failure ends the run."""
-        if not loader.has_script or ticket < self._released:
-            return
-        mark, last = 2 * ticket, 2 * self._link.next_ticket
-        # What these had in their buffers at the call has been written since.
-        spared = {path for path, start in self._held.items() if start <= mark}
-        spared |= {path for path, start, end in self._spans if start <= mark < end}
-        self._run.undo_to(mark, until=self._raised.get(ticket, last), spare=spared)
+        # What an open file had in its buffer at the call has been written since.
+        spared = {path for path, first in self._held.items() if first <= ticket}
+        spared |= {path for path, first, end in self._spared.copy() if first <= ticket < end}
+        if loader.has_script and ticket >= self._released and "" not in spared:
+            end = self._raised.get(ticket) or self._ended or self._link.next_ticket
+            self._run.undo_to(2 * ticket, until=2 * end - 1, spare=spared)
 
     def saw_all_published(self) -> None:
-        self._has_run_ahead = False
-        self._run.set_pending(False)
+        self._set_ahead(False)
 
-    def _note_if_ahead(self) -> None:
-        if not self._has_run_ahead and self._is_behind():
-            self._has_run_ahead = True
-            self._run.set_pending(True)
+    def _set_ahead(self, is_ahead: bool) -> None:
+        self._has_run_ahead = is_ahead
+        self._run.set_pending(is_ahead)
 
-    def _note_held(self, mark: int) -> None:
+    def _close_stretch(self) -> int:
+        """What the script does from now on, it does line by line too. Return the next ticket."""
+        ticket = self._link.next_ticket
+        if loader.has_script:
+            self._run.mark(2 * ticket - 1)
+        return ticket
+
+    def _note_held(self, ticket: int) -> None:
         opened, self._opened = self._opened, set()
         with unwatched:
             held = open_paths(to_write=True)
             for path in self._held.keys() - held:
-                self._spans.append((path, self._held.pop(path), mark))
+                self._spared.append((path, self._held.pop(path), ticket))
             for path in filter(os.path.isfile, opened & held):
-                self._held.setdefault(path, mark)
+                self._held.setdefault(path, ticket)

@@ -121,7 +121,7 @@ class Files:
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
         self._ahead = ahead = Ahead(link, disk, self._is_behind, self._await_files)
-        self.before_call = ahead.before_call
+        self.before_call, self.saw_last_line = ahead.before_call, ahead.saw_last_line
         parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
