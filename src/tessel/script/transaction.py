@@ -18,9 +18,11 @@ import xxhash
 
 from tessel import undo
 from tessel.launch import embedded
+from tessel.script.files.hooks import unwatched
 from tessel.script.link import JobStopped, Link, print_notice
 from tessel.script.start.options import RunOptions
 from tessel.values import untracked
+from tessel.values.finalizers import flush_open_files
 from tessel.values.software import cache_folders, installed_folders
 from tessel.wire.wording import as_text
 
@@ -46,7 +48,7 @@ def begin(options: RunOptions, title: str, link: Link | None = None) -> "Transac
         token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
     if current and current.job.title != job.title:  # A cell has named the job since the import.
         current.prepare_commit()
-        current.commit(leaves_job=True)
+        current.commit(leaves_job=True, at_exit=False)
     if not current:
         current = Transaction(options, job, token)
     elif token and not current.run.keeps:
@@ -95,7 +97,8 @@ class Transaction:
     @contextmanager
     def refusing(self) -> Iterator[None]:
         try:
-            yield
+            with unwatched:
+                yield
         except undo.Refused as refusal:
             is_hinted = "--" in str(refusal) and not self._has_flags
             raise JobStopped(f"{refusal}{_WITHOUT_FLAGS * is_hinted}") from None
@@ -125,10 +128,11 @@ class Transaction:
         self._link = None
 
     def prepare_commit(self) -> None:
+        self._flush()
         with self.refusing():
             self.run.prepare_commit()
 
-    def commit(self, *, leaves_job: bool = False) -> None:
+    def commit(self, *, leaves_job: bool = False, at_exit: bool = True) -> None:
         """`leaves_job` says that the run had no cluster, where its job may still be unfinished."""
         global current
         with suppress(OSError), undo.paused():
@@ -139,13 +143,19 @@ class Transaction:
                 _ended_elsewhere(self.job).unlink()
         untracked.listeners.remove(self.run.exempt)
         self._link = current = None
-        self.run.commit()
+        with unwatched:
+            self.run.commit(at_exit=at_exit)
 
     def stop(self, error: BaseException | None, *, has_progressed: bool) -> None:
         """The run ends with this, and leaves the job to be resumed."""
+        self._flush()
         status = error.code if isinstance(error, SystemExit) else None
         with self.refusing():
             self.run.stop(status if isinstance(status, int) else None, has_progressed)
+
+    def _flush(self) -> None:
+        if self.run.is_resumed:  # What this run has made is compared with what the last one left.
+            flush_open_files()
 
 
 def _unfollowed(path: Path) -> str:
