@@ -20,7 +20,7 @@ setup(
             "tessel._view",
             list(map(str, PRELOAD)),
             depends=HEADERS,
-            libraries=["dl", "pthread"],
+            libraries=["dl", "pthread", "rt"],
             extra_compile_args=["-O2", "-fno-delete-null-pointer-checks"],
             extra_link_args=["-Wl,-Bsymbolic", "-Wl,-z,now", f"-Wl,--version-script={VERSIONS}"],
         ),

@@ -8,7 +8,7 @@ import textwrap
 
 import pytest
 
-from tessel.launch.preload import with_preload
+from tessel.intercept.preload import with_preload
 
 WORKER = """
 import mmap, os, shutil, sqlite3, subprocess, sys, tempfile

@@ -3,6 +3,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <sys/inotify.h>
 #include <sys/socket.h>
@@ -20,6 +21,8 @@
         return (ready) < 0 ? (type) - 1 : (call);                                                  \
     }
 #define LOOK(at, following) look(&place, at, path, following, LOOKED)
+#define AS_LOOK(at, flags, work) OBSERVED(work, newfstatat, at, place.path, 0, flags)
+#define AS_CHANGE(at, flags, work) OBSERVED(work, utimensat, at, place.path, 0, flags)
 #define CHANGE(at, following) prepare_change(&place, at, path, following)
 
 /* Opening. */
@@ -74,31 +77,36 @@ ALIAS(__openat_2, openat);
 ALIAS(__openat64_2, openat);
 ALIAS(creat64, creat);
 
-static int prepare_stream(Place *place, const char *path, const char *mode) {
+static int flags_of_mode(const char *mode) {
     size_t length = strcspn(mode, ",");
     int flags = memchr(mode, '+', length) ? O_RDWR : mode[0] == 'r' ? O_RDONLY : O_WRONLY;
     flags |= mode[0] == 'w' ? O_CREAT | O_TRUNC : mode[0] == 'a' ? O_CREAT | O_APPEND : 0;
-    return prepare_open(place, AT_FDCWD, path, flags | (memchr(mode, 'x', length) ? O_EXCL : 0),
-                        NULL);
+    return flags | (memchr(mode, 'x', length) ? O_EXCL : 0);
 }
 
-static FILE *checked(FILE *stream, const Place *place) {
+static FILE *open_stream(const char *path, const char *mode, FILE *old) {
+    Place place;
+    FILE *stream = NULL;
+    mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
+    int flags = flags_of_mode(mode);
+    if (prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0)
+        return NULL;
+    OBSERVED((stream = old ? NEXT(freopen)(place.path, mode, old) : NEXT(fopen)(place.path, mode))
+                 ? stream->_fileno
+                 : -1,
+             openat, AT_FDCWD, place.path, flags);
     if (!stream)
-        check_path(place->path);
+        check_path(place.path);
+    else if (flags & O_ACCMODE)
+        expect_unseen_writes(stream->_fileno, true);
     return stream;
 }
 
-FILE *fopen(const char *path, const char *mode) {
-    Place place;
-    mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
-    return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(fopen)(place.path, mode), &place);
-}
+FILE *fopen(const char *path, const char *mode) { return open_stream(path, mode, NULL); }
 
 FILE *freopen(const char *path, const char *mode, FILE *stream) {
-    Place place;
     finish_stream_before_reopening(stream); /* libc would ignore a failure. */
-    mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
-    return prepare_stream(&place, path, mode) < 0 ? NULL : checked(NEXT(freopen)(place.path, mode, stream), &place);
+    return open_stream(path, mode, stream);
 }
 ALIAS(fopen64, fopen);
 ALIAS(freopen64, freopen);
@@ -136,11 +144,11 @@ ALIAS(__xstat64, __xstat);
 ALIAS(__lxstat64, __lxstat);
 
 HOOK(int, statx, (int at, const char *path, int flags, unsigned mask, struct statx *status),
-     LOOK(at, FOLLOWING(flags)), NEXT(statx)(at, place.path, flags, mask, status))
+     LOOK(at, FOLLOWING(flags)), AS_LOOK(at, flags, NEXT(statx)(at, place.path, flags, mask, status)))
 HOOK(int, access, (const char *path, int mode), LOOK(AT_FDCWD, FOLLOW),
      KERNEL(faccessat, AT_FDCWD, place.path, mode))
 HOOK(int, faccessat, (int at, const char *path, int mode, int flags), LOOK(at, FOLLOWING(flags)),
-     NEXT(faccessat)(at, place.path, mode, flags))
+     AS_LOOK(at, flags, NEXT(faccessat)(at, place.path, mode, flags)))
 int euidaccess(const char *path, int mode) { return faccessat(AT_FDCWD, path, mode, AT_EACCESS); }
 ALIAS(eaccess, euidaccess);
 HOOK(int, chdir, (const char *path), LOOK(AT_FDCWD, FOLLOW), KERNEL(chdir, place.path))
@@ -236,7 +244,9 @@ static int at_address(__typeof__(bind) *call, int socket, const struct sockaddr 
     if (address && size > sizeof named.sun_family && address->sa_family == AF_UNIX)
         memcpy(&named, address, size < sizeof named ? size : sizeof named - 1);
     if (resolve(&place, AT_FDCWD, named.sun_path, FOLLOW) < 0 || place.side != PRIVATE)
-        return call(socket, address, size);
+        return call == NEXT(bind) && *named.sun_path
+                   ? OBSERVED(call(socket, address, size), mknodat, AT_FDCWD, named.sun_path)
+                   : call(socket, address, size);
     char *name = strrchr(place.private, '/');
     *name++ = 0;
     int folder = KERNEL(openat, AT_FDCWD, place.private, O_PATH | O_CLOEXEC);
@@ -252,7 +262,14 @@ int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     return at_address(NEXT(bind), socket, address.__sockaddr__, size);
 }
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
-    return at_address(NEXT(connect), socket, address.__sockaddr__, size);
+    return OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect, socket,
+                    address.__sockaddr__, size);
+}
+int listen(int socket, int backlog) {
+    int result = NEXT(listen)(socket, backlog);
+    if (result == 0 && is_observed())
+        note_listener(socket);
+    return result;
 }
 
 /* Changing attributes. */
@@ -268,7 +285,7 @@ static int dated(const Place *place, int result) {
 HOOK(int, chmod, (const char *path, mode_t mode), CHANGE(AT_FDCWD, FOLLOW),
      KERNEL(fchmodat, AT_FDCWD, place.path, mode))
 HOOK(int, fchmodat, (int at, const char *path, mode_t mode, int flags),
-     CHANGE(at, FOLLOWING(flags)), NEXT(fchmodat)(at, place.path, mode, flags))
+     CHANGE(at, FOLLOWING(flags)), AS_CHANGE(at, flags, NEXT(fchmodat)(at, place.path, mode, flags)))
 int lchmod(const char *path, mode_t mode) {
     return fchmodat(AT_FDCWD, path, mode, AT_SYMLINK_NOFOLLOW);
 }
@@ -283,14 +300,14 @@ int lchown(const char *path, uid_t user, gid_t group) {
 HOOK(int, utimensat, (int at, const char *path, const struct timespec times[2], int flags),
      CHANGE(at, FOLLOWING(flags)), dated(&place, KERNEL(utimensat, at, place.path, times, flags)))
 HOOK(int, futimesat, (int at, const char *path, const struct timeval times[2]), CHANGE(at, FOLLOW),
-     dated(&place, NEXT(futimesat)(at, place.path, times)))
+     dated(&place, AS_CHANGE(at, 0, NEXT(futimesat)(at, place.path, times))))
 HOOK(int, lutimes, (const char *path, const struct timeval times[2]), CHANGE(AT_FDCWD, NO_FOLLOW),
-     dated(&place, NEXT(lutimes)(place.path, times)))
+     dated(&place, AS_CHANGE(AT_FDCWD, AT_SYMLINK_NOFOLLOW, NEXT(lutimes)(place.path, times))))
 int utimes(const char *path, const struct timeval times[2]) {
     return futimesat(AT_FDCWD, path, times);
 }
 HOOK(int, utime, (const char *path, const struct utimbuf *times), CHANGE(AT_FDCWD, FOLLOW),
-     dated(&place, NEXT(utime)(place.path, times)))
+     dated(&place, AS_CHANGE(AT_FDCWD, 0, NEXT(utime)(place.path, times))))
 HOOK(int, setxattr, (const char *path, const char *name, const void *value, size_t size, int flags),
      CHANGE(AT_FDCWD, FOLLOW), KERNEL(setxattr, place.path, name, value, size, flags))
 HOOK(int, lsetxattr,
@@ -329,7 +346,8 @@ char *get_current_dir_name(void) {
 char *realpath(const char *path, char *result) {
     Place place;
     char real[PATH_MAX];
-    if (LOOK(AT_FDCWD, FOLLOW) < 0 || !NEXT_OF_VERSION(realpath, "GLIBC_2.3")(place.path, real))
+    if (LOOK(AT_FDCWD, FOLLOW) < 0 ||
+        AS_LOOK(AT_FDCWD, 0, NEXT_OF_VERSION(realpath, "GLIBC_2.3")(place.path, real) ? 0 : -1) < 0)
         return NULL;
     const char *name = place.side == OUTSIDE ? without_root(real) : place.name;
     return result ? strcpy(result, name) : strdup(name);
@@ -365,6 +383,8 @@ long syscall(long number, ...) {
         with[at] = va_arg(rest, long);
     va_end(rest);
     const PathCall *call = find_path_call(number);
+    if (number == SYS_execve && is_observed())
+        return execve((char *)with[0], (char **)with[1], (char **)with[2]);
     if (!call || !is_viewing())
         return kernel(number, with[0], with[1], with[2], with[3], with[4], with[5]);
     Place place;

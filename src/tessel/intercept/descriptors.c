@@ -7,7 +7,9 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
+#include <aio.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/time.h>
@@ -81,9 +83,10 @@ static bool reclaim(int descriptor) {
 }
 
 /* `wanted` is how many bytes it must write, or 0. */
+#define SYS_pwrite SYS_pwrite64
 #define WRITING(type, name, wanted, parameters, ...)                                               \
     type name parameters {                                                                         \
-        type result = NEXT(name)(__VA_ARGS__);                                                     \
+        type result = OBSERVED(NEXT(name)(__VA_ARGS__), name, __VA_ARGS__);                        \
         if (result < 0 && reclaim(file))                                                           \
             result = NEXT(name)(__VA_ARGS__);                                                      \
         if (result < 0)                                                                            \
@@ -140,6 +143,7 @@ int fcntl(int file, int command, ...) {
     if (command == F_GETFL)
         return open_flags(file);
     bool waits = command == F_SETLKW || command == F_OFD_SETLKW;
+    may_hold_locks |= command == F_SETLK || command == F_SETLKW;
     if ((waits || command == F_SETLK || command == F_OFD_SETLK) && check_lock(file, waits) < 0)
         return -1;
     int result = KERNEL(fcntl, file, command, argument); /* A lock for writing may be refused. */
@@ -152,7 +156,7 @@ ALIAS(fcntl64, fcntl);
 #define CHANGING(type, name, after, parameters, ...)                                               \
     type name parameters {                                                                         \
         prepare_descriptor(file);                                                                  \
-        return after(file, NEXT(name)(file, __VA_ARGS__));                                         \
+        return after(file, OBSERVED(NEXT(name)(file, __VA_ARGS__), fchmod, file));                 \
     }
 
 int owned(int file, int result) {
@@ -169,18 +173,57 @@ CHANGING(int, futimens, age_canary_by_descriptor, (int file, const struct timesp
 CHANGING(int, futimes, age_canary_by_descriptor, (int file, const struct timeval times[2]), times)
 CHANGING(int, fsetxattr, NOTHING_MORE,
          (int file, const char *name, const void *value, size_t size, int flags), name, value, size, flags)
+CHANGING(int, fremovexattr, NOTHING_MORE, (int file, const char *name), name)
 
 int posix_fallocate(int file, off_t at, off_t size) {
     prepare_descriptor(file);
-    int error = NEXT(posix_fallocate)(file, at, size);
-    if (error && fail(error))
-        check_file(file);
-    return error;
+    int error = 0;
+    if (OBSERVED((error = NEXT(posix_fallocate)(file, at, size)) ? fail(error) : 0, fallocate, file,
+                 0, at, size) == 0)
+        return 0;
+    check_file(file);
+    return errno;
 }
 ALIAS(posix_fallocate64, posix_fallocate);
 
 FILE *fdopen(int file, const char *mode) {
     if (strpbrk(mode, "wa+") && is_lent(file))
         prepare_descriptor(file);
-    return NEXT(fdopen)(file, mode);
+    FILE *stream = NEXT(fdopen)(file, mode);
+    if (stream && strpbrk(mode, "wa+"))
+        expect_unseen_writes(file, strchr(mode, '+'));
+    return stream;
 }
+
+/* libc's own streams write to the standard descriptors. */
+static int copied(int result) {
+    if (result == STDOUT_FILENO || result == STDERR_FILENO)
+        expect_unseen_writes(result, false);
+    return result;
+}
+
+int dup(int file) { return copied(KERNEL(dup, file)); }
+int dup3(int file, int copy, int flags) { return copied(KERNEL(dup3, file, copy, flags)); }
+int dup2(int file, int copy) {
+    return file != copy ? dup3(file, copy, 0) : KERNEL(fcntl, file, F_GETFD) < 0 ? -1 : copy;
+}
+
+/* So do its threads for asynchronous output. */
+static void expect_request(const struct aiocb *request) {
+    if (is_observed())
+        expect_unseen_range(request->aio_fildes, request->aio_offset, request->aio_nbytes);
+}
+
+int aio_write(struct aiocb *request) {
+    expect_request(request);
+    return NEXT(aio_write)(request);
+}
+ALIAS(aio_write64, aio_write);
+
+int lio_listio(int mode, struct aiocb *const requests[], int count, struct sigevent *event) {
+    for (int at = 0; at < count; at++)
+        if (requests[at] && requests[at]->aio_lio_opcode == LIO_WRITE)
+            expect_request(requests[at]);
+    return NEXT_OF_VERSION(lio_listio, "GLIBC_2.4")(mode, requests, count, event);
+}
+ALIAS(lio_listio64, lio_listio);

@@ -6,6 +6,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <aio.h>
 #include <stdio_ext.h>
@@ -176,10 +177,12 @@ static int checked_print(int file, int result) {
 }
 
 int vdprintf(int file, const char *format, va_list rest) {
+    expect_unseen_writes(file, false);
     return checked_print(file, NEXT(vdprintf)(file, format, rest));
 }
 
 int __vdprintf_chk(int file, int level, const char *format, va_list rest) {
+    expect_unseen_writes(file, false);
     return checked_print(file, NEXT(__vdprintf_chk)(file, level, format, rest));
 }
 
@@ -204,7 +207,7 @@ int tessel_dprintf(int file, const char *format, ...) {
 
 ssize_t tessel_splice(int from, off64_t *from_at, int file, off64_t *at, size_t size,
                       unsigned flags) {
-    ssize_t result = NEXT_OF_VERSION(splice, "GLIBC_2.5")(from, from_at, file, at, size, flags);
+    ssize_t result = KERNEL(splice, from, from_at, file, at, size, flags);
     if (result < 0)
         check_file(file);
     return result;

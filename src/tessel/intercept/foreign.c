@@ -7,6 +7,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <elf.h>
 #include <signal.h>
@@ -91,12 +92,20 @@ static char *with_private_path(char *text) {
 void run_foreign(const char *path, char **arguments) {
     if (is_viewing())
         note_fault(UNSEEN_WRITES);
+    if (is_observed()) {
+        note_program(path);
+        note_look(AT_FDCWD, path, READS);
+        expect_inherited_writes();
+    }
     if (!can_be_traced(path) || !start_tracer()) {
+        if (is_observed())
+            note_unseen(path, "it cannot be traced");
         for (char **each = arguments + !!*arguments; *each; each++)
             *each = with_private_path(*each);
         for (char **each = environ; *each; each++)
             *each = with_private_path(*each);
     }
+    log_pauses++; /* From here on it is the tracer's to note. */
     KERNEL(execve, path, arguments, environ);
     fprintf(stderr, "%s: %s\n", *arguments, strerror(errno));
     _exit(126);

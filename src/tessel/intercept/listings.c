@@ -2,6 +2,8 @@
  * opened, and served from memory. */
 #include "view.h"
 
+#include "observer.h"
+
 #include <fts.h>
 #include <ftw.h>
 #include <glob.h>
@@ -99,12 +101,15 @@ DIR *opendir(const char *path) {
         return NULL;
     if (place.side != OUTSIDE && !is_import_system(__builtin_return_address(0)))
         note(&place, LISTED);
-    return merge(NEXT(opendir)(place.path), &place);
+    DIR *stream = NULL;
+    OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, getdents64, AT_FDCWD, place.path);
+    return merge(stream, &place);
 }
 
 DIR *fdopendir(int descriptor) {
     Place place;
-    DIR *stream = NEXT(fdopendir)(descriptor);
+    DIR *stream = NULL;
+    OBSERVED((stream = NEXT(fdopendir)(descriptor)) ? 0 : -1, getdents64, descriptor, ".");
     return stream && look(&place, descriptor, ".", FOLLOW, LISTED) == 0 ? merge(stream, &place)
                                                                         : stream;
 }
@@ -135,7 +140,8 @@ static struct dirent *next_entry(DIR *stream) {
 
 struct dirent *readdir(DIR *stream) {
     struct dirent *entry;
-    while ((entry = next_entry(stream)) && is_tessels(entry->d_name) && is_viewing()) {}
+    while ((entry = next_entry(stream)) && is_tessels(entry->d_name) &&
+           (is_viewing() || (is_observed() && is_hidden_name(entry->d_name)))) {}
     return entry;
 }
 ALIAS(readdir64, readdir);

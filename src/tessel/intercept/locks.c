@@ -10,6 +10,8 @@
  */
 #include "view.h"
 
+#include "observer.h"
+
 #include <ctype.h>
 #include <sys/file.h>
 
@@ -130,6 +132,7 @@ int flock(int file, int operation) {
 int lockf(int file, int command, off_t size) {
     if ((command == F_LOCK || command == F_TLOCK) && check_lock(file, command == F_LOCK) < 0)
         return -1;
+    may_hold_locks = true;
     return NEXT(lockf)(file, command, size);
 }
 ALIAS(lockf64, lockf);

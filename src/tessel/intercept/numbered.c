@@ -1,6 +1,8 @@
 /* System calls by number, as `syscall` is given them and as foreign programs make them. */
 #include "view.h"
 
+#include "observer.h"
+
 enum { NONE = -1, IO_URING_SETUP = 425, OPENAT2 = 437, FACCESSAT2 = 439, FCHMODAT2 = 452 };
 
 const PathCall path_calls[] = {
@@ -26,6 +28,10 @@ const PathCall path_calls[] = {
     {FCHMODAT2, CHANGES, 0, 1, 3},
     {SYS_fchownat, CHANGES, 0, 1, 4},
     {SYS_utimensat, CHANGES, 0, 1, 3},
+    {SYS_setxattr, CHANGES, NONE, 0, NONE},
+    {SYS_removexattr, CHANGES, NONE, 0, NONE},
+    {SYS_lsetxattr, CHANGES, NONE, 0, NONE},
+    {SYS_lremovexattr, CHANGES, NONE, 0, NONE},
     {SYS_unlinkat, UNLINKS, 0, 1, 2},
     {SYS_renameat2, RENAMES, 0, 1, 4, 2, 3},
     {SYS_linkat, LINKS, 0, 1, 4, 2, 3},
@@ -47,6 +53,8 @@ const PathCall path_calls[] = {
     {SYS_symlink, MAKES, NONE, 1, NONE},
     {SYS_chmod, CHANGES, NONE, 0, NONE},
     {SYS_chown, CHANGES, NONE, 0, NONE},
+    {SYS_lchown, CHANGES, NONE, 0, NONE},
+    {SYS_futimesat, CHANGES, 0, 1, NONE},
     {SYS_utime, CHANGES, NONE, 0, NONE},
     {SYS_utimes, CHANGES, NONE, 0, NONE},
     {SYS_unlink, UNLINKS, NONE, 0, NONE},
@@ -64,16 +72,58 @@ const PathCall *find_path_call(long number) {
     return call->number == NONE ? NULL : call;
 }
 
+const FileCall file_calls[] = {
+    /* number, action, file, size, offset */
+    {SYS_write, WRITES, 0, 2},
+    {SYS_close, CLOSES},
+    {SYS_mmap, MAPS, 4, 1, 5},
+    {SYS_pwrite64, WRITES, 0, 2, 3},
+    {SYS_writev, WRITES_PARTS, 0, 2},
+    {SYS_pwritev, WRITES_PARTS, 0, 2, 3},
+    {SYS_pwritev2, WRITES_PARTS, 0, 2, 3},
+    {SYS_sendfile, COPIES, 0, 3},
+    {SYS_copy_file_range, COPIES, 2, 4, 3},
+    {SYS_splice, COPIES, 2, 4, 3},
+    {SYS_ftruncate, TRUNCATES, 0, 0, 1},
+    {SYS_fallocate, ALLOCATES, 0, 3, 2},
+    {SYS_fsync, SYNCS},
+    {SYS_fdatasync, SYNCS},
+    {SYS_fchmod, DESCRIBES},
+    {SYS_fchown, DESCRIBES},
+    {SYS_fsetxattr, DESCRIBES},
+    {SYS_fremovexattr, DESCRIBES},
+    {NONE},
+};
+
+const FileCall *find_file_call(long number) {
+    const FileCall *call = file_calls;
+    while (call->number != NONE && call->number != number)
+        call++;
+    return call->number == NONE ? NULL : call;
+}
+
+int flags_of_call(const PathCall *call, const long with[6]) {
+    if (call->flags != NONE)
+        return with[call->flags];
+    bool is_of_link = call->number == SYS_lsetxattr || call->number == SYS_lremovexattr;
+#ifdef SYS_lchown
+    is_of_link |= call->number == SYS_lchown;
+#endif
+    return call->action == OPENS            ? O_WRONLY | O_CREAT | O_TRUNC
+           : call->action == REMOVES_FOLDER ? AT_REMOVEDIR
+           : is_of_link                     ? AT_SYMLINK_NOFOLLOW
+                                            : 0;
+}
+
 /* Returns whether the kernel is to make the call, `with` a path that lies in `place`. If not, the
  * call has been made or has failed, with `result`. */
 bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
     int at = call->at == NONE ? AT_FDCWD : with[call->at];
     int second_at = call->second_at == NONE ? AT_FDCWD : with[call->second_at];
-    int flags = call->flags == NONE ? 0 : with[call->flags];
+    int flags = flags_of_call(call, with);
     const char *path = call->path == NONE ? NULL : (char *)with[call->path];
     switch (call->action) {
     case OPENS:
-        flags = call->flags == NONE ? O_WRONLY | O_CREAT | O_TRUNC : flags;
         *result = prepare_open(place, at, path, flags, NULL);
         break;
     case LOOKS:
@@ -94,7 +144,7 @@ bool redirect(const PathCall *call, long with[6], Place *place, long *result) {
         break;
     case UNLINKS:
     case REMOVES_FOLDER:
-        *result = unlinkat(at, path, call->action == UNLINKS ? flags : AT_REMOVEDIR);
+        *result = unlinkat(at, path, flags);
         return false;
     case RENAMES:
         *result = renameat2(at, path, second_at, (char *)with[call->second_path], flags);

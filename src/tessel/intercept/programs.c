@@ -1,8 +1,9 @@
-/* Starting programs. Whatever environment one is given, it gets this library and the view's
- * address, which `start.c` takes out again before the program can see them. */
+/* Starting programs. Whatever environment one is given, it gets this library, and the address of
+ * the view or of the undo log, which `start.c` takes out again before the program can see them. */
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <spawn.h>
 
@@ -19,6 +20,7 @@ typedef struct {
     char *const *environment;
     const Spawn *spawn;
     int scripts;
+    int holds[2]; /* See `hold_run`. */
 } Launch;
 
 /* For a libc that cannot change a spawned program's directory: the program then does it itself. */
@@ -92,19 +94,28 @@ static void drop_fortran_setting(char **environment, const Spawn *spawn) {
 
 static int execute(const char *path, char *const *arguments, char *const *environment,
                    const Spawn *spawn) {
+    if (is_observed())
+        note_program(path);
     if (spawn)
         return NEXT_OF_VERSION(posix_spawn, "GLIBC_2.15")(
             spawn->child, path, spawn->actions, spawn->attributes, arguments, environment);
     check_streams_before_exec();
-    KERNEL(execve, path, arguments, environment);
-    return errno;
+    return -RAW(execve, path, arguments, environment);
+}
+
+/* `added` is how many bytes LD_LIBRARY_PATH has gained. */
+static void write_address(char *text, int added, const int holds[2]) {
+    if (is_viewing())
+        sprintf(text, VIEW_VARIABLE "=%d,%u %s", added, busy_home(), view_address);
+    else
+        write_log_address(text, holds);
 }
 
 static int execute_in_view(const Place *place, const Program *program, char *const *arguments,
                            const Launch *how) {
     int count = count_of(how->environment);
     const char *folders = value_of(how->environment, "LD_LIBRARY_PATH");
-    char *environment[count + SETTINGS], preloads[SETTING_BYTES], address[256],
+    char *environment[count + SETTINGS], preloads[SETTING_BYTES], address[SETTING_BYTES],
         foreign[SETTING_BYTES];
     char libraries[SETTING_BYTES + (folders ? strlen(folders) : 0)];
     memset(environment, 0, sizeof environment);
@@ -121,7 +132,7 @@ static int execute_in_view(const Place *place, const Program *program, char *con
         strcpy(folders && *folders ? end : end - 1, folders ? folders : "");
         set_variable(environment, libraries);
     }
-    sprintf(address, VIEW_VARIABLE "=%d,%u %s", (int)(end - start), busy_home(), view_address);
+    write_address(address, end - start, how->holds);
     set_variable(environment, address);
     if (how->spawn && how->spawn->actions && how->spawn->actions == wanted_directory.actions)
         set_variable(environment, wanted_directory.setting);
@@ -131,6 +142,16 @@ static int execute_in_view(const Place *place, const Program *program, char *con
     sprintf(foreign, FOREIGN_VARIABLE "=%s", place->path);
     set_variable(environment, foreign);
     return execute("/bin/sh", arguments, environment, how->spawn);
+}
+
+static int execute_observed(const Place *place, const Program *program, char *const *arguments,
+                            Launch how) {
+    if (!can_observe(place->path))
+        return execute(place->path, arguments, how.environment, how.spawn);
+    hold_run(how.holds);
+    int error = execute_in_view(place, program, arguments, &how);
+    release_run(how.holds);
+    return error;
 }
 
 static int launch(const char *path, char *const *arguments, Launch how);
@@ -154,20 +175,28 @@ static int interpret(const char *interpreter, const char *option, const char *sc
 static int launch(const char *path, char *const *arguments, Launch how) {
     Place place;
     Program program;
-    if (!is_viewing())
+    if (!is_viewing() && !is_observed())
         return execute(path, arguments, how.environment, how.spawn);
     if (look(&place, AT_FDCWD, path, FOLLOW, EXECUTED) < 0 ||
         KERNEL(faccessat, AT_FDCWD, place.path, X_OK) < 0)
         return errno;
     inspect(place.path, &program);
     if (program.kind != SCRIPT)
-        return execute_in_view(&place, &program, arguments, &how);
+        return is_viewing() ? execute_in_view(&place, &program, arguments, &how)
+                            : execute_observed(&place, &program, arguments, how);
     char *interpreter = program.text + strspn(program.text, " \t"), *end = strchr(interpreter, 0);
     while (end > interpreter && strchr(" \t", end[-1]))
         *--end = 0;
     char *option = interpreter + strcspn(interpreter, " \t");
     if (*option)
         *option++ = 0;
+    if (!is_viewing()) { /* The process can keep its script's name. */
+        Program its;
+        inspect(interpreter, &its);
+        if (its.kind == FOLLOWED)
+            return execute_observed(&place, &its, arguments, how);
+        note_program(path);
+    }
     return *interpreter
                ? interpret(interpreter, option + strspn(option, " \t"), path, arguments, how)
                : ENOEXEC;
@@ -241,11 +270,27 @@ int posix_spawnp(pid_t *child, const char *name, const posix_spawn_file_actions_
     return search(name, arguments, (Launch){environment, &(Spawn){child, actions, attributes}});
 }
 
+static __thread const posix_spawn_file_actions_t *moving_actions;
+
+/* libc's child opens a file unseen, so it is made or emptied now. Returns the flags for the child. */
+static int open_ahead(const char *path, int flags, mode_t mode) {
+    struct stat status;
+    if (stat(path, &status) == 0 && !S_ISREG(status.st_mode))
+        return flags;
+    int file = open(path, flags | O_CLOEXEC, mode);
+    close(file);
+    return file < 0 ? flags : flags & ~O_EXCL;
+}
+
 int posix_spawn_file_actions_addopen(posix_spawn_file_actions_t *actions, int file,
                                      const char *path, int flags, mode_t mode) {
     Place place;
     if (prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0)
         return errno;
+    if (is_observed() && actions == moving_actions && *path != '/')
+        note_unseen(path, "it is opened for a program as that starts in another folder");
+    else if (is_observed())
+        flags = open_ahead(path, flags, mode);
     return NEXT(posix_spawn_file_actions_addopen)(actions, file, place.path, flags, mode);
 }
 
@@ -253,10 +298,11 @@ int posix_spawn_file_actions_addchdir_np(posix_spawn_file_actions_t *actions, co
     Place place;
     if (look(&place, AT_FDCWD, path, FOLLOW, LOOKED) < 0)
         return errno;
+    moving_actions = actions;
     /* Programs ask at run time whether libc has it, and glibc 2.28 does not. */
     __typeof__(posix_spawn_file_actions_addchdir_np) *next =
         NEXT(posix_spawn_file_actions_addchdir_np);
-    if (next || !is_viewing())
+    if (next || !(is_viewing() || is_observed()))
         return next ? next(actions, place.path) : ENOSYS;
     free(wanted_directory.setting);
     wanted_directory.actions = actions;
@@ -267,6 +313,8 @@ int posix_spawn_file_actions_addchdir_np(posix_spawn_file_actions_t *actions, co
 int posix_spawn_file_actions_destroy(posix_spawn_file_actions_t *actions) {
     if (actions == wanted_directory.actions)
         wanted_directory.actions = NULL;
+    if (actions == moving_actions)
+        moving_actions = NULL;
     return NEXT(posix_spawn_file_actions_destroy)(actions);
 }
 
@@ -278,19 +326,22 @@ static char *quote(char *end, const char *text) {
 
 /* libc starts these two shells with the environment as it is, so each starts another. */
 static char *wrap_command(const char *command) {
-    char preloads[SETTING_BYTES];
+    char preloads[SETTING_BYTES], address[SETTING_BYTES];
     write_preloads(preloads, sizeof preloads, environ);
-    char *text = malloc(4 * (strlen(command) + strlen(preloads)) + 512), *end = text;
+    write_address(address, 0, (int[]){-1, -1});
+    char *text = malloc(4 * (strlen(command) + strlen(preloads) + strlen(address)) + 128), *end = text;
     if (!text)
         return NULL;
     end = quote(stpcpy(end, "export LD_PRELOAD="), preloads);
-    end += sprintf(end, " " VIEW_VARIABLE "='0,%u %s'; exec /bin/sh -c ", busy_home(), view_address);
+    end = stpcpy(quote(stpcpy(end, " "), address), "; exec /bin/sh -c ");
     strcpy(quote(end, command), " sh");
     return text;
 }
 
+static bool follows_shell(void) { return is_viewing() || (is_observed() && can_observe("/bin/sh")); }
+
 int system(const char *command) {
-    if (!command || !is_viewing())
+    if (!command || !follows_shell())
         return NEXT(system)(command);
     char *wrapped = wrap_command(command);
     int status = wrapped ? note_status(0, NEXT(system)(wrapped)) : -1;
@@ -299,7 +350,7 @@ int system(const char *command) {
 }
 
 FILE *popen(const char *command, const char *mode) {
-    if (!is_viewing())
+    if (!follows_shell())
         return NEXT(popen)(command, mode);
     char *wrapped = wrap_command(command);
     FILE *stream = wrapped ? NEXT(popen)(wrapped, mode) : NULL;

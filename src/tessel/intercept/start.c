@@ -2,12 +2,16 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <link.h>
+#include <sys/auxv.h>
 
 static char library[PATH_MAX];
 
 const char *library_path(void) { return library; }
+
+void set_library_path(const char *path) { strncpy(library, path, sizeof library - 1); }
 
 static void drop_variable(char **setting) {
     for (; *setting; setting++)
@@ -25,11 +29,25 @@ void start(void) {
     if (!setting)
         return;
     char *colon = strrchr(*setting, ':');
-    strncpy(library, (colon ? colon : strchr(*setting, '=')) + 1, sizeof library - 1);
+    const char *last = (colon ? colon : strchr(*setting, '=')) + 1;
+    Dl_info own;
+    if (!dladdr(library, &own) || strcmp(last, own.dli_fname)) /* A running Python has loaded it. */
+        return;
+    set_library_path(last);
     if (colon)
         *colon = 0;
     else
         drop_variable(setting);
+    if ((setting = find_variable(environ, DIRECTORY_VARIABLE))) {
+        if (RAW(chdir, strchr(*setting, '=') + 1) < 0)
+            _exit(127);
+        drop_variable(setting);
+    }
+    if ((setting = find_variable(environ, LOG_VARIABLE))) {
+        const char *address = strchr(*setting, '=') + 1;
+        drop_variable(setting);
+        join_log(address);
+    }
     if (!(setting = find_variable(environ, VIEW_VARIABLE)))
         return;
     char *address;
@@ -39,11 +57,6 @@ void start(void) {
     attach(address);
     end_if_abandoned(address, home);
     drop_variable(setting);
-    if ((setting = find_variable(environ, DIRECTORY_VARIABLE))) {
-        if (KERNEL(chdir, strchr(*setting, '=') + 1) < 0)
-            _exit(127);
-        drop_variable(setting);
-    }
     if (added && (setting = find_variable(environ, "LD_LIBRARY_PATH"))) {
         char *folders = strchr(*setting, '=') + 1;
         if (strlen(folders) > added)
@@ -55,8 +68,11 @@ void start(void) {
 
 static int note_library(struct dl_phdr_info *loaded, size_t size, void *context) {
     Place place;
-    if (strchr(loaded->dlpi_name, '/'))
-        look(&place, AT_FDCWD, loaded->dlpi_name, FOLLOW, LOADED);
+    if (!strchr(loaded->dlpi_name, '/'))
+        return 0;
+    look(&place, AT_FDCWD, loaded->dlpi_name, FOLLOW, LOADED);
+    if (is_observed() && strcmp(loaded->dlpi_name, library))
+        note_look(AT_FDCWD, loaded->dlpi_name, READS);
     return 0;
 }
 
@@ -70,7 +86,9 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
         run_foreign(path, arguments);
     }
     int error = errno;
-    if (is_viewing())
+    if (is_observed() && own_call)
+        note_look(AT_FDCWD, (char *)getauxval(AT_EXECFN), READS);
+    if (is_viewing() || (is_observed() && own_call))
         dl_iterate_phdr(note_library, NULL);
     errno = error;
 }
@@ -81,6 +99,8 @@ static __attribute__((noinline)) const char *library_in_view(const char *path) {
     if (!path || !strchr(path, '/') || path[0] == '$' ||
         look(&place, AT_FDCWD, path, FOLLOW, LOADED) < 0)
         return path;
+    if (is_observed())
+        note_look(AT_FDCWD, path, READS);
     if (place.side == OUTSIDE || !strcmp(place.path, path))
         return path;
     free(kept);

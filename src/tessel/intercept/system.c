@@ -1,9 +1,10 @@
-/* Ways to the kernel and to libc that pass no hook. */
+/* Ways to the kernel and to libc that pass no hook. The observer sees what `kernel` is asked. */
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
-long kernel(long number, long a, long b, long c, long d, long e, long f) {
+long raw_kernel(long number, long a, long b, long c, long d, long e, long f) {
     long result;
 #if defined(__x86_64__)
     register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
@@ -12,9 +13,16 @@ long kernel(long number, long a, long b, long c, long d, long e, long f) {
                      : "a"(number), "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
                      : "rcx", "r11", "memory");
 #else
+    int error = errno;
     result = NEXT(syscall)(number, a, b, c, d, e, f);
     result = result == -1 ? -errno : result;
+    errno = error;
 #endif
+    return result;
+}
+
+static long checked_kernel(long number, long a, long b, long c, long d, long e, long f) {
+    long result = raw_kernel(number, a, b, c, d, e, f);
     if (result >= 0 || result <= -4096)
         return result;
     fail(-result);
@@ -23,10 +31,16 @@ long kernel(long number, long a, long b, long c, long d, long e, long f) {
     return -1;
 }
 
+long kernel(long number, long a, long b, long c, long d, long e, long f) {
+    return OBSERVED_NUMBER(checked_kernel(number, a, b, c, d, e, f), number,
+                           ((long[]){a, b, c, d, e, f}));
+}
+
 /* Before glibc 2.36, `dlsym` finds a function's oldest version. A port that is younger than
  * `version` has only one. */
 void *next_symbol(const char *name, const char *version) {
-    void *symbol = version ? dlvsym(RTLD_NEXT, name, version) : NULL;
+    void *symbol = original_symbol(name, version);
+    symbol = symbol || !version ? symbol : dlvsym(RTLD_NEXT, name, version);
     return symbol ? symbol : dlsym(RTLD_NEXT, name);
 }
 

@@ -2,11 +2,12 @@
  *
  * A seccomp filter stops it at each system call that takes a path. The tracer then changes the
  * path, or makes the call itself. If the node's disk is nearly full, it also reads the results of
- * writes. Other calls run at full speed.
+ * writes. Other calls run at full speed. For a program of the script's, it tells the observer.
  */
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #if defined(__x86_64__) || defined(__aarch64__)
 
@@ -42,19 +43,8 @@ typedef struct user_regs_struct Registers;
 #define REPEAT_CALL(r) ((r).pc -= 4)
 #endif
 
-enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 160, NO_CALL = -1 };
+enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 256, NO_CALL = -1 };
 enum { TIGHT_BYTES = 1 << 30 };
-
-/* A system call that writes through a descriptor. */
-typedef struct {
-    int number, file, size; /* The positions of arguments. A size's is 0 if it has none. */
-} WriteCall;
-
-static const WriteCall write_calls[] = {
-    {SYS_write, 0, 2},  {SYS_pwrite64, 0, 2},     {SYS_writev},    {SYS_pwritev},   {SYS_pwritev2},
-    {SYS_sendfile},     {SYS_copy_file_range, 2}, {SYS_splice, 2}, {SYS_ftruncate}, {SYS_fallocate},
-    {SYS_fsync},        {SYS_fdatasync},          {NO_CALL},
-};
 
 typedef struct Thread {
     struct Thread *next;
@@ -63,6 +53,8 @@ typedef struct Thread {
     Registers saved; /* As its present call found them. */
     bool is_private; /* Whether that call's path is. */
     bool needs_bait; /* See `stand_ins.c`. */
+    Call call;       /* For the observer, with copies of the paths. */
+    char paths[2][PATH_MAX];
 } Thread;
 
 /* A folder that is being listed. */
@@ -94,8 +86,10 @@ static Thread *thread_of(pid_t id) {
 
 static void forget_thread(pid_t id) {
     Thread **link = link_to(id), *thread = *link;
-    if (thread)
+    if (thread) {
         *link = thread->next;
+        abandon_call(&thread->call);
+    }
     free(thread);
 }
 
@@ -243,19 +237,12 @@ static bool answer(Thread *thread, Registers *registers, long *result) {
     return true;
 }
 
-static const WriteCall *find_write_call(long number) {
-    const WriteCall *call = write_calls;
-    while (call->number != NO_CALL && call->number != number)
-        call++;
-    return call->number == NO_CALL ? NULL : call;
-}
-
 /* As `faults.c` does for other programs. */
-static void check_write(const WriteCall *call, Registers *before, long result) {
+static void check_write(const FileCall *call, Registers *before, long result) {
     char path[64];
     struct stat status;
     struct rlimit limit;
-    bool is_short = call->size && result >= 0 && result < LONGEST_WRITE &&
+    bool is_short = call->action == WRITES && result >= 0 && result < LONGEST_WRITE &&
                     (size_t)result < ARGUMENT(*before, call->size);
     if (!is_short && !is_disk_error(-result))
         return;
@@ -275,7 +262,7 @@ static void before_call(Thread *thread) {
         return;
     Registers registers = thread->saved;
     thread->is_private = thread->needs_bait = false;
-    if (find_write_call(NUMBER(registers))) {
+    if (find_file_call(NUMBER(registers))) {
         if (NUMBER(registers) == SYS_ftruncate)
             cut_old_file(ARGUMENT(registers, 0), ARGUMENT(registers, 1));
     } else if (!thread->room) {
@@ -296,7 +283,7 @@ static void after_call(Thread *thread) {
     Registers now, registers = thread->saved;
     if (move_registers(PTRACE_GETREGSET, &now) < 0)
         return;
-    const WriteCall *writing = find_write_call(NUMBER(registers));
+    const FileCall *writing = find_file_call(NUMBER(registers));
     long result = RESULT(now);
     if (writing) {
         check_write(writing, &registers, result);
@@ -320,6 +307,67 @@ static void after_call(Thread *thread) {
         end_reading(link_to_reading(place.status.st_ino, RESULT(now)));
 }
 
+/* For the undo log, calls are only watched. The tracer's own must not count. */
+
+static void before_observed_call(Thread *thread) {
+    if (move_registers(PTRACE_GETREGSET, &thread->saved) < 0)
+        return;
+    Registers registers = thread->saved;
+    long number = NUMBER(registers), with[6];
+    for (int at = 0; at < 6; at++)
+        with[at] = ARGUMENT(registers, at);
+    const PathCall *call = find_path_call(number);
+    if (call && call->path >= 0)
+        with[call->path] = fetch_path(with[call->path], thread->paths[0]);
+    if (call && call->second_path > 0)
+        with[call->second_path] = fetch_path(with[call->second_path], thread->paths[1]);
+    if (number == SYS_getdents64)
+        with[1] = (long)".";
+    if (number == SYS_connect) {
+        move_bytes(SYS_pread64, thread->paths[0], sizeof(struct sockaddr_storage), with[1]);
+        with[1] = (long)thread->paths[0];
+    }
+    abandon_call(&thread->call);
+    if (begin_call(&thread->call, number, with) < 0) {
+        RESULT(registers) = -errno;
+        replace_call(registers, NO_CALL);
+    }
+}
+
+/* Takes Tessel's own names out of a listing. Returns its new size. */
+static long hide_names(long address, long size) {
+    char *block = malloc(size), *end = block;
+    if (!block || move_bytes(SYS_pread64, block, size, address) != size)
+        return free(block), size;
+    for (long at = 0, length; at < size; at += length) {
+        struct dirent64 *entry = (struct dirent64 *)(block + at);
+        length = entry->d_reclen;
+        if (!is_hidden_name(entry->d_name))
+            end = (char *)memmove(end, entry, length) + length;
+    }
+    if (end - block < size)
+        move_bytes(SYS_pwrite64, block, size = end - block, address);
+    free(block);
+    return size;
+}
+
+static void after_observed_call(Thread *thread) {
+    Registers now;
+    if (move_registers(PTRACE_GETREGSET, &now) < 0)
+        return;
+    long result = RESULT(now);
+    bool repeats = end_call(&thread->call, result < 0 ? fail(-result) : result);
+    if (NUMBER(thread->saved) == SYS_getdents64 && result > 0)
+        repeats = !(RESULT(now) = hide_names(ARGUMENT(thread->saved, 1), result));
+    if (repeats) {
+        now = thread->saved;
+        REPEAT_CALL(now);
+    } else {
+        thread->call.tries = 0;
+    }
+    move_registers(PTRACE_SETREGSET, &now);
+}
+
 bool seize(pid_t program) {
     long options =
         PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_EXITKILL | PTRACE_O_TRACEEXEC;
@@ -329,6 +377,8 @@ bool seize(pid_t program) {
 
 /* Returns when no traced process is left. */
 void trace(void) {
+    bool observes = is_observed();
+    log_pauses++;
     for (int status; (subject = waitpid(-1, &status, __WALL)) > 0;) {
         int event = status >> 16, signal = WSTOPSIG(status), request = PTRACE_CONT;
         unsigned long former;
@@ -337,7 +387,7 @@ void trace(void) {
             continue;
         }
         if (event == PTRACE_EVENT_SECCOMP) {
-            before_call(thread_of(subject));
+            (observes ? before_observed_call : before_call)(thread_of(subject));
             request = PTRACE_SYSCALL;
         } else if (event == PTRACE_EVENT_EXEC) {
             ptrace(PTRACE_GETEVENTMSG, subject, 0, &former);
@@ -346,7 +396,7 @@ void trace(void) {
         } else if (event == PTRACE_EVENT_STOP && signal != SIGTRAP) {
             request = PTRACE_LISTEN; /* It has been stopped, as by Ctrl-Z. */
         } else if (signal == (SIGTRAP | 0x80)) {
-            after_call(thread_of(subject));
+            (observes ? after_observed_call : after_call)(thread_of(subject));
         }
         ptrace(request, subject, 0, event || signal & 0x80 ? 0 : signal);
     }
@@ -372,12 +422,14 @@ bool stop_at_path_calls(void) {
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
     };
-    struct sock_filter *end = add_stop(add_stop(rules + 4, SYS_getcwd), SYS_getdents64);
+    struct sock_filter *end = add_stop(rules + 4, SYS_getdents64);
+    end = add_stop(end, is_observed() ? SYS_connect : SYS_getcwd);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
     bool is_tight = is_disk_tight();
-    for (const WriteCall *call = write_calls; call->number >= 0; call++)
-        if (is_tight || call->number == SYS_ftruncate)
+    for (const FileCall *call = file_calls; call->number >= 0; call++)
+        if (call->action == TRUNCATES || (is_tight && call->action <= SYNCS) ||
+            (is_observed() && (call->action == ALLOCATES || call->action == DESCRIBES)))
             end = add_stop(end, call->number);
     *end++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
     struct sock_fprog filter = {end - rules, rules};

@@ -9,7 +9,7 @@ import subprocess
 import sys
 from typing import NamedTuple
 
-from tessel.launch.preload import with_preload
+from tessel.intercept.preload import with_preload
 from tessel.wire.environment import at_start
 
 

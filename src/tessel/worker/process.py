@@ -17,7 +17,7 @@ from typing import Any
 
 import msgspec
 
-from tessel.launch.preload import LIBRARY
+from tessel.intercept.preload import LIBRARY
 from tessel.values import _audit, cached_appends
 from tessel.wire.framing import Channel, Message
 from tessel.wire.gauge import Gauge

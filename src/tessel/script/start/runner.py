@@ -57,7 +57,7 @@ def run(options: RunOptions) -> NoReturn:
 
 def _preload_view() -> None:
     """Start the interpreter again with the library that `checking.trials` needs."""
-    from tessel.launch.preload import with_preload
+    from tessel.intercept.preload import with_preload
 
     if not os.environ.pop(_PRELOADED, None):
         wanted = {b"PYTHONHASHSEED": b"0"} | dict(os.environb) | {os.fsencode(_PRELOADED): b"1"}

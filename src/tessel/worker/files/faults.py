@@ -9,7 +9,7 @@ import errno
 import os
 import shutil
 
-from tessel.launch.preload import LIBRARY
+from tessel.intercept.preload import LIBRARY
 
 DISK_ERRORS = {errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS, errno.ESTALE, errno.EUCLEAN}
 _UNSEEN_WRITES = -1

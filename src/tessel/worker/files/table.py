@@ -11,7 +11,7 @@ import struct
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from tessel.launch.preload import LIBRARY
+from tessel.intercept.preload import LIBRARY
 
 # An entry's flags, as `view.h` explains them. `footprint.How` has the lowest.
 WRITTEN, COPIED, DECLARED, REMOVED, ABSENT = (1 << bit for bit in range(7, 12))

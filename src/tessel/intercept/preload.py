@@ -11,11 +11,11 @@ LIBRARY = str(Path(__file__).parents[1] / f"_view{sysconfig.get_config_var('EXT_
 def with_preload(environment: dict[bytes, bytes]) -> dict[bytes, bytes]:
     """Add the library after the user's own. It takes itself out again as it is loaded."""
     users = environment.get(b"LD_PRELOAD")
-    return environment | {b"LD_PRELOAD": _name() if users is None else users + b":" + _name()}
+    return environment | {b"LD_PRELOAD": loadable_name() if users is None else users + b":" + _name()}
 
 
 @functools.cache
-def _name() -> bytes:
+def loadable_name() -> bytes:
     if " " in LIBRARY or ":" in LIBRARY:  # The loader would split the path there.
         return b"/proc/%d/fd/%d" % (os.getpid(), os.open(LIBRARY, os.O_RDONLY))
     return os.fsencode(LIBRARY)

@@ -1,0 +1,351 @@
+/* Observing calls that change a file's bytes, and telling the job's changes from other people's. */
+#include "view.h"
+
+#include "observer.h"
+
+#include <sys/mman.h>
+#include <sys/uio.h>
+
+/* A mapping can change any of its bytes, and a script may make one between each two calls. */
+enum { UNSEEN_STEP_BYTES = 1 << 26, TAIL_BYTES = 32 };
+
+/* A file as it was at a stamp. */
+typedef struct {
+    long stamp, size, item;
+} Size;
+
+/* The job's appends to a file. */
+typedef struct {
+    long record; /* An offset in LOG, or -1 if some were not seen. */
+    int tail_bytes;
+    char tail[TAIL_BYTES]; /* The end of the last one. */
+} Appends;
+
+static long sum(long start, long size) { return size < 0 || size > LONG_MAX - start ? LONG_MAX : start + size; }
+
+/* Where a record is to say that a file is. One that has lost its name is found as an item. */
+static bool find_file(Site *site, Log log, const Inode *inode, const char *source) {
+    char item[PATH_MAX];
+    bool is_named = !find_site(site, AT_FDCWD, source, FOLLOW) && site->self.stx_mode &&
+                    find_inode(&site->self) == inode;
+    if (inode->item[log] && !(is_named && site->is_tracked))
+        return !find_site(site, AT_FDCWD, item_path(item, inode->item[log]), NO_FOLLOW) && site->self.stx_mode;
+    return is_named;
+}
+
+static __attribute__((noinline)) bool keep_size(Log log, Size *size, Inode *inode, const char *source) {
+    Site site;
+    char item[PATH_MAX];
+    if (!find_file(&site, log, inode, source))
+        return false;
+    *size = (Size){0, site.self.stx_size, new_item(&site)};
+    mind_folder(log, &site);
+    add_record(log, OLD_SIZE, site.path,
+               (Facts){site.self.stx_ino, size->size, nanoseconds_of(site.self.stx_mtime), 0, item_path(item, size->item)});
+    size->stamp = stamp_of(log);
+    name_of(&site)->holder = site.is_tracked ? inode->serial : 0;
+    return true;
+}
+
+static long *stamp_of_block(Log log, const Inode *inode, long at) {
+    return SLOT(long, BLOCK, inode->serial, log, at);
+}
+
+/* Keeps a file's size, and what the log lacks of these bytes. `source` is any path to it. */
+void keep_bytes(Log log, Inode *inode, const char *source, long start, long end) {
+    long stamp = stamp_of(log), length = head->length;
+    if (inode->born[log] == stamp)
+        return;
+    Size *size = SLOT(Size, SIZE, inode->serial, log);
+    if (size->stamp != stamp && !keep_size(log, size, inode, source))
+        return;
+    end = end < size->size ? end : size->size;
+    for (long at = start / BLOCK_BYTES * BLOCK_BYTES, stop; start < end && at < end; at = stop + BLOCK_BYTES) {
+        for (stop = at; stop < end && *stamp_of_block(log, inode, stop) != stamp;)
+            stop += BLOCK_BYTES;
+        if (stop > at && (head->gave_up || !keep_range(log, source, size->item, at, stop < size->size ? stop : size->size)))
+            return;
+        if (stop > at && log == LOG)
+            sync_log(); /* Before any process can take them for kept. */
+        for (; at < stop; at += BLOCK_BYTES)
+            *stamp_of_block(log, inode, at) = stamp;
+    }
+    if (head->length != length)
+        sync_log();
+}
+
+/* Before a change after which the job's appends cannot be told from the file's size. */
+void lose_sight(Inode *inode) {
+    Appends *appends = find_slot((Key){APPENDS, inode->serial});
+    Record *rows = appends && appends->record > 0 ? record_at(appends->record) : NULL;
+    if (rows)
+        rows->a = appends->record = -1;
+    inode->is_known = false;
+    inode->is_dirty = true;
+}
+
+static bool has_changed(const Inode *inode, const struct statx *status) {
+    return inode->is_known && !inode->is_blind && !inode->writers &&
+           (inode->size != (long)status->stx_size ||
+            (inode->time && inode->time != nanoseconds_of(status->stx_mtime)));
+}
+
+/* Before the job changes a file again. */
+void check_for_stranger(const Site *site) {
+    Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
+    if (!inode || !has_changed(inode, &site->self))
+        return;
+    add_record(LOG, THEIR_CHANGE, site->path, (Facts){site->self.stx_ino, .a = inode->born[LOG]});
+    inode->is_known = false;
+    sync_log();
+}
+
+static __attribute__((noinline)) void check_descriptor(int file) {
+    Site site;
+    if (!find_site(&site, file, NULL, NO_FOLLOW))
+        check_for_stranger(&site);
+}
+
+/* Files that were opened before the run, or by another path, are met here for the first time. */
+static __attribute__((noinline)) Inode *adopt(int file, const struct statx *status) {
+    Site site;
+    if (find_site(&site, file, NULL, NO_FOLLOW))
+        return find_inode(status);
+    Inode *inode = inode_of(status);
+    inode->is_tracked = site.is_tracked;
+    inode->rules = shared->rules;
+    return inode;
+}
+
+/* Returns the file, with the lock, if a change through this descriptor is the log's concern. */
+static Inode *enter(int file, int *flags) {
+    struct statx status;
+    if (file < 0 || describe(file, "", AT_STATX_DONT_SYNC, &status) || !S_ISREG(status.stx_mode) ||
+        !take_log_lock())
+        return NULL;
+    Inode *inode = find_inode(&status);
+    if (status.stx_nlink && (!inode || inode->rules != shared->rules))
+        inode = adopt(file, &status);
+    if (inode && (inode->is_tracked || inode->item[LOG]) && !inode->is_output) {
+        *flags = subject ? *flags : RAW(fcntl, file, F_GETFL);
+        if (*flags & O_ACCMODE)
+            return inode;
+    }
+    give_log_lock();
+    return NULL;
+}
+
+static void keep_in_all(Inode *inode, int file, long start, long end) {
+    char link[64];
+    bool is_needed = false;
+    EACH_UNDO_LOG(log)
+        is_needed |= inode->born[log] != stamp_of(log);
+    if (!is_needed)
+        return;
+    descriptor_link(file, link);
+    EACH_UNDO_LOG(log)
+        keep_bytes(log, inode, link, start, end);
+}
+
+/* Appends. */
+
+typedef struct {
+    char link[64];
+    const Appends *appends;
+    long end;
+} Tail;
+
+static long has_same_tail(void *context) {
+    const Tail *tail = context;
+    char found[TAIL_BYTES];
+    int size = tail->appends->tail_bytes, file = RAW(openat, AT_FDCWD, tail->link, O_RDONLY | O_CLOEXEC);
+    long length = RAW(pread64, file, found, size, tail->end - size);
+    RAW(close, file);
+    return length < 0 || !memcmp(found, tail->appends->tail, size);
+}
+
+static __attribute__((noinline)) void start_rows(Appends *appends, int file, long size) {
+    Site site;
+    if (!find_site(&site, file, NULL, NO_FOLLOW))
+        appends->record = offset_of(add_record(LOG, ROWS, site.path, (Facts){site.self.stx_ino, size}));
+}
+
+/* The lock is kept, so what the file gains besides this call's bytes is someone else's. */
+static void before_append(Call *call, long size) {
+    struct statx status;
+    Inode *inode = call->inode;
+    Appends *appends = SLOT(Appends, APPENDS, inode->serial);
+    int mask = STATX_SIZE | STATX_INO | (inode->time ? STATX_MTIME : 0); /* NFS flushes for that. */
+    RAW(statx, call->at, "", AT_EMPTY_PATH, mask, &status);
+    long end = status.stx_size;
+    if (has_changed(inode, &status)) {
+        Tail tail = {"", appends, inode->size};
+        descriptor_link(call->at, tail.link);
+        if (end > inode->size && appends->record >= 0 && apart(has_same_tail, &tail) > 0)
+            add_record(LOG, THEIR_ROWS, "", (Facts){status.stx_ino, inode->size, end});
+        else
+            check_descriptor(call->at);
+    }
+    keep_in_all(inode, call->at, 0, 0);
+    if (!appends->record && !inode->is_blind && !inode->writers)
+        start_rows(appends, call->at, end);
+    Record *rows = appends->record > 0 ? record_at(appends->record) : NULL;
+    if (rows)
+        rows->a = sum(end, size);
+    call->records[0] = rows;
+    inode->size = end;
+    inode->is_known = false; /* This process may be killed. */
+    call->ending = ENDS_APPEND;
+}
+
+static void after_append(Call *call, long written) {
+    Inode *inode = call->inode;
+    Record *rows = call->records[0];
+    Appends *appends = SLOT(Appends, APPENDS, inode->serial);
+    written = written < 0 ? 0 : written;
+    long start = written ? RAW(lseek, call->at, 0, SEEK_CUR) - written : inode->size;
+    if (rows && start > inode->size)
+        add_record(LOG, THEIR_ROWS, "", (Facts){rows->inode, inode->size, start});
+    inode->size = (start > inode->size ? start : inode->size) + written;
+    inode->time = 0;
+    inode->is_known = inode->is_dirty = true;
+    if (rows)
+        rows->a = inode->size;
+    appends->tail_bytes = !call->data ? 0 : written < TAIL_BYTES ? written : TAIL_BYTES;
+    memcpy(appends->tail, call->data + written - appends->tail_bytes, appends->tail_bytes);
+}
+
+/* Writes that are not seen one by one. */
+
+static void go_blind(Inode *inode, int file, long start, long end, long steps_start) {
+    char link[64];
+    struct statx status;
+    if (inode->is_known)
+        check_descriptor(file);
+    lose_sight(inode);
+    inode->is_blind = true;
+    descriptor_link(file, link);
+    if (stamp_of(LOG))
+        keep_bytes(LOG, inode, link, start, end);
+    if (!stamp_of(STEPS) || inode->born[STEPS] == stamp_of(STEPS) || describe(file, "", 0, &status))
+        return;
+    if ((end < (long)status.stx_size ? end : (long)status.stx_size) - steps_start > UNSEEN_STEP_BYTES)
+        give_up(STEPS, -EFBIG, "");
+    else
+        keep_bytes(STEPS, inode, link, steps_start, end);
+}
+
+static void expect_range(int file, int flags, long start, long size, bool may_go_back) {
+    Inode *inode = enter(file, &flags);
+    if (!inode)
+        return;
+    if (flags & O_APPEND)
+        go_blind(inode, file, 0, 0, 0);
+    else
+        go_blind(inode, file, start, sum(start, size), may_go_back ? start : RAW(lseek, file, 0, SEEK_CUR));
+    give_log_lock();
+}
+
+void expect_unseen_range(int file, long start, long size) { expect_range(file, 0, start, size, true); }
+
+void expect_any_writes(int file, int flags) { expect_range(file, flags, 0, LONG_MAX, true); }
+
+/* For a stream. NumPy makes one for each array that it writes, and STEPS must not get the whole
+ * file each time. So it takes one that only writes to stay behind its present place. */
+void expect_unseen_writes(int file, bool may_go_back) {
+    int error = errno;
+    if (is_observed())
+        expect_range(file, 0, 0, LONG_MAX, may_go_back);
+    errno = error;
+}
+
+/* For a mapping that was made before the run. */
+void expect_mapped_writes(const char *path, long start, long size) {
+    Site site;
+    if (!take_log_lock())
+        return;
+    if (!find_site(&site, AT_FDCWD, path, FOLLOW) && site.is_tracked && S_ISREG(site.self.stx_mode)) {
+        inode_of(&site.self)->is_blind = true;
+        keep_bytes(LOG, inode_of(&site.self), site.path, start, sum(start, size));
+    }
+    give_log_lock();
+}
+
+/* Other writes. */
+
+static long size_of_call(const FileCall *kind, const long with[6]) {
+    if (kind->action != WRITES_PARTS)
+        return with[kind->size];
+    long size = 0;
+    for (int at = 0; with[1] && at < (int)with[kind->size] && at < IOV_MAX; at++)
+        size = sum(size, ((struct iovec *)with[1])[at].iov_len);
+    return size;
+}
+
+/* -1 is the descriptor's own. */
+static long offset_of_call(const FileCall *kind, const long with[6]) {
+    long given = with[kind->offset];
+    return !kind->offset ? -1 : kind->action != COPIES ? given : given ? *(long *)given : -1;
+}
+
+int before_write(Call *call, const FileCall *kind, const long with[6]) {
+    int flags = O_RDWR;
+    if (kind->action == MAPS && !(with[2] & PROT_WRITE && with[3] & MAP_SHARED && !(with[3] & MAP_ANONYMOUS)))
+        return 0;
+    Inode *inode = enter(call->at = with[kind->file], &flags);
+    if (!inode)
+        return 0;
+    call->holds_lock = call->is_tracked = true;
+    if (head->fenced)
+        return fail(EROFS);
+    call->inode = inode;
+    long start = offset_of_call(kind, with), size = size_of_call(kind, with);
+    if (kind->action == MAPS)
+        return go_blind(inode, call->at, start, sum(start, size), start), 0;
+    if (kind->number == SYS_pwritev2 && with[kind->offset + 1] & RWF_APPEND)
+        flags |= O_APPEND;
+    if (flags & O_APPEND && kind->action <= WRITES_PARTS && start < 0) {
+        call->data = kind->action == WRITES ? (char *)with[1] : NULL;
+        return before_append(call, size), 0;
+    }
+    if (inode->is_known)
+        check_descriptor(call->at);
+    lose_sight(inode);
+    if (kind->action == TRUNCATES || (kind->action == ALLOCATES && with[1] & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)))
+        size = LONG_MAX;
+    else if (kind->action == ALLOCATES ? !(with[1] & ~FALLOC_FL_KEEP_SIZE) : flags & O_APPEND)
+        size = 0;
+    if (inode->born[LOG] != stamp_of(LOG) || (stamp_of(STEPS) && inode->born[STEPS] != stamp_of(STEPS))) {
+        start = start < 0 ? RAW(lseek, call->at, 0, SEEK_CUR) : start;
+        keep_in_all(inode, call->at, start, sum(start, size));
+    }
+    __atomic_add_fetch(&inode->writers, 1, __ATOMIC_ACQ_REL);
+    call->ending = ENDS_WRITE;
+    call->holds_lock = false;
+    give_log_lock();
+    return 0;
+}
+
+void after_write(Call *call, long result) {
+    if (call->ending == ENDS_APPEND)
+        after_append(call, result);
+    else
+        __atomic_sub_fetch(&call->inode->writers, 1, __ATOMIC_ACQ_REL);
+}
+
+/* Remembers how the job leaves a file that it has written. */
+void before_close(int file) {
+    int flags = 0;
+    struct statx status;
+    Inode *inode = enter(file, &flags);
+    if (!inode)
+        return;
+    if (inode->is_dirty && !inode->is_blind && !inode->writers && !describe(file, "", 0, &status) &&
+        !(inode->is_known && inode->size != (long)status.stx_size)) {
+        inode->size = status.stx_size;
+        inode->time = nanoseconds_of(status.stx_mtime);
+        inode->is_known = true;
+        inode->is_dirty = false;
+    }
+    give_log_lock();
+}

@@ -1,0 +1,191 @@
+/* Joining a process that is already running, with the same effect as preloading.
+ *
+ * For what is bound from now on, libc's own symbols are pointed at the hooks. So is every pointer
+ * that has been bound already. The hooks are whatever this library exports and libc has too.
+ */
+#include "view.h"
+
+#include "observer.h"
+
+#include <link.h>
+#include <sys/mman.h>
+
+enum { MAX_HOOKS = 512 };
+
+typedef struct {
+    const char *name;
+    uintptr_t own, original;
+} Hook;
+
+typedef struct {
+    const struct dl_phdr_info *info;
+    uintptr_t tags[DT_NUM];
+    const uint32_t *gnu_hash;
+    ElfW(Sym) * symbols;
+    const char *names;
+} Library;
+
+static Hook hooks[MAX_HOOKS];
+static int hook_count;
+
+static int by_name(const void *one, const void *other) {
+    return strcmp(((Hook *)one)->name, ((Hook *)other)->name);
+}
+
+static Hook *find_hook(const char *name) {
+    return bsearch(&(Hook){name}, hooks, hook_count, sizeof *hooks, by_name);
+}
+
+/* The newest version of what a hook stands for, which the loader can no longer give. */
+void *original_symbol(const char *name, const char *version) {
+    const Hook *hook = find_hook(name);
+    void *older = hook && version ? dlvsym(RTLD_NEXT, name, version) : NULL;
+    return !hook || (older && older != (void *)hook->own) ? older : (void *)hook->original;
+}
+
+static const ElfW(Phdr) * segment_at(const struct dl_phdr_info *info, unsigned type, uintptr_t address) {
+    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum; each++)
+        if (each->p_type == type && (!address || address - info->dlpi_addr - each->p_vaddr < each->p_memsz))
+            return each;
+    return NULL;
+}
+
+/* The loader makes a dynamic section's addresses absolute only if it can write there. */
+static uintptr_t absolute(const struct dl_phdr_info *info, uintptr_t address) {
+    return !address || segment_at(info, PT_LOAD, address) ? address : address + info->dlpi_addr;
+}
+
+static bool read_library(Library *library, const struct dl_phdr_info *info) {
+    const ElfW(Phdr) *dynamic = segment_at(info, PT_DYNAMIC, 0);
+    *library = (Library){info};
+    for (ElfW(Dyn) *tag = dynamic ? (void *)(info->dlpi_addr + dynamic->p_vaddr) : NULL; tag && tag->d_tag; tag++) {
+        if ((size_t)tag->d_tag < DT_NUM)
+            library->tags[tag->d_tag] = tag->d_un.d_ptr;
+        else if (tag->d_tag == DT_GNU_HASH)
+            library->gnu_hash = (uint32_t *)absolute(info, tag->d_un.d_ptr);
+    }
+    library->symbols = (void *)absolute(info, library->tags[DT_SYMTAB]);
+    library->names = (char *)absolute(info, library->tags[DT_STRTAB]);
+    return library->symbols && library->names;
+}
+
+static size_t count_symbols(const Library *library) {
+    const uint32_t *hash = library->gnu_hash, *older = (uint32_t *)absolute(library->info, library->tags[DT_HASH]);
+    if (!hash)
+        return older ? older[1] : 0;
+    const uint32_t *buckets = hash + 4 + 2 * hash[2], *chains = buckets + hash[0] - hash[1];
+    size_t last = 0;
+    for (uint32_t at = 0; at < hash[0]; at++)
+        last = buckets[at] > last ? buckets[at] : last;
+    while (last && !(chains[last] & 1))
+        last++;
+    return last + 1;
+}
+
+static bool is_defined_function(const ElfW(Sym) * symbol) {
+    return symbol->st_shndx != SHN_UNDEF && ELF64_ST_TYPE(symbol->st_info) == STT_FUNC;
+}
+
+/* Returns 0 or -errno. Other threads may be running code on the same page. */
+static long store(const Library *library, uintptr_t *slot, uintptr_t value) {
+    uintptr_t size = getpagesize(), page = (uintptr_t)slot & -size;
+    const ElfW(Phdr) *loaded = segment_at(library->info, PT_LOAD, (uintptr_t)slot);
+    /* The loader has protected only the whole pages of that segment. */
+    bool is_sealed = segment_at(library->info, PT_GNU_RELRO, page + size - 1) || !(loaded->p_flags & PF_W);
+    int protection = PROT_READ | (loaded->p_flags & PF_X ? PROT_EXEC : 0);
+    long error = is_sealed ? RAW(mprotect, page, size, protection | PROT_WRITE) : 0;
+    if (error)
+        return error;
+    __atomic_store_n(slot, value, __ATOMIC_RELEASE);
+    return is_sealed ? RAW(mprotect, page, size, protection) : 0;
+}
+
+static bool is_own(const struct dl_phdr_info *info) { return segment_at(info, PT_LOAD, (uintptr_t)hooks); }
+
+/* Before glibc 2.34 it has several parts, and more than one may define a name. */
+static bool is_libc(const struct dl_phdr_info *info) {
+    const char *name = basename(info->dlpi_name);
+    return !strncmp(name, "libc.so", 7) || !strncmp(name, "libpthread.so", 13) ||
+           !strncmp(name, "libdl.so", 8) || !strncmp(name, "librt.so", 8);
+}
+
+static int list_hooks(struct dl_phdr_info *info, size_t size, void *context) {
+    Library own;
+    if (!is_own(info) || !read_library(&own, info))
+        return 0;
+    for (size_t at = 0, count = count_symbols(&own); at < count && hook_count < MAX_HOOKS; at++)
+        if (is_defined_function(&own.symbols[at]))
+            hooks[hook_count++] = (Hook){own.names + own.symbols[at].st_name, info->dlpi_addr + own.symbols[at].st_value};
+    return 1;
+}
+
+static int redirect_symbols(struct dl_phdr_info *info, size_t size, void *context) {
+    Library libc;
+    long error = 0;
+    if (!is_libc(info) || !read_library(&libc, info))
+        return 0;
+    for (size_t at = 0, count = count_symbols(&libc); at < count && !error; at++) {
+        ElfW(Sym) *symbol = &libc.symbols[at];
+        const Hook *hook = is_defined_function(symbol) ? find_hook(libc.names + symbol->st_name) : NULL;
+        if (hook)
+            error = store(&libc, (uintptr_t *)&symbol->st_value, hook->own - info->dlpi_addr);
+    }
+    return error;
+}
+
+static int is_libc_around(struct dl_phdr_info *info, size_t size, void *address) {
+    return is_libc(info) && segment_at(info, PT_LOAD, (uintptr_t)address);
+}
+
+static long redirect_relocations(const Library *library, int table, int bytes) {
+    const ElfW(Rela) *entry = (void *)absolute(library->info, library->tags[table]);
+    long error = 0;
+    for (size_t count = library->tags[bytes] / sizeof *entry; count-- && !error; entry++) {
+        const ElfW(Sym) *symbol = library->symbols + ELF64_R_SYM(entry->r_info);
+        const Hook *hook = symbol->st_name ? find_hook(library->names + symbol->st_name) : NULL;
+        uintptr_t *slot = (uintptr_t *)(library->info->dlpi_addr + entry->r_offset);
+        if (hook && *slot && dl_iterate_phdr(is_libc_around, (void *)*slot))
+            error = store(library, slot, hook->own);
+    }
+    return error;
+}
+
+/* A library that stands before libc, such as a profiler, has looked libc's function up and kept it. */
+static long redirect_kept_pointers(const Library *library, const Hook *hook) {
+    const struct dl_phdr_info *info = library->info;
+    long error = 0;
+    for (const ElfW(Phdr) *each = info->dlpi_phdr; each < info->dlpi_phdr + info->dlpi_phnum; each++) {
+        uintptr_t start = info->dlpi_addr + each->p_vaddr, *slot = (uintptr_t *)((start + 7) & ~7);
+        for (; each->p_type == PT_LOAD && each->p_flags & PF_W && (uintptr_t)(slot + 1) <= start + each->p_memsz; slot++)
+            if (*slot == hook->original && !error)
+                error = store(library, slot, hook->own);
+    }
+    return error;
+}
+
+static int redirect_pointers(struct dl_phdr_info *info, size_t size, void *context) {
+    Library library;
+    if (is_own(info) || is_libc(info) || !read_library(&library, info))
+        return 0;
+    long error = redirect_relocations(&library, DT_JMPREL, DT_PLTRELSZ);
+    error = error ? error : redirect_relocations(&library, DT_RELA, DT_RELASZ);
+    for (const Hook *hook = hooks; hook < hooks + hook_count && !error; hook++)
+        if (((uintptr_t *)context)[hook - hooks] && segment_at(info, PT_LOAD, ((uintptr_t *)context)[hook - hooks]))
+            error = redirect_kept_pointers(&library, hook);
+    return error;
+}
+
+/* Returns 0 or an error's number. */
+int join_process(void) {
+    uintptr_t first[MAX_HOOKS]; /* What the program itself gets for each name. */
+    if (!hook_count) {
+        dl_iterate_phdr(list_hooks, NULL);
+        qsort(hooks, hook_count, sizeof *hooks, by_name);
+        for (Hook *hook = hooks; hook < hooks + hook_count; hook++)
+            hook->original = (uintptr_t)dlsym(RTLD_NEXT, hook->name);
+    }
+    for (int at = 0; at < hook_count; at++)
+        first[at] = hooks[at].original ? (uintptr_t)dlsym(RTLD_DEFAULT, hooks[at].name) : 0;
+    int error = dl_iterate_phdr(redirect_symbols, NULL);
+    return -(error ? error : dl_iterate_phdr(redirect_pointers, first));
+}

@@ -1,0 +1,400 @@
+/* Observing calls that change what has a name, or a file's attributes. Each holds the lock from
+ * here until `end_call`. */
+#include "view.h"
+
+#include "observer.h"
+
+enum { COPIED_BYTES = 1 << 20 }; /* A larger file is not emptied, but gives way to an empty one. */
+
+static bool exists(const Site *site) { return site->self.stx_mode; }
+static bool is_folder(const Site *site) { return S_ISDIR(site->self.stx_mode); }
+
+static void await_result(Call *call, Record *record) {
+    Record **free = call->records;
+    while (*free)
+        free++;
+    *free = record;
+}
+
+/* Returns 1 if the path's folder is there, 0 if the call will fail by itself, and -1 to fail it. */
+static int enter(Call *call, Site *site, int at, const char *path, int following) {
+    if (!call->holds_lock && !(call->holds_lock = take_log_lock()))
+        return 0;
+    int error = find_site(site, at, path, following);
+    if (error == -EMFILE || error == -ENFILE || error == -ENOMEM)
+        return fail(-error);
+    if (error == -EOVERFLOW || error == -EIO || error == -ENOSYS || error == -EPERM)
+        give_up(LOG, error, path ? path : "");
+    if (site->is_tracked && head->fenced)
+        return fail(EROFS);
+    call->is_tracked |= site->is_tracked;
+    return !error;
+}
+
+/* Before the job changes what has this name: is that what the job left there? */
+static void check_name(const Site *site) {
+    Name *name = name_of(site);
+    long holder = exists(site) ? inode_of(&site->self)->serial : NO_HOLDER;
+    if (name->holder && name->holder != holder) {
+        add_record(LOG, THEIR_CHANGE, site->path,
+                   (Facts){.a = name->made[LOG] || is_new(&site->folder, LOG), .c = 1});
+        name->holder = holder;
+        sync_log();
+    }
+}
+
+static void keep_attributes_once(Log log, const Site *site) {
+    long *stamp = SLOT(long, DESCRIBED, inode_of(&site->self)->serial, log);
+    if (*stamp != stamp_of(log))
+        keep_attributes(log, site);
+    *stamp = stamp_of(log);
+}
+
+/* Before a record names a path that may later move with a new folder. */
+void mind_folder(Log log, const Site *site) {
+    if (is_new(&site->folder, log))
+        shared->has_moved_old[log] = stamp_of(log);
+}
+
+/* Whatever has the name is about to lose it. */
+static void keep_holder(Call *call, Log log, const Site *site) {
+    if (is_new(&site->self, log))
+        return;
+    mind_folder(log, site);
+    if (!is_folder(site))
+        return await_result(call, keep_file(log, site));
+    keep_attributes(log, site);
+    await_result(call, add_record(log, OLD_FOLDER, site->path, (Facts){site->self.stx_ino}));
+    if (log == LOG)
+        sync_log();
+}
+
+/* A free name is about to be taken. The watcher syncs these records. */
+static void keep_absence(Call *call, Log log, const Site *site) {
+    if (is_new(&site->folder, log) || name_of(site)->made[log] == stamp_of(log))
+        return;
+    bool *is_entered = log == LOG ? SLOT(bool, NOTE, IN_FOLDER, inode_of(&site->folder)->serial) : NULL;
+    if (is_entered && !*is_entered) {
+        add_record(LOG, IN_FOLDER, site->path, (Facts){.a = nanoseconds_of(site->folder.stx_mtime)});
+        *is_entered = !sync_log();
+    }
+    await_result(call, add_record(log, NEW_NAME, site->path, (Facts){0}));
+}
+
+static void vacate(Call *call, const Site *site) {
+    call->vacated = name_of(site);
+    call->ending = ENDS_NAMING;
+    if (head->notes_gone && !call->vacated->was_gone && is_new(&site->self, LOG))
+        await_result(call, add_record(LOG, GONE, site->path, (Facts){site->self.stx_ino}));
+}
+
+/* The call is going to put something at a site, or with `is_removal` to take it away. */
+static void keep_name(Call *call, const Site *site, bool is_removal) {
+    check_name(site);
+    check_for_stranger(site);
+    EACH_UNDO_LOG(log)
+        (exists(site) ? keep_holder : keep_absence)(call, log, site);
+    if (exists(site) && (is_folder(site) || site->self.stx_nlink == 1))
+        call->dropped = inode_of(&site->self);
+    if (is_removal)
+        return vacate(call, site);
+    call->taken = name_of(site);
+    call->ending = ENDS_NAMING;
+}
+
+/* Whether the kernel will let the name go. Otherwise no before-image is needed, or may be possible. */
+static bool may_lose_name(const Site *site) {
+    char folder[PATH_MAX];
+    *(char *)mempcpy(folder, site->path, strrchr(site->path, '/') + 1 - site->path) = 0;
+    uid_t user = geteuid();
+    if (user != getuid()) /* The kernel would answer for the other one. */
+        return true;
+    long error = RAW(faccessat, AT_FDCWD, folder, W_OK);
+    return error != -EACCES && error != -EROFS &&
+           !(site->folder.stx_mode & S_ISVTX && user && user != site->self.stx_uid && user != site->folder.stx_uid);
+}
+
+int before_making(Call *call, int at, const char *path, bool is_link) {
+    Site site;
+    int found = enter(call, &site, at, path, NO_FOLLOW);
+    if (found <= 0)
+        return found;
+    if (exists(&site))
+        return note_look(AT_FDCWD, site.path, ASKS_LINK), 0;
+    note_use(&site, ASKS_LINK, false);
+    if (!site.is_tracked)
+        return 0;
+    keep_name(call, &site, false);
+    call->at = at, call->path = path, call->is_birth = !is_link, call->is_link = is_link;
+    if (is_link)
+        await_result(call, add_record(LOG, HARD_LINK, site.path, (Facts){0}));
+    if (is_link && own_call)
+        add_record(CALLS, UNSEEN, site.path, (Facts){.other = "it is a hard link"});
+    return 0;
+}
+
+static int stop_at_name(const struct dirent64 *entry, void *context) { return !is_dots(entry->d_name); }
+
+int before_removal(Call *call, int at, const char *path, bool wants_folder) {
+    Site site;
+    int found = enter(call, &site, at, path, NO_FOLLOW);
+    if (found <= 0)
+        return found;
+    if (!exists(&site) || is_folder(&site) != wants_folder)
+        return note_look(AT_FDCWD, site.path, ASKS_LINK), 0;
+    note_use(&site, wants_folder ? LISTS : ASKS_LINK, false);
+    bool is_old = !is_new(&site.self, LOG);
+    if (!site.is_tracked || (is_old && !may_lose_name(&site)) ||
+        (is_old && wants_folder && each_entry(site.path, stop_at_name, NULL) > 0))
+        return 0;
+    keep_name(call, &site, true);
+    return 0;
+}
+
+static void keep_source(Call *call, Log log, const Site *from, const Site *to) {
+    bool is_own = is_new(&from->self, log);
+    if (is_own && !(is_folder(from) && shared->has_moved_old[log] == stamp_of(log)))
+        return;
+    if (!to->is_tracked && !is_folder(from)) /* Nothing would see what becomes of it there. */
+        return keep_holder(call, log, from);
+    shared->has_moved_old[log] = stamp_of(log);
+    await_result(call, add_record(log, MOVED, from->path, (Facts){from->self.stx_ino, is_own, .other = to->path}));
+    if (log == LOG)
+        sync_log();
+}
+
+static bool is_same_file(const Site *one, const Site *other) {
+    return exists(other) && inode_of(&one->self) == inode_of(&other->self);
+}
+
+static bool is_same_device(const Site *one, const Site *other) {
+    return one->folder.stx_dev_major == other->folder.stx_dev_major &&
+           one->folder.stx_dev_minor == other->folder.stx_dev_minor;
+}
+
+int before_rename(Call *call, int at, const char *path, int to_at, const char *to_path, int flags) {
+    Site from, to;
+    int found = enter(call, &from, at, path, NO_FOLLOW);
+    if (found <= 0 || (found = enter(call, &to, to_at, to_path, NO_FOLLOW)) <= 0)
+        return found;
+    if (flags & ~RENAME_NOREPLACE && call->is_tracked)
+        return fail(EINVAL); /* As on NFS. */
+    if (!exists(&from) || is_same_file(&from, &to) || !is_same_device(&from, &to) ||
+        (exists(&to) && (flags || is_folder(&from) != is_folder(&to) ||
+                         (!is_new(&to.self, LOG) && !may_lose_name(&to))))) {
+        note_look(AT_FDCWD, from.path, ASKS_LINK);
+        return note_look(AT_FDCWD, to.path, ASKS_LINK), 0;
+    }
+    note_use(&from, S_ISREG(from.self.stx_mode) ? READS : ASKS_LINK, false);
+    note_use(&to, ASKS_LINK, false);
+    if (own_call && is_folder(&from))
+        add_record(CALLS, UNSEEN, from.path, (Facts){.other = "it is a folder that was renamed"});
+    if (to.is_tracked) {
+        keep_name(call, &to, false);
+        call->at = to_at, call->path = to_path, call->is_birth = !from.is_tracked;
+        call->inode = from.is_tracked ? inode_of(&from.self) : NULL;
+    }
+    if (from.is_tracked) {
+        check_name(&from);
+        check_for_stranger(&from);
+        EACH_UNDO_LOG(log)
+            keep_source(call, log, &from, &to);
+        vacate(call, &from);
+    }
+    return 0;
+}
+
+int before_describing(Call *call, int at, const char *path, int following) {
+    Site site;
+    int found = enter(call, &site, at, path, following);
+    if (found <= 0 || !exists(&site))
+        return found < 0 ? -1 : 0;
+    note_use(&site, S_ISREG(site.self.stx_mode) ? READS : ASKS_LINK, false);
+    if (!site.is_tracked || inode_of(&site.self)->is_output)
+        return 0;
+    inode_of(&site.self)->time = 0;
+    EACH_UNDO_LOG(log) {
+        if (is_new(&site.self, log))
+            continue;
+        mind_folder(log, &site);
+        keep_attributes_once(log, &site);
+        if (log == LOG)
+            sync_log();
+    }
+    return 0;
+}
+
+/* Opening. */
+
+static int stop_at_same(const struct dirent64 *entry, void *context) {
+    struct statx status;
+    return !is_dots(entry->d_name) && !describe(atoi(entry->d_name), "", AT_STATX_DONT_SYNC, &status) &&
+           find_inode(&status) == context;
+}
+
+static bool has_own_attributes(const char *path) {
+    char names[256];
+    long size = RAW(llistxattr, path, names, sizeof names);
+    for (char *name = names; name < names + size; name += strlen(name) + 1)
+        if (strcmp(name, "security.selinux") && strncmp(name, "lustre.", 7) && strncmp(name, "trusted.", 8))
+            return true;
+    return size == -ERANGE;
+}
+
+/* Whether an empty file could take this one's place unnoticed. */
+static bool can_give_way(const Site *site) {
+    const struct statx *self = &site->self;
+    Inode *inode = inode_of(self);
+    char descriptors[64] = "/proc/self/fd";
+    if (subject)
+        sprintf(descriptors, "/proc/%d/fd", subject);
+    return self->stx_size > COPIED_BYTES && self->stx_nlink == 1 && self->stx_uid == geteuid() &&
+           (self->stx_gid == getegid() || group_member(self->stx_gid)) && !inode->writers &&
+           may_lose_name(site) && !has_own_attributes(site->path) &&
+           !each_entry(descriptors, stop_at_same, inode);
+}
+
+static void give_way(const Site *site) {
+    Call swap = {.at = AT_FDCWD, .path = site->path, .is_birth = true};
+    keep_name(&swap, site, false);
+    long error = head->gave_up ? -EIO : RAW(unlinkat, AT_FDCWD, site->path, 0);
+    if (!error) {
+        RAW(mknodat, AT_FDCWD, site->path, S_IFREG | 0600, 0);
+        RAW(fchownat, AT_FDCWD, site->path, -1, site->self.stx_gid, 0);
+        RAW(fchmodat, AT_FDCWD, site->path, site->self.stx_mode & 07777);
+    }
+    after_naming(&swap, error ? -1 : 0);
+}
+
+static void keep_tail(Call *call, Site *site, long size) {
+    Inode *inode = inode_of(&site->self);
+    if (inode->is_output || (geteuid() == getuid() && RAW(faccessat, AT_FDCWD, site->path, W_OK)))
+        return;
+    check_name(site);
+    check_for_stranger(site);
+    bool is_needed = !is_new(&site->self, LOG) || (stamp_of(STEPS) && !is_new(&site->self, STEPS));
+    if (!size && is_needed && can_give_way(site)) {
+        give_way(site);
+        if (describe(AT_FDCWD, site->path, 0, &site->self))
+            return;
+        inode = inode_of(&site->self);
+    }
+    lose_sight(inode);
+    EACH_UNDO_LOG(log)
+        keep_bytes(log, inode, site->path, size, LONG_MAX);
+}
+
+static bool needs_keeping(const Site *site) {
+    const Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
+    return S_ISREG(site->self.stx_mode) && (site->is_tracked || (inode && inode->item[LOG]));
+}
+
+int before_truncation(Call *call, const char *path, long size) {
+    Site site;
+    int found = enter(call, &site, AT_FDCWD, path, FOLLOW);
+    if (found > 0 && exists(&site))
+        note_use(&site, READS, false);
+    if (found > 0 && size >= 0 && needs_keeping(&site))
+        keep_tail(call, &site, size);
+    return found < 0 ? -1 : 0;
+}
+
+int before_open(Call *call, int at, const char *path, int flags) {
+    Site site;
+    bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
+    int found = enter(call, &site, at, path, is_exclusive || flags & O_NOFOLLOW ? NO_FOLLOW : FOLLOW);
+    if (found <= 0)
+        return found;
+    if (exists(&site) ? is_exclusive || !S_ISREG(site.self.stx_mode) : !(flags & O_CREAT)) {
+        note_look(AT_FDCWD, site.path, ASKS_LINK);
+        call->holds_lock = false; /* A pipe's opening waits for its other end. */
+        return give_log_lock(), 0;
+    }
+    if (!(flags & O_TRUNC) && !is_exclusive)
+        note_look(AT_FDCWD, site.path, UPDATES);
+    note_use(&site, flags & O_TRUNC ? ASKS : READS, (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND));
+    if (!site.is_tracked && !needs_keeping(&site))
+        return 0;
+    if (!exists(&site)) {
+        keep_name(call, &site, false);
+        call->is_birth = true;
+    } else if (flags & O_TRUNC) {
+        keep_tail(call, &site, 0);
+    } else if (site.is_tracked) {
+        check_name(&site);
+    }
+    /* On an overlay file system, opening a file to write makes it another. */
+    if (site.is_tracked && name_of(&site)->holder)
+        call->taken = name_of(&site);
+    call->ending = ENDS_OPEN;
+    return 0;
+}
+
+/* After the call. */
+
+static void take_back(Record *record) {
+    record->state = REFUSED;
+    if (record->kind == OLD_FILE)
+        RAW(unlinkat, AT_FDCWD, (char *)(record + 1) + record->path_bytes, 0);
+}
+
+static void follow_move(const Record *record) {
+    char from[PATH_MAX];
+    *(char *)mempcpy(from, record + 1, record->path_bytes) = 0;
+    move_stores(from, (char *)(record + 1) + record->path_bytes);
+}
+
+/* Returns what the call has put in place. */
+static Inode *welcome(Call *call, const struct statx *status) {
+    Inode *inode = inode_of(status);
+    bool is_kept = inode->item[LOG] && status->stx_nlink > 1;
+    if ((call->is_birth && !is_kept) || (call->is_link && status->stx_nlink == 1)) {
+        renew(inode);
+        EACH_UNDO_LOG(log)
+            inode->born[log] = stamp_of(log);
+    }
+    inode->is_tracked = true;
+    inode->rules = shared->rules;
+    return inode;
+}
+
+void after_naming(Call *call, long result) {
+    struct statx status = {0};
+    if (result >= 0 && call->dropped)
+        lose_sight(call->dropped);
+    if (result >= 0 && call->dropped && !call->dropped->item[LOG] && !call->dropped->item[STEPS])
+        renew(call->dropped);
+    if (result >= 0 && call->path && !describe(call->at, call->path, AT_SYMLINK_NOFOLLOW, &status))
+        call->inode = welcome(call, &status);
+    for (Record **each = call->records; *each; each++) {
+        Record *record = *each;
+        if (result < 0) {
+            take_back(record);
+            continue;
+        }
+        record->state = MADE;
+        if (record->kind == NEW_NAME || record->kind == HARD_LINK)
+            record->inode = status.stx_ino;
+        if (record->kind == GONE)
+            call->vacated->was_gone = true;
+        if (record->kind == MOVED)
+            follow_move(record);
+    }
+    if (result < 0)
+        return;
+    if (call->vacated)
+        call->vacated->holder = NO_HOLDER;
+    if (call->taken && call->inode) {
+        call->taken->holder = call->inode->serial;
+        for (Log log = LOG; log < CALLS && call->records[0]; log++)
+            call->taken->made[log] = stamp_of(log);
+    }
+}
+
+void after_open(Call *call, int file) {
+    call->at = file;
+    call->path = "";
+    after_naming(call, file);
+    if (file >= 0 && call->inode && call->is_birth)
+        call->inode->is_dirty = true;
+}

@@ -1,0 +1,115 @@
+"""Having this process, and all that it starts, write a run's undo log. See `observer.h`."""
+
+import ctypes
+import os
+from typing import Literal
+
+from tessel.intercept import layout
+from tessel.intercept.preload import LIBRARY, loadable_name
+
+#: A status, a link's own status, a read, a listing, or an opening to add or change.
+How = Literal["a", "k", "r", "l", "w"]
+
+_process = ctypes.CDLL(None)
+# A program of another job has the library already, and perhaps from another installation.
+_library = _process if hasattr(_process, "tessel_log_attach") else ctypes.CDLL(LIBRARY)
+_library.tessel_log_sight.restype = ctypes.c_long
+_library.tessel_log_is_joined.restype = ctypes.c_bool
+
+
+def attach(run: str) -> None:
+    """Start the logs in a run's folder, whose real path must have a name `.tessel-undo-*` in it.
+
+    Exemptions come after this, and then `adopt`.
+    """
+    with paused():
+        os.makedirs(f"{run}/items", 0o700, exist_ok=True)
+        for name in *layout.LOGS, "table", "alive":
+            with open(f"{run}/{name}", "wb") as file:
+                file.write(layout.new_head() if name in layout.LOGS else b"")
+        for path in f"{run}/log", run:
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+        if error := _library.tessel_log_attach(os.fsencode(run), loadable_name()):
+            raise OSError(error, os.strerror(error), run)
+
+
+def adopt() -> None:
+    """Keep what may be written through the streams and mappings that the process already has."""
+    _library.tessel_log_adopt_streams()
+    with open("/proc/self/maps", "rb") as maps:
+        rows = [line.rstrip(b"\n").split(maxsplit=5) for line in maps if b" rw-s " in line]
+    for span, _, offset, _, _, *path in rows:
+        start, end = (int(each, 16) for each in span.split(b"-"))
+        numbers = ctypes.c_long(int(offset, 16)), ctypes.c_long(end - start)
+        _library.tessel_log_adopt_mapping(b"".join(path), *numbers)
+
+
+def detach() -> None:
+    """Take this process out of its run."""
+    _library.tessel_log_detach()
+
+
+def finish() -> None:
+    """Let all of the run's processes go on unobserved."""
+    _library.tessel_log_finish()
+
+
+def is_observed() -> bool:
+    """Whether this process belongs to a run, which may be that of a script above it."""
+    return bool(_library.tessel_log_is_joined())
+
+
+def pause(change: int) -> None:
+    """While a thread's pauses add up to more than 0, it and what it starts are not observed."""
+    _library.tessel_log_pause(change)
+
+
+class paused:
+    def __enter__(self) -> None:
+        pause(1)
+
+    def __exit__(self, *_: object) -> None:
+        pause(-1)
+
+
+def exempt(prefix: str) -> None:
+    """Leave out the real paths that begin so. With a final slash, that includes the folder."""
+    _library.tessel_log_add_rule(os.fsencode(prefix), False)
+
+
+def track(prefix: str) -> None:
+    """End the exemption of a shorter prefix."""
+    _library.tessel_log_add_rule(os.fsencode(prefix), True)
+
+
+def sync() -> None:
+    if error := _library.tessel_log_sync():
+        raise OSError(error, os.strerror(error))
+
+
+def set_mark(mark: int) -> None:
+    """Give this thread's changes a mark of their own. With -1, they have the head's again."""
+    _library.tessel_log_set_mark(ctypes.c_long(mark))
+
+
+def reset_steps() -> None:
+    _library.tessel_log_reset_steps()
+
+
+def set_call(number: int) -> None:
+    """Have the programs that this thread starts belong to a recorded call, or with 0 to none."""
+    _library.tessel_log_set_call(ctypes.c_long(number))
+
+
+def look(path: str, how: How) -> None:
+    """Note a look that the observer has not seen, such as a task's."""
+    _library.tessel_log_look(os.fsencode(path), ord(how))
+
+
+def sight(path: str, how: How) -> int:
+    """Return a digest of what such a look finds now, as recorded calls have it. 0 is nothing."""
+    return int(_library.tessel_log_sight(os.fsencode(path), ord(how)))
