@@ -49,3 +49,17 @@ def test_an_edit_asks_for_it(cluster, tmp_path, seed, field):
     seeds = {(words[0], words[1]): words[2] for words in map(str.split, run.stdout.splitlines())}
     for i in map(str, range(100, 1000, 100)):
         assert seeds["field", i] == seeds["member", i]
+
+
+def test_a_new_task_runs_once_though_its_inputs_are_made_twice(cluster, tmp_path):
+    source = SOURCE.replace("SEED", "str(i)").replace("FIELD", "draw(i)")
+    # Each of three outputs is checked by a reader that ends well after the one before.
+    slowly = "time.sleep({'900': 0.1, '940': 0.3, '980': 0.5}.get(field[0], 0)) or len(field)"
+    source = source.replace("len(field)", slowly)
+    write_files(tmp_path, {SCRIPT: source})
+    assert cluster.runner.run(tmp_path).status == 3
+    gather = "tessel.task(lambda *fields: os.write(2, b'<ran>'))(*fields[900::40]); sys.exit()"
+    source = source.replace("#EDIT fields", "fields").replace("#EDIT sys.exit()", gather)
+    write_files(tmp_path, {SCRIPT: source})
+    run = cluster.runner.run(tmp_path)
+    assert (run.status, run.stderr.count("<ran>")) == (0, 1), str(run)

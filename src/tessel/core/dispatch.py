@@ -297,6 +297,8 @@ class Dispatcher:
         if len(plan.body.unstored) < unstored:
             self._planner.weigh_again(plan)
         self._planner.locate(plan)
+        if self._lineage.revived and any(map(self._lineage.leader, plan.tasks)):
+            return False
         return all(map(self._copies.reachable_by_nodes, plan.fetched))
 
     def _send_crew(self, plans: list[Plan], now: float, urgent: bool) -> None:
@@ -392,7 +394,7 @@ class Dispatcher:
         graph = self._graph
         extent = graph.versions.extent
         absent = set(filterfalse(self._copies.reachable_by_nodes, plan.fetched))
-        for task in plan.tasks:
+        for task in filterfalse(self._lineage.await_leader, plan.tasks):
             lost = [v for v in graph.inputs(task) if v in plan.body.places and v > 0]
             lost = [version for version in lost if extent[version] in absent]
             for index, version in enumerate(lost):

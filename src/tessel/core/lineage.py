@@ -7,7 +7,8 @@ too, and none of that group commits until all have run and been checked.
 
 That misses an output that the script now wants, if all that tells of it is what a task printed,
 such as a seed. But tasks print times too. So if a report differs, the group runs once more, and
-such outputs must be the same both times.
+such outputs must be the same both times. A new task waits until the revived ones that it reads from
+are done, or it would run again with each such group.
 
 If an output comes out differently, the job stops. Where copies were lost, their nodes may return.
 Where none were, the old output is gone for good, so the group's records are revoked first. Later
@@ -16,6 +17,7 @@ The same goes if the nodes are back without their copies, and the group used und
 may have changed since, and only a new run goes through their earlier states again.
 """
 
+from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -63,6 +65,7 @@ class Lineage:
         self.absences: dict[int, _Absence] = {}  # By extent.
         self._replaced: dict[int, int] = {}  # Lost extents, kept in case their nodes come back.
         self._announced = False
+        self._followers: defaultdict[int, list[int]] = defaultdict(list)  # Parked, by revived task.
 
     def await_extent(self, extent: int, version: int, now: float, task: int = 0) -> None:
         """No node in reach has the version. Park its reader until one does, or it is made again."""
@@ -71,11 +74,27 @@ class Lineage:
         if task:
             absence.parked.append(task)
 
+    def leader(self, task: int) -> int:
+        """Return a revived task that must be done before this one starts, or 0."""
+        if not self.revived or task in self.revived:
+            return 0
+        graph = self._graph
+        producers = (graph.versions.producer[v] for v in graph.inputs(task) if v > 0)
+        return next(filter(self.revived.__contains__, producers), 0)
+
+    def await_leader(self, task: int) -> bool:
+        """Park a task if it has a leader."""
+        if leader := self.leader(task):
+            self._followers[leader].append(task)
+        return bool(leader)
+
     def unpark(self) -> None:
         """Put the parked tasks back, to be looked at again."""
         for absence in self.absences.values():
             self._graph.end_attempt(absence.parked)
             absence.parked.clear()
+        while self._followers:
+            self._graph.end_attempt(self._followers.popitem()[1])
 
     def review(self, now: float, *, all_connected: bool) -> None:
         graph = self._graph
@@ -190,6 +209,7 @@ class Lineage:
 
     def finished(self, task: int) -> None:
         del self.revived[task]
+        self._graph.end_attempt(self._followers.pop(task, ()))
         for version in self._graph.tasks.ticket[task], *self._graph.outputs(task):
             self.expected.pop(version, None)
             self._first_tries.pop(version, None)
