@@ -11,7 +11,9 @@ LIBRARY = str(Path(__file__).parents[1] / f"_view{sysconfig.get_config_var('EXT_
 def with_preload(environment: dict[bytes, bytes]) -> dict[bytes, bytes]:
     """Add the library after the user's own. It takes itself out again as it is loaded."""
     users = environment.get(b"LD_PRELOAD")
-    return environment | {b"LD_PRELOAD": loadable_name() if users is None else users + b":" + _name()}
+    return environment | {
+        b"LD_PRELOAD": loadable_name() if users is None else users + b":" + _name()
+    }
 
 
 @functools.cache
