@@ -12,7 +12,7 @@ def with_preload(environment: dict[bytes, bytes]) -> dict[bytes, bytes]:
     """Add the library after the user's own. It takes itself out again as it is loaded."""
     users = environment.get(b"LD_PRELOAD")
     return environment | {
-        b"LD_PRELOAD": loadable_name() if users is None else users + b":" + _name()
+        b"LD_PRELOAD": loadable_name() if users is None else users + b":" + loadable_name()
     }
 
 
