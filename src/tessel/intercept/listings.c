@@ -1,5 +1,5 @@
-/* Listing folders. One that is both on the disk and in the private tree is read whole as it is
- * opened, and served from memory. */
+/* Listing folders. One that is undeclared, or is both on the disk and in the private tree, is read
+ * whole as it is opened, and served from memory. */
 #include "view.h"
 
 #include <fts.h>
@@ -60,7 +60,8 @@ static int add_entry(const struct dirent64 *entry, void *context) {
 static DIR *merge(DIR *stream, const Place *folder) {
     struct stat own;
     int error = errno;
-    if (stream && folder->name && folder->side != PRIVATE && status_of(folder->private, &own)) {
+    bool may_be_split = folder->name && folder->side != PRIVATE;
+    if (stream && (is_listed(folder) || (may_be_split && status_of(folder->private, &own)))) {
         Listing *listing = calloc(1, sizeof *listing);
         if (!listing || each_name(folder, add_entry, listing) < 0)
             return NULL;

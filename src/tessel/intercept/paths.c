@@ -1,6 +1,8 @@
 /* Resolving a path as the kernel would, if the view were a file system. */
 #include "view.h"
 
+#include <sys/mman.h>
+
 enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED | UNTRACKED };
 typedef enum { DONE, FAILED, AGAIN } Outcome;
 
@@ -47,11 +49,12 @@ void note(const Place *place, unsigned use) {
 static void examine(Place *place) {
     struct stat *status = &place->status, own = {0};
     bool is_shared = is_exempt(place->flags);
+    place->is_missing = false;
     if (place->flags & HIDING ||
         (!(place->flags & FOLDER) && (!is_shared || place->flags & ABOVE_MARK)))
         status_of(place->private, &own);
     if (!(place->flags & HIDING) && (!own.st_mode || S_ISDIR(own.st_mode))) {
-        status_of(place->name, status);
+        bool is_missing = !status_of(place->name, status) && errno == ENOENT;
         /* A folder of the script's machine may be a link to one on this node. */
         if (own.st_mode && S_ISLNK(status->st_mode))
             KERNEL(newfstatat, AT_FDCWD, place->name, status, 0);
@@ -59,6 +62,7 @@ static void examine(Place *place) {
         if (!own.st_mode || S_ISDIR(mode)) {
             bool is_special = mode && !S_ISREG(mode) && !S_ISDIR(mode) && !S_ISLNK(mode);
             place->side = is_shared || is_special ? OUTSIDE : DISK;
+            place->is_missing = is_missing && place->side == DISK;
             unsigned met = S_ISDIR(mode) ? FOLDER : mode ? NO_FOLDER : NOTHING;
             if (place->side == DISK && !(place->flags & met))
                 add_flags(place->name, met, NULL);
@@ -200,7 +204,8 @@ static int locate(Place *place, int at, const char *path, int following) {
             return fail(ELOOP);
         place->status.st_mode = 0;
     }
-    place->path = place->side == PRIVATE ? place->private : place->name;
+    /* What the disk lacked must not be found there by the call that follows. */
+    place->path = place->side == PRIVATE || place->is_missing ? place->private : place->name;
     if (outcome == DONE && place->side == OUTSIDE && !(place->flags & DIRECT) &&
         is_bytecode_of_private_source(place))
         return fail(EACCES);
@@ -218,7 +223,7 @@ int resolve(Place *place, int at, const char *path, int following) {
     place->side = OUTSIDE;
     place->path = path;
     place->name = NULL;
-    place->flags = place->status.st_mode = place->wants_folder = 0;
+    place->flags = place->status.st_mode = place->wants_folder = place->is_missing = 0;
     if (path && *path && is_viewing() && locate(place, at, path, following) < 0)
         return -1;
     note_untracked(place);
@@ -237,26 +242,39 @@ int look(Place *place, int at, const char *path, int following, unsigned use) {
     return 0;
 }
 
+/* A folder on the disk can change at any moment, so it is read once, and its names are kept. */
 typedef struct {
     const Place *folder;
-    bool is_private;
     Visitor *visit;
     void *context;
+    int result;  /* Of the last visit. */
+    char *names; /* As `note_listing` takes them. */
+    size_t size, room;
 } Merge;
 
+static int keep_name(Merge *merge, const char *name) {
+    if (merge->size + 2 * PATH_MAX > merge->room) {
+        size_t room = 2 * merge->room + 4 * PATH_MAX;
+        long names = merge->room ? KERNEL(mremap, merge->names, merge->room, room, MREMAP_MAYMOVE)
+                                 : KERNEL(mmap, 0, room, PROT_READ | PROT_WRITE,
+                                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        if (names == -1)
+            return -1;
+        merge->names = (char *)names;
+        merge->room = room;
+    }
+    merge->size = stpcpy(stpcpy(merge->names + merge->size, name), "/") - merge->names;
+    return 0;
+}
+
 /* Each name is given by the disk if it shows there, so that a listing keeps the disk's order. */
-static int visit_if_first(const struct dirent64 *entry, void *context) {
-    Merge *merge = context;
+static int show_disks(const struct dirent64 *entry, const Merge *merge) {
     const Place *folder = merge->folder;
-    if (is_dots(entry->d_name))
-        return merge->is_private ? 0 : merge->visit(entry, merge->context);
     char private[sizeof folder->private + NAME_MAX + 1];
     char *name = private + (folder->name - folder->private),
          *end = stpcpy(private, folder->private);
     strcpy(stpcpy(end, folder->name[1] ? "/" : ""), entry->d_name);
     struct stat status;
-    if (merge->is_private)
-        return status_of(name, &status) ? 0 : merge->visit(entry, merge->context);
     unsigned flags = flags_of(name);
     if (!(flags & (HIDING | WRITTEN | ABOVE_MARK)))
         return merge->visit(entry, merge->context);
@@ -268,13 +286,39 @@ static int visit_if_first(const struct dirent64 *entry, void *context) {
     return merge->visit(&own, merge->context);
 }
 
+static int visit_disks(const struct dirent64 *entry, void *context) {
+    Merge *merge = context;
+    merge->result = merge->result ? merge->result : show_disks(entry, merge);
+    return is_tessels(entry->d_name) ? 0 : keep_name(merge, entry->d_name);
+}
+
+static int visit_private(const struct dirent64 *entry, void *context) {
+    Merge *merge = context;
+    char name[NAME_MAX + 3];
+    size_t length = stpcpy(stpcpy(stpcpy(name, "/"), entry->d_name), "/") - name;
+    bool was_shown = memmem(merge->names, merge->size, name, length);
+    return was_shown ? 0 : merge->visit(entry, merge->context);
+}
+
+bool is_listed(const Place *folder) {
+    return folder->side != OUTSIDE && !(folder->flags & (REMOVED | DECLARED)) &&
+           flags_of(folder->name) & LISTED;
+}
+
 /* As `each_entry`, for a folder of the view. */
 int each_name(const Place *folder, Visitor *visit, void *context) {
-    struct stat own;
-    if (folder->side == PRIVATE || !folder->name || !status_of(folder->private, &own))
+    if (!folder->name)
         return each_entry(folder->path, visit, context);
-    Merge merge = {folder, false, visit, context};
-    int result = each_entry(folder->name, visit_if_first, &merge);
-    merge.is_private = true;
-    return result ? result : each_entry(folder->private, visit_if_first, &merge);
+    Merge merge = {folder, visit, context};
+    struct stat own;
+    if (keep_name(&merge, "") < 0)
+        return -1;
+    if (folder->side != PRIVATE && each_entry(folder->name, visit_disks, &merge) < 0)
+        merge.result = -1;
+    if (is_listed(folder))
+        note_listing(folder->name, merge.names, merge.size);
+    if (!merge.result && (folder->side == PRIVATE || status_of(folder->private, &own)))
+        merge.result = each_entry(folder->private, visit_private, &merge);
+    KERNEL(munmap, merge.names, merge.room);
+    return merge.result;
 }

@@ -117,6 +117,14 @@ void add_flags(const char *name, unsigned flags, const struct stat *found) {
     SET(table->state, is_news ? TOUCHED | NOTED : TOUCHED);
 }
 
+/* Notes what the disk had in a folder, as an entry with no flags: "/a/b//the/folder". `names` has
+ * each between slashes, and room for the rest. If the table has none, the folder counts as empty. */
+void note_listing(const char *folder, char *names, size_t size) {
+    strcpy(names + (table->end + size < TABLE_BYTES / 2 && size < TABLE_BYTES / 8 ? size : 1),
+           folder);
+    find_or_add(names);
+}
+
 bool is_on_nodes_disk(const struct stat *status) { return status->st_dev == table->device; }
 
 void note_fault(int error) {

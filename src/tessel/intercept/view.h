@@ -97,6 +97,7 @@ typedef struct {
     char *name;                           /* The script's path: the end of `private`. */
     unsigned flags;                       /* Its own, and those that it inherits. */
     bool wants_folder;                    /* It was spelled with a final slash. */
+    bool is_missing;                      /* From the disk, which is its side. */
     struct stat status;                   /* All zero if nothing is there. */
     char private[ROOT_MAX + PATH_MAX];
 } Place;
@@ -179,6 +180,7 @@ bool is_viewing(void);
 const char *view_root(void);
 char *without_root(char *path);
 unsigned flags_of(const char *name);
+void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);
 
 /* paths.c */
@@ -187,6 +189,7 @@ int descriptor_path(int descriptor, char *path);
 int resolve(Place *place, int at, const char *path, int following);
 void note(const Place *place, unsigned use);
 int look(Place *place, int at, const char *path, int following, unsigned use);
+bool is_listed(const Place *folder); /* Whether the table has that. */
 int each_name(const Place *folder, Visitor *visit, void *context);
 
 /* overlay.c */

@@ -57,9 +57,13 @@ def identity_of(path: str) -> Identity | None:
     return status and identity(status)
 
 
+def users_names(names: Iterable[str]) -> set[str]:
+    return {name for name in names if not name.startswith(_OWN_NAMES)}
+
+
 def names_in(folder: str) -> set[str]:
     try:
-        return {name for name in os.listdir(folder or "/") if not name.startswith(_OWN_NAMES)}
+        return users_names(os.listdir(folder or "/"))
     except OSError:
         return set()
 

@@ -50,6 +50,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     old: Old = Old.NONE
     content: bytes = b""  #: Of an old file that the task was given, packed, unless it is large.
     is_lock: bool = False  #: It took this, and then wanted an untracked path before its turn.
+    #: Those that came to a listed folder, or left it, between a listing and the sight.
+    moved_names: list[str] = []
 
     @property
     def is_listing(self) -> bool:

@@ -105,11 +105,15 @@ class Shower:
                 self._wanted.clear()
                 while not (self._is_closed or self._staging.is_hidden):
                     with _giving_way():
-                        self._cleared = self._ask_cleared()
-                        self._notice(time.monotonic())
-                        if not (self._show(self._due or self._take_due()) or self._write_ahead()):
+                        if not (self.take_turn(time.monotonic()) or self._write_ahead()):
                             break
         self._new = deque(maxlen=0)
+
+    def take_turn(self, now: float) -> bool:
+        """Show one round of paths. Return whether to go straight on."""
+        self._cleared = self._ask_cleared()
+        self._notice(now)
+        return self._show(self._due or self._take_due())
 
     def _notice(self, now: float) -> None:
         found = [self._new.popleft() for _ in range(len(self._new))]

@@ -6,7 +6,7 @@ path's content is that of the nearest entry at or above it (or else the disk's),
 below it laid on top.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Generic, TypeVar
 
 from tessel.script.files.names import parents
@@ -95,6 +95,19 @@ class PathTable(Generic[T]):
 
 
 class Table(PathTable[Entry]):
+    def __init__(self) -> None:
+        super().__init__()
+        self.before_adding: Callable[[str, Entry], None] = lambda path, entry: None
+        self.before_removal: Callable[[str], None] = lambda path: None
+
+    def add(self, path: str, entry: Entry) -> None:
+        self.before_adding(path, entry)
+        super().add(path, entry)
+
+    def remove(self, path: str) -> Entry:
+        self.before_removal(path)
+        return super().remove(path)
+
     def was_pending(self, path: str, ticket: int) -> bool:
         """Whether a path has not been put on disk since a call wrote it."""
         entries = (self.entries[each] for each in self.above(path))

@@ -117,10 +117,12 @@ class Given:
             return None if self._hidden.isdisjoint(with_parents(path)) else MISSING
         return sight
 
-    def names_in(self, folder: str) -> tuple[set[str], list[str]]:
+    def shows_disk(self, folder: str) -> bool:
+        return self._hidden.isdisjoint(with_parents(folder))
+
+    def names_in(self, folder: str, on_disk: set[str]) -> tuple[set[str], list[str]]:
         """Return the names that the call found in a folder, and those that are not the disk's."""
-        shows_disk = self._hidden.isdisjoint(with_parents(folder))
-        names = sights.names_in(folder) if shows_disk else set()
+        names = on_disk.copy()
         given = [path for path in {*self.sights, *self._hidden} if os.path.dirname(path) == folder]
         for path in given:
             (names.add if path in self.sights else names.discard)(os.path.basename(path))

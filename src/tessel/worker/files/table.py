@@ -100,10 +100,22 @@ class Table:
 
     def entries(self) -> Iterator[tuple[str, Entry]]:
         """Yield what has been added since the last `clear`."""
+        # Of two processes that add a path at once, one leaves a blank.
+        return ((name, entry) for name, entry in self._all() if entry.flags)
+
+    def listings(self) -> dict[str, list[set[str]]]:
+        """Return, by folder, the names that the disk had in it at each listing."""
+        found: dict[str, list[set[str]]] = {}
+        for text, _ in self._all():
+            names, is_listing, folder = text.partition("//")
+            if is_listing:
+                found.setdefault(f"/{folder}", []).append(set(names.split("/")) - {"", ".", ".."})
+        return found
+
+    def _all(self) -> Iterator[tuple[str, Entry]]:
         at, end = self.state[_FIRST], self.state[_END]
         while at < end:
             size, flags, *status = _ENTRY.unpack_from(self._memory, at)
-            if flags:  # Of two processes that add a path at once, one leaves a blank.
-                name = self._memory[at + _ENTRY.size : at + size].partition(b"\0")[0]
-                yield os.fsdecode(name), Entry(flags, Found(*status) if status[0] else None)
+            name = self._memory[at + _ENTRY.size : at + size].partition(b"\0")[0]
+            yield os.fsdecode(name), Entry(flags, Found(*status) if status[0] else None)
             at += size or end

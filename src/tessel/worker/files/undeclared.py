@@ -121,11 +121,14 @@ class Undeclared:
         above = frozenset().union(*map(with_parents, declared))
         seen: dict[str, Read] = {}
         patterns, claimed = self._listings.take(), self._claims.take()
+        has_listed = any(read.how & How.LISTED for read in reads.values())
+        listings = self._view.table.listings() if has_listed else {}
         for path, read in reads.items():
             if (read.how & How.LISTED and self._sight(read).shape is Shape.FOLDER) or (
                 read.how & How.LISTED and path in made
             ):
-                seen[path] = self._listing(read, sorted(patterns.get(path, ())), above)
+                wanted = sorted(patterns.get(path, ()))
+                seen[path] = self._listing(read, wanted, above, listings.get(path, []))
             elif path not in appended or habits.asks_size or read.how & How.LOOKED:
                 sight = self._sight(read)
                 may_ask = habits.asks_size or habits.starts_programs
@@ -186,18 +189,30 @@ class Undeclared:
         sight = self._viewer.sight(path, sights.status_of(path), whole=whole)
         return sight if _is_as_found(read) else UNSTEADY
 
-    def _listing(self, read: footprint.Read, patterns: list[str], declared: frozenset[str]) -> Read:
+    def _listing(
+        self,
+        read: footprint.Read,
+        patterns: list[str],
+        declared: frozenset[str],
+        listings: list[set[str]],
+    ) -> Read:
         """`declared` has the call's declared paths, and the folders above them."""
-        names, given = self.given.names_in(read.path)
+        on_disk = sights.names_in(read.path) if self.given.shows_disk(read.path) else set()
+        names, given = self.given.names_in(read.path, on_disk)
         own = sorted(os.path.basename(p) for p in declared if p and os.path.dirname(p) == read.path)
+        has_moved = not _is_as_found(read)
+        listings = listings or [set() if has_moved else on_disk]  # It passed no hook.
+        moved = set[str]().union(*(each ^ on_disk for each in listings)).difference(own, given)
+        moved = matching(sights.users_names(moved), patterns)
         return Read(
             name_of(read.path),
             sights.listing(matching(names.difference(own), patterns)),
             or_folder=read.path in declared,
-            has_moved=not _is_as_found(read),
+            has_moved=has_moved or bool(moved),
             patterns=patterns,
             given_names=sorted(matching(given, patterns)),
             declared_names=own,
+            moved_names=sorted(moved),
         )
 
     def _way_to(self, folder: str, own: set[str], met: dict[str, Shape]) -> Read | None:

@@ -3,6 +3,7 @@
 Values are compared, so a verdict is the same on a resume, and needs no shared file system. But a
 worker takes its sight of a path when the task ends, and the task may have seen something else. So a
 read is also stale if the path may have changed while the task ran, which tickets tell, not clocks.
+Declared outputs reach the disk at any time, so a worker also names what moved under a listing.
 """
 
 from collections import OrderedDict
@@ -196,6 +197,7 @@ class Checker:
         changes = self._past.later(path, ticket)
         # What a program outside the job does meanwhile, the task may see line by line too.
         is_ours = writer or was_written or changes or held.is_declared or report.floor < 0
+        is_ours = is_ours or (read.has_moved and self._past.may_have_moved(path, ticket))
         is_same = self._is_same(read, held, report) or (read.or_folder and held.sight == FOLDER)
         if is_same and not (read.has_moved and is_ours):
             # What is missing, a folder or was given cannot have been mistaken.
@@ -230,6 +232,10 @@ class Checker:
                 has_returned |= any((each.old.sight != MISSING) != was_there for each in changes)
         arrived = self._written.names_since(folder, report.floor) if report.floor >= 0 else set()
         arrived = matching(arrived.difference(read.given_names, read.declared_names), read.patterns)
+        for name in read.moved_names:
+            if self._past.may_have_moved(path := f"{folder}/{name}", ticket):
+                arrived.add(name)
+            has_returned |= bool(self._past.later(path, ticket))
         names = matching(names.difference(read.declared_names), read.patterns)
         is_same = read.sight == sights.listing(names)
         if is_same and (held.sight == FOLDER or read.or_folder) and not (arrived or has_returned):

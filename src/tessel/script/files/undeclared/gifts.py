@@ -194,7 +194,8 @@ class Gifts:
         if stale.is_listed:
             paths |= self._past.unsettled(folder)
             if is_elsewhere or held.place != folder:
-                paths.update(f"{folder}/{name}" for name in self._past.names_in(folder, held))
+                names = self._past.names_in(folder, held) | sights.names_in(folder)
+                paths.update(f"{folder}/{name}" for name in names)
         names = matching((path[len(folder) + 1 :] for path in paths - {folder}), stale.patterns)
         for path in folder, *(f"{folder}/{name}" for name in names):
             held = self._past.at(path, ticket)

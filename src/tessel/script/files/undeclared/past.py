@@ -4,7 +4,8 @@ That is what the disk has, but for two things. Declared writes may be pending. A
 run ahead, so whatever it is about to change while tasks are unsettled is noted first.
 """
 
-from collections import deque
+from collections import OrderedDict, deque
+from itertools import takewhile
 from stat import S_IFREG, S_ISDIR
 from typing import NamedTuple
 
@@ -12,6 +13,8 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
+from tessel.script.files.operands import LEAVES_FOLDER
+from tessel.script.files.stashes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.uses import task_name
 from tessel.script.link import Link
@@ -19,8 +22,10 @@ from tessel.script.sites import Sites
 from tessel.values import sights, tree
 from tessel.values.sights import FOLDER, MISSING, SMALL_FILE_BYTES, UNSTEADY, Shape, Sight
 from tessel.values.tree import Tree
+from tessel.wire.script import TOO_LARGE
 
 _MAX_CHANGES, _MAX_KEPT_BYTES = 200_000, 64 * 2**20
+_EMPTY_BYTES = 4096  # No version that holds nothing is larger.
 
 
 class Held(NamedTuple):
@@ -62,6 +67,13 @@ class Past:
         self._watched: dict[str, tuple[sights.Identity | None, str]] = {}
         self.asked_for: set[str] = set()  #: Those of them that a task has used.
         self.fetches = 0  #: Of declared versions.
+        # Paths that were pending, and folders above them: the next ticket when that ended.
+        self._were_pending: OrderedDict[str, int] = OrderedDict()
+        self._were_above: OrderedDict[str, int] = OrderedDict()
+        # Folders that outputs will bring, by their parents: the ticket of the first such output.
+        self._brought: dict[str, dict[str, int]] = {}
+        self._bringing: deque[tuple[int, str, str]] = deque()  # The same, oldest first.
+        table.before_adding, table.before_removal = self._begin_pending, self._end_pending
 
     @property
     def crowding(self) -> int:
@@ -111,6 +123,7 @@ class Past:
 
     def saw_folder_made(self, path: str) -> None:
         """A retiring task has made a folder, so it was there when the script came to make it."""
+        self._brought.get(path.rpartition("/")[0], {}).pop(path, None)
         if changes := self._changes.get(path):
             sure = (each for each in changes if each.is_sure)
             self._changes[path] = deque(each._replace(old=Held(FOLDER)) for each in sure)
@@ -125,9 +138,19 @@ class Past:
             changes += filter(None, [self._unannounced(path, self._link.next_ticket)])
         return changes
 
+    def may_have_moved(self, path: str, ticket: int) -> bool:
+        """Whether a declared write may have changed the disk at a path since a task was called."""
+        if path in self._table.below or self._table.covers(path):
+            return True
+        ends = (self._were_pending.get(step, 0) for step in (path, *parents(path)))
+        return max(self._were_above.get(path, 0), *ends) > ticket
+
     def at(self, path: str, ticket: int) -> Held:
         held = self._at(path, ticket)
-        return Held(MISSING) if held.sight == FOLDER and self._is_left_over(path) else held
+        is_later = self._brought.get(path.rpartition("/")[0], {}).get(path, 0) > ticket
+        if held.sight == FOLDER and (is_later or self._is_left_over(path)):
+            return Held(MISSING)
+        return held
 
     def _at(self, path: str, ticket: int) -> Held:
         if not (self._changes or self._watched or self._table.entries):
@@ -143,10 +166,9 @@ class Past:
             place = self._disk.old_content(pending[-1]) + path[len(pending[-1]) :]
             return self._declared(steps, ticket) or self.now(place)
         held = self.now(path)
-        if held.sight == MISSING and path in self._table.below:
-            entries = [e for name, e in self._table.entries.copy().items() if path in parents(name)]
-            if any(entry.first < ticket for entry in entries):
-                return Held(FOLDER, is_declared=True)
+        inside = self._table.inside(path) if held.sight == MISSING else ()
+        if any(self._needed_folder(each, ticket) for each in inside):
+            return Held(FOLDER, is_declared=True)
         return held
 
     def is_first_write(self, path: str, ticket: int) -> bool:
@@ -174,6 +196,7 @@ class Past:
         """Whether `at` gives the same for every task."""
         steps = path, *parents(path)
         is_pending = path in self._table.below or self._table.covers(path)
+        is_pending |= path in self._brought.get(path.rpartition("/")[0], ())
         return not (is_pending or path in self._watched) and self._changes.keys().isdisjoint(steps)
 
     def now(self, place: str) -> Held:
@@ -193,7 +216,31 @@ class Past:
     def unsettled(self, folder: str) -> set[str]:
         """Return the paths in a folder for which `at` may not give what the disk has."""
         pending, left = self._table.below.get(folder, {}).copy(), self._left_in.get(folder, ())
-        return {*self._changed_in.get(folder, ()), *pending, *left}
+        brought = self._brought.get(folder, {}).copy()
+        return {*self._changed_in.get(folder, ()), *pending, *left, *brought}
+
+    def _begin_pending(self, path: str, entry: Entry) -> None:
+        brought, settled, below = self._brought, self._link.settled, self._table.below
+        if path.rpartition("/")[0] in below or settled >= entry.ticket:
+            return
+        while self._bringing and self._bringing[0][0] <= settled:
+            ticket, above, folder = self._bringing.popleft()
+            if (siblings := brought.get(above, {})).get(folder) == ticket:
+                siblings.pop(folder, None)
+            if not siblings:
+                brought.pop(above, None)
+        for folder in takewhile(lambda each: not (each in below or exists(each)), parents(path)):
+            brought.setdefault(above := folder.rpartition("/")[0], {})[folder] = entry.ticket
+            self._bringing.append((entry.ticket, above, folder))
+
+    def _end_pending(self, path: str) -> None:
+        ticket, settled = self._link.next_ticket, self._link.settled
+        for ends, paths in (self._were_pending, [path]), (self._were_above, parents(path)):
+            while ends and next(iter(ends.values())) <= settled:
+                ends.popitem(last=False)
+            for each in paths if settled < ticket else ():
+                ends[each] = ticket
+                ends.move_to_end(each)
 
     def _is_left_over(self, folder: str) -> bool:
         """Whether an earlier run made a folder after a task had looked, and this one has not yet.
@@ -224,6 +271,19 @@ class Past:
                 content, part = Tree(value), steps[0][len(step) :]
                 return Held(sights.in_tree(content, part), None, content, part, True)
         return None
+
+    def _needed_folder(self, path: str, ticket: int) -> bool:
+        """Whether a task before this one left anything at a pending path, if only for a time."""
+        if (entry := self._table.entries.get(path)) is None or entry.first >= ticket:
+            return False
+        if entry.mode & LEAVES_FOLDER:
+            return True
+        versions = {entry.version, *dict(self._history.replaced_after(entry.first, [path]))}
+        for version in sorted(filter(ticket.__gt__, versions), reverse=True):
+            (value,) = self._link.fetch([version], partial=True, early=True, most=_EMPTY_BYTES)
+            if value == TOO_LARGE or (isinstance(value, bytes | memoryview) and Tree(value).items):
+                return True
+        return False
 
     def _keep(self, place: str) -> Held:
         status = sights.status_of(place)
