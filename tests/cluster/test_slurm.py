@@ -300,3 +300,32 @@ def test_three_allocations_end_with_no_warning_and_lose_their_local_disks(slurm,
     for name in "history10", "history20000", "history300000":
         assert (work / name).read_text() == (plain / name).read_text()
     assert not any(local.iterdir())
+
+
+RANKS = """
+import os, subprocess
+from pathlib import Path
+from tessel import ReadFile, task
+
+@task(cores=2)
+def model(namelist: ReadFile):
+    return subprocess.check_output(["mpirun", "cat", namelist], text=True).replace("\\n", "")
+
+assert os.environ["SLURM_NODELIST"]  # Naming it must not hand it to mpirun.
+results = []
+for member in range(4):
+    Path("namelist").write_text(f"{member}\\n")
+    results.append(model("namelist"))
+print(*results)
+"""
+
+
+@pytest.mark.skipif(not shutil.which("mpirun"), reason="this needs Open MPI")
+def test_mpirun_fills_its_tasks_cores_and_no_others(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    (tmp_path / "study.py").write_text(RANKS)
+    as_root = "OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1"
+    study = f"{as_root} {TESSEL} run --cluster {folder} study.py > printed; touch finished"
+    with allocation(folder, machines=2, then=study):
+        wait_until((tmp_path / "finished").exists, "the script to finish")
+    assert (tmp_path / "printed").read_text() == "00 11 22 33\n"

@@ -25,7 +25,7 @@ def test_only_a_wait_for_the_nodes_disk_is_free(
     async def watch_for_ten_timeouts():
         pool = WorkerPool(Mock(), tmp_path)
         pool.close()
-        pool._pipes, pool._lose = [SimpleNamespace(stalled_seconds=0.0)], Mock()
+        pool._pipes, pool._kill_task = [SimpleNamespace(stalled_seconds=0.0)], Mock()
         worker, watch = Mock(timers={}), Stopwatch(20)
         for second in range(200):
             sampler = Mock(take=Mock(return_value=Sample(second, state, 1.0, 0.0)))
@@ -33,7 +33,7 @@ def test_only_a_wait_for_the_nodes_disk_is_free(
             pool._stop_watching(worker)
             if not is_stalled:
                 pool._disk._thread.join()
-        return pool._lose.called
+        return pool._kill_task.called
 
     try:
         assert asyncio.run(watch_for_ten_timeouts()) == times_out

@@ -19,12 +19,13 @@ from tessel.ambient import (
     state,
     variables,
 )
+from tessel.ambient.binding import Binding
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
 from tessel.ambient.handed import Taken
 from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
-from tessel.values import codec, errors, hooks
+from tessel.values import codec, errors, hooks, origin, threads
 from tessel.values._guard import Guard
 
 #: Among the watched names: if any task may change a setting; before the dotted name of a library's
@@ -40,6 +41,7 @@ class Guest:
     def __init__(self, enter_directory: Callable[[str], None]) -> None:
         self.state: bytes | None = None  #: The one in force.
         self.cores = 1
+        self._threads = threads.chosen_in(origin.environment)
         #: Says whether the last task left nothing for `after_task` to deal with.
         self.is_untouched: Callable[[], bool] = bool
         self._holds: Callable[[], bool] = bool
@@ -51,6 +53,7 @@ class Guest:
         self._taken: Taken | None = None
         self.carried = Carried()
         self._input = Bait()
+        self._binding = Binding()
         exits.watch()
         self.after_imports()
 
@@ -88,8 +91,10 @@ class Guest:
             for _, stream, before in self._streams:
                 guard.expect_equal(functools.partial(pickle.dumps, stream), before)
             self.carried.unmark()
-        if cores != self.cores:
-            state.limit_threads(cores)
+            self._binding.take(cores)
+            if cores != self.cores or contents.threads != self._threads:
+                self._threads = contents.threads
+                threads.limit(threads.loaded_pools(), self._threads, cores)
         self.state, self.cores = wanted, cores
 
     def after_task(self) -> None:
@@ -108,6 +113,11 @@ class Guest:
     def after_outputs(self) -> None:
         """A task's outputs are stored, and may have been made from what it left open."""
         figures.end_task()
+
+    def after_unit(self) -> None:
+        if self._binding.is_wanted:
+            self._binding.release()
+            self.state = None
 
     def _tell_leftovers(self) -> None:
         """The process's own tables are put back with the next state, and libraries' here."""

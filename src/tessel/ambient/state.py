@@ -21,7 +21,7 @@ from tessel.ambient import (
 )
 from tessel.ambient.tables import Change, Snapshot, Tables
 from tessel.ambient.variables import differences
-from tessel.values import codec, hooks, imports, origin
+from tessel.values import allocation, codec, hooks, imports, origin, threads
 from tessel.values._guard import Guard, directory
 from tessel.values.errors import CannotTravel
 from tessel.values.process import Meaning, State
@@ -54,6 +54,7 @@ class Contents(NamedTuple):
     has_input: bool  #: Whether text waits on the script's standard input.
     unseen: dict[str, str | None]  #: Variables that compiled code has set.
     handed: dict[str, Any]
+    threads: dict[str, int]  #: The user's numbers, by library.
 
 
 def make_guard() -> Guard:
@@ -84,8 +85,8 @@ def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) ->
     patches.apply(wanted.patches)
     origin.directory = wanted.start
     enter_directory(os.path.normpath(os.path.join(wanted.start, wanted.directory)))
-    threads = dict.fromkeys(origin.THREAD_VARIABLES, str(cores))
-    changed = differences(variables.read(), origin.environment | threads | wanted.variables)
+    users = {k: v for k, v in (origin.environment | wanted.variables).items() if v is not None}
+    changed = differences(variables.read(), allocation.for_task(users, cores))
     EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])
     variables.take_on(wanted.unseen)
     time.tzset()
@@ -95,17 +96,11 @@ def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) ->
     return wanted
 
 
-def limit_threads(cores: int) -> None:
-    """Set the threads of the math libraries that are loaded. Later ones read the environment."""
-    import threadpoolctl
-
-    threadpoolctl.threadpool_limits(cores)
-
-
 def limit_numba_threads(cores: int) -> None:
     """This starts Numba's threads, so it is only for tasks that may use them."""
     if numba := sys.modules.get("numba"):
-        numba.set_num_threads(min(cores, numba.config.NUMBA_NUM_THREADS))
+        most = numba.config.NUMBA_NUM_THREADS
+        numba.set_num_threads(most if "NUMBA_NUM_THREADS" in os.environ else min(cores, most))
 
 
 def _capture() -> State:
@@ -125,6 +120,7 @@ def _capture() -> State:
         standard_input.has_text(),
         dict(variables.unseen),
         handed.current,
+        threads.in_force(origin.environment),
     )
     variables.watch(contents.watched)
     logged_warnings.watch()

@@ -204,12 +204,12 @@ class Dispatcher:
                     self.doubt(extent)
         elif message.cause is not Cause.CRASHED:
             if self._on_killed(host, unit, message, now):
-                self._commits.crashed(unit, f"{message.detail} {MAX_KILLS} times")
+                self._commits.crashed(unit, f"{message.detail} {MAX_KILLS} times{message.remains}")
                 return
         elif len(unit.tasks) > 1:  # Nobody is blamed until the culprit has been found alone.
             self._planner.alone.update(unit.tasks)
         elif not self._may_retry(first):
-            self._commits.crashed(unit, message.detail)
+            self._commits.crashed(unit, message.detail + message.remains)
             return
         self._commits.squash(unit)
 

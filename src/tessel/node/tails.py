@@ -39,7 +39,7 @@ class Tails:
                 status = os.lstat(place) if path else os.stat(place)
                 if S_ISREG(status.st_mode):
                     if (key := (status.st_dev, status.st_ino)) not in self._streams:
-                        self._streams[key] = _Stream(worker, path, _open(place, path))
+                        self._streams[key] = _Stream(worker, path, open_stream(place, path))
                     present.add(key)
         found, room = [], _REPLY_BYTES
         for key, stream in list(self._streams.items()):
@@ -75,7 +75,7 @@ class Tails:
                     yield name, b"/" + path, place
 
 
-def _open(place: bytes, path: bytes) -> BinaryIO:
+def open_stream(place: bytes, path: bytes) -> BinaryIO:
     file = open(place, "rb", buffering=0)  # noqa: SIM115
     start = file.seek(max(0, _length(file) - _BACKLOG_BYTES))
     if not path and (end := file.read().rfind(CALL_END)) >= 0:

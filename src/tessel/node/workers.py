@@ -17,6 +17,7 @@ from typing import BinaryIO
 import msgspec
 
 from tessel.launch import templates
+from tessel.node import remains
 from tessel.node.disk_probe import DiskProbe
 from tessel.node.folders import make_pool_folder
 from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes, updated_bytes
@@ -54,6 +55,7 @@ class _Worker:
     timers: dict[str, asyncio.TimerHandle] = field(default_factory=dict)
     idle_since: float = 0.0
     is_spent: bool = False
+    has_crashed: bool = False  # Its files are being kept, and its unit is then returned.
     stopped_looks: int = 0  # In a row,
     stopped_turns: bytes = b""  # and with these. A limiter such as `cpulimit` lets it run between.
 
@@ -263,7 +265,8 @@ class WorkerPool:
                     self._idle.remove(worker)
                 self._stop_watching(worker)
                 cause, detail = worker.explain_exit(status, met_full_disk)
-                self._pipes[-1].then(partial(self._lose, worker, cause, detail))
+                lose = self._lose_task if cause in (Cause.CRASHED, Cause.FELLED) else self._lose
+                self._pipes[-1].then(partial(lose, worker, cause, detail))
             case template.Unprepared(reason):
                 self._pipes[-1].then(partial(self._session.line.send, Unfit(reason)))
             case None:
@@ -280,7 +283,7 @@ class WorkerPool:
             worker.is_spent = True
             return
         unit = worker.unit
-        if unit is None:
+        if unit is None or worker.has_crashed:
             remove_files(news.parts if isinstance(news, Finished) else [])
             return
         if isinstance(news, Feed):
@@ -309,7 +312,7 @@ class WorkerPool:
         is_excused = seen.state == "D" and self._disk.is_stalled(seen.now)
         watch.look(seen if worker.read_gauge().is_in_task else None, is_excused=is_excused)
         if watch.seconds > timeout:
-            self._lose(worker, Cause.CRASHED, f"ran past its timeout of {timeout:g} s")
+            self._kill_task(worker, f"ran past its timeout of {timeout:g} s")
         elif watch.stopped_seconds > timeout:
             self._lose(worker, Cause.KILLED, "was stopped by a signal")
         else:
@@ -328,18 +331,34 @@ class WorkerPool:
             used -= later.baseline - reading.baseline
             if used > limit and later.turns == reading.turns:
                 detail = f"ran out of memory: it used {used:,} bytes and asked for {limit:,}"
-                self._lose(worker, Cause.CRASHED, detail)
+                self._kill_task(worker, detail)
                 return
         pause = (time.thread_time() - began) * len(self._by_unit) / _MEMORY_POLL_SHARE
         worker.timers["memory"] = self._loop.call_later(
             max(pause, _MEMORY_POLL_SECONDS), self._watch_memory, worker, limit, helpers
         )
 
-    def _lose(self, worker: _Worker, cause: Cause, detail: str) -> None:
+    def _kill_task(self, worker: _Worker, detail: str) -> None:
+        printed = remains.end_task(worker.pid, self._folder / str(worker.number))
+        self._lose_task(worker, Cause.CRASHED, detail, printed)
+
+    def _lose_task(self, worker: _Worker, cause: Cause, detail: str, printed: bytes = b"") -> None:
+        """Lose a dead worker once its task's files are safe."""
+        if worker.kind is None or worker.number not in self._workers:
+            self._lose(worker, cause, detail)
+            return
+        worker.has_crashed = True
+        del self._workers[worker.number]
+        self._stop_watching(worker)
+        folder = self._folder / str(worker.number)
+        keeping = self._loop.run_in_executor(None, remains.keep, folder, worker.kind.name, printed)
+        keeping.add_done_callback(lambda kept: self._lose(worker, cause, detail, kept.result()))
+
+    def _lose(self, worker: _Worker, cause: Cause, detail: str, kept: str = "") -> None:
         unit = worker.unit
         self._end(worker)
         if unit is not None:
-            self._session.on_worker(unit, Returned(unit, cause, detail))
+            self._session.on_worker(unit, Returned(unit, cause, detail, remains=kept))
 
     def _end(self, worker: _Worker) -> None:
         self._forget(worker)

@@ -2,7 +2,8 @@
 
 import os
 
-THREAD_VARIABLES = [f"{name}_NUM_THREADS" for name in ("OMP", "OPENBLAS", "MKL", "BLIS", "NUMEXPR")]
+from tessel.values import threads
+
 #: Or else gfortran, which finds a file behind standard output, would keep its text until the exit.
 FORTRAN_UNBUFFERED = "GFORTRAN_UNBUFFERED_PRECONNECTED"
 #: Prefixes of the variables that count only as a process starts.
@@ -17,7 +18,7 @@ is_reusable = False
 def added_variables() -> dict[str, str]:
     """Return what the script has set, for libraries that read it only as they are imported."""
     added = os.environ.items() - environment.items()
-    return {name: value for name, value in sorted(added) if name not in THREAD_VARIABLES}
+    return {name: value for name, value in sorted(added) if name not in threads.VARIABLES}
 
 
 def for_workers() -> dict[str, str]:
@@ -25,7 +26,7 @@ def for_workers() -> dict[str, str]:
     seed = os.environ.get("PYTHONHASHSEED", "0")
     # By its value, the preloaded library knows to keep it from programs that write to a log.
     fortran = {FORTRAN_UNBUFFERED: environment.get(FORTRAN_UNBUFFERED, "yes, for tessel")}
-    return dict.fromkeys(THREAD_VARIABLES, "1") | fortran | {"PYTHONHASHSEED": seed}
+    return fortran | {"PYTHONHASHSEED": seed}
 
 
 def for_workers_start() -> dict[bytes, bytes]:
@@ -34,5 +35,5 @@ def for_workers_start() -> dict[bytes, bytes]:
         entries = (os.fsdecode(entry).partition("=") for entry in file.read().split(b"\0"))
     loaders = {name: value for name, _, value in entries if name.startswith(_LOADERS)}
     rest = {name: value for name, value in environment.items() if not name.startswith(_LOADERS)}
-    whole = rest | loaders | for_workers()
+    whole = rest | loaders | threads.for_loading(environment) | for_workers()
     return {os.fsencode(name): os.fsencode(value) for name, value in whole.items()}

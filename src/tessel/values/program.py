@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from types import FunctionType
 from typing import Any
 
-from tessel.values import codec, process
+from tessel.values import codec, process, threads
 from tessel.values._guard import Guard
 from tessel.values.catalog import catalog
 from tessel.values.encoder import Encoder, Refer
@@ -169,5 +169,7 @@ class Program:
         variables = [(name, os.environ[name]) for name in sorted(found.words & os.environ.keys())]
         arguments = sys.argv[1:] if "argv" in found.words else None
         meaning = found.digest, state.digest, shape, options.cores, variables, arguments
-        digest = codec.checksum(codec.dumps(meaning))
+        # Exporting one thread gives the job's workers the environment that they have anyway.
+        chosen = sorted(threads.chosen_in(os.environ).items()) if options.cores > 1 else []
+        digest = codec.checksum(codec.dumps((*meaning, chosen) if chosen else meaning))
         return self._define_kind(self.name, digest, code.dump(), options)

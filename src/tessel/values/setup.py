@@ -15,7 +15,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from tessel.values import literals, origin
+from tessel.values import allocation, literals, origin, threads
 from tessel.values.modules import (
     add_library_folders,
     is_user_file,
@@ -41,11 +41,11 @@ _versions: dict[str, tuple[str, str]] = {}  # The script's and this node's, wher
 
 def make_setup() -> Setup:
     """Describe this process to the nodes."""
-    texts = list(_users_texts())
-    named = sorted({*_named_variables("\n".join(texts)), *borrowed_names()})
-    literals.keeps_nans |= any(map(literals.tests_nan, texts))
+    named = sorted(named_variables())
+    literals.keeps_nans |= any(map(literals.tests_nan, _users_texts()))
+    sent = {*named, allocation.CORES_A_RANK}
     inherited = {
-        k: v for k, v in origin.environment.items() if k in named or not NODES_OWN.fullmatch(k)
+        k: v for k, v in origin.environment.items() if k in sent or not NODES_OWN.fullmatch(k)
     }
     payload: Any = (
         _FORMAT,
@@ -84,6 +84,9 @@ def adopt(setup: Setup) -> None:
     os.environ.clear()
     os.environ.update(inherited | own)
     origin.environment = dict(os.environ)
+    os.environ.update(threads.for_loading(origin.environment))
+    os.environ["OMP_PROC_BIND"] = "false"  # Or every worker would inherit one core.
+    allocation.named.update(named)
     for library in libraries:
         # The script may need what its tasks do not. A task that does need it fails by name.
         with contextlib.suppress(Exception):
@@ -97,10 +100,10 @@ def borrowed_names() -> dict[str, str]:
     return {name: value for name, value in found.items() if value and "/" not in value}
 
 
-def _named_variables(text: str) -> set[str]:
+def named_variables() -> set[str]:
     """Return those of a node's own variables that the user's text names, and so may read."""
-    words = _VARIABLE.findall(text)
-    return {
+    words = _VARIABLE.findall("\n".join(_users_texts()))
+    return set(borrowed_names()) | {
         word for word in words if NODES_OWN.fullmatch(word) and not _NODES_ALONE.fullmatch(word)
     }
 

@@ -8,7 +8,11 @@ from collections.abc import Mapping
 NODES_OWN = re.compile(
     # These say what the script is to work on.
     r"(?!.*(_ARRAY|_JOBINDEX|_SUBMIT_DIR|_O_WORKDIR)|SLURM_JOB_NAME|(PBS|LSB)_JOBNAME)"
-    r"((SLURM|PBS|LSB|PMIX?|OMPI|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
+    r"((SLURM|PBS|LSB|SSH|XDG|TESSEL)_.*|.*_VISIBLE_DEVICES|HOST(NAME)?|TE?MP(DIR)?"
+    # What launchers tell their ranks. Other variables of an MPI are the user's settings.
+    r"|PMI_.*|PMIX_(?!MCA_).*|OMPI_(COMM_WORLD_.*|UNIVERSE_SIZE|.*APP_CTX.*|FIRST_RANKS|COMMAND"
+    r"|ARGV|FILE_LOCATION|MCA_(ess|ess_base_.*|pmix|initial_wdir|plm_slurm_args|orte_(ess_.*|.*_uri"
+    r"|.*_session_dir|precondition_transports|app_num|num_nodes|launch|bound_at_launch)))"
     r"|PYTHONHOME)"
 )
 #: By these the node's Python finds Tessel. Workers get the script's once they are running.

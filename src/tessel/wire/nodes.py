@@ -327,6 +327,7 @@ class Returned(Message):
     cause: Cause
     detail: str = ""
     missing: Extent | None = None
+    remains: str = ""  #: Where its files are, to follow `detail` if this is the task's failure.
 
 
 class Stored(Message):

@@ -32,6 +32,7 @@ class Template:
     def __init__(self, node: socket.socket, folder: Path) -> None:
         self._node, self._folder, self._pid = node, folder, os.getpid()
         self._workers: dict[int, int] = {}  # Process ids, by worker.
+        self._dismissed: set[int] = set()  # The node has no more use for their files.
         self._wake, self._waker = socket.socketpair()
         self._waker.setblocking(False)
 
@@ -70,6 +71,9 @@ class Template:
                 self._node.send(wire.encode(wire.Forked(worker, pid)))
             case wire.Kill(worker) if worker in self._workers:
                 _kill_group(self._workers[worker])
+                self._dismissed.add(worker)
+            case wire.Kill(worker):
+                discard_folder(self._folder / str(worker))
         return bool(packet)
 
     def _reap(self) -> None:
@@ -81,7 +85,9 @@ class Template:
                 code = os.waitstatus_to_exitcode(status)
                 news = wire.Exited(worker, code, code == -signal.SIGBUS and self._is_disk_full())
                 self._node.send(wire.encode(news))
-                discard_folder(self._folder / str(worker))
+                if worker in self._dismissed:
+                    self._dismissed.remove(worker)
+                    discard_folder(self._folder / str(worker))
 
     def _is_disk_full(self) -> bool:
         with contextlib.suppress(OSError):

@@ -123,6 +123,8 @@ class Executor:
         except (NodeFault, CorruptInput, OSError) as fault:
             self._abandon()
             raise fault.args[0] if type(fault) is NodeFault else fault from None
+        finally:
+            self._guest.after_unit()
         self._versions.end()
         self._sandbox.end()
         return seconds, failed

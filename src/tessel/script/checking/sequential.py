@@ -9,15 +9,13 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import Any
 
-from threadpoolctl import ThreadpoolController
-
 from tessel.launch.resources import peak_memory
 from tessel.script.checking.unfinished import UnfinishedJob
 from tessel.script.engine import Engine
 from tessel.script.start.naming import wanted_by
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
-from tessel.values.origin import THREAD_VARIABLES
+from tessel.values import allocation, origin, setup, threads
 
 
 class Sequential(Engine):
@@ -25,7 +23,7 @@ class Sequential(Engine):
         self.in_task = False
         self._report_path = options.report and options.report.absolute()
         self._started, self._calls = time.perf_counter(), 0
-        self._modules, self._pools = 0, ThreadpoolController()
+        self._modules, self._pools = 0, threads.loaded_pools()
         self._job = None if options.fresh else UnfinishedJob.watch(wanted_by(options).title)
 
     def call(
@@ -66,15 +64,22 @@ class Sequential(Engine):
     @contextlib.contextmanager
     def _threads(self, cores: int) -> Iterator[None]:
         if self._modules != len(sys.modules):  # Looking for math libraries takes a millisecond.
-            self._modules, self._pools = len(sys.modules), ThreadpoolController()
-        before = {name: os.environ.get(name) for name in THREAD_VARIABLES}
-        os.environ.update(dict.fromkeys(before, str(cores)))
+            self._modules, self._pools = len(sys.modules), threads.loaded_pools()
+            allocation.named.update(setup.named_variables())
+        chosen, before = threads.in_force(origin.environment), dict(os.environ)
+        during = allocation.for_task(before, cores)
+        changed = {name for name, _ in before.items() ^ during.items()}
+        _set_variables(changed, during)
         try:
-            with self._pools.limit(limits=cores):
+            with threads.limit(self._pools, chosen, cores):
                 yield
         finally:
-            for name, value in before.items():
-                if value is None:
-                    os.environ.pop(name, None)
-                else:
-                    os.environ[name] = value
+            _set_variables(changed, before)
+
+
+def _set_variables(names: set[str], environment: dict[str, str]) -> None:
+    for name in names:
+        if name in environment:
+            os.environ[name] = environment[name]
+        else:
+            os.environ.pop(name, None)
