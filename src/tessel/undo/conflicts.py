@@ -1,0 +1,123 @@
+"""Finding what strangers have done to the paths that a run changed, and planning around it."""
+
+import os
+import stat
+from os import stat_result
+
+from tessel.undo import applying, asides, files, plans, rows, seals, stores
+from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.jobs import LoggedRun
+from tessel.undo.plans import Plan
+from tessel.undo.records import Kind, Record
+from tessel.undo.rewinding import Node, Rewound
+from tessel.undo.seals import Seal
+
+
+def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Plan:
+    """Refuse if that would undo a stranger's change, unless the user has chosen to."""
+    doubtful = [path for path in seal.doubtful if files.exists(path)]
+    records = run.records() + seals.as_new(seal.unlogged + doubtful)
+    model = Rewound(records, choice.kept_paths, is_copy=run.is_copy)
+    for path, image in model.lost.items():
+        raise Refused(
+            f"the stopped job changed {path}, and its original is missing from {image}. Put it"
+            f" there, or put the original at its own path and add --keep {path}"
+        )
+    survey = _Survey(model, seal)
+    changed = survey.changed | _changed_meanwhile(records)
+    removed = survey.removed() | model.vanished
+    changed, removed, unsure = (
+        {path for path in paths if not files.is_within(path, choice.kept_paths)}
+        for paths in (changed - set(doubtful), removed, doubtful)
+    )
+    if not choice.undo:
+        _ask(changed, {path for path in removed if not stores.is_inside(path)}, unsure)
+    if gone := [path for path in model.vanished if not stores.is_inside(path)]:
+        notify(f"{named(gone)} cannot come back, since it was removed after the job changed it")
+    for image in model.unused:
+        os.unlink(image)  # The file would keep its second link.
+    plan = plans.make(run, model, survey.own_rows, applying.FOLDER, changed | unsure)
+    if shared := [each.then for each in plan.rewrites if each.theirs]:
+        notify(f"the rows that others added to {named(shared)} stay, and come before the job's")
+    return plan
+
+
+def _ask(changed: set[str], removed: set[str], unsure: set[str]) -> None:
+    if changed:
+        cause = f"the stopped job changed {named(changed)}, and so has someone else"
+    elif removed:
+        cause = f"the stopped job changed {named(removed)}, and someone else has removed it"
+    elif unsure:
+        cause = f"{named(unsure)} changed as the last run's machine was lost, maybe not by that run"
+    else:
+        return
+    raise Refused(
+        f"{cause}. To start from it as it is now, add --keep {min(changed or removed or unsure)}."
+        " To start from what the job began with, add --undo, which saves what is there now"
+    )
+
+
+def _changed_meanwhile(records: list[Record]) -> set[str]:
+    """Return what strangers changed between two of the run's changes.
+
+    Removing a file that the run had made is no conflict: an undo would do the same.
+    """
+    return {each.path for each in records if each.kind == Kind.FOREIGN and not (each.a and each.c)}
+
+
+class _Survey:
+    """Compares the disk with the seal."""
+
+    def __init__(self, model: Rewound, seal: Seal) -> None:
+        self.changed: set[str] = set()
+        self.own_rows: dict[str, list[rows.Span]] = {}
+        self._model, self._seal, self._unchanged = model, seal, set(seal.unchanged)
+        self._coming = {node.then: node for node in model.nodes if node.then and node.must_move}
+        for node in model.nodes:
+            self._check(node)
+
+    def removed(self) -> set[str]:
+        """Return the paths that the run left in use, that are free, and that an undo would fill."""
+        return {path for path in self._coming if path in self._seal.paths and not files.exists(path)}
+
+    def _check(self, node: Node) -> None:
+        differing = [path for path, status in seals.subjects(node) if self._differs(path, status)]
+        if rows.is_appended(node) and self._finds_rows(node, is_same=not differing):
+            return
+        if not differing:
+            return
+        if node.now in self._unchanged or (node.blocks and seals.has_original_bytes(node)):
+            node.size = node.time_ns = None  # None of its bytes are the run's.
+        elif not node.size and not node.must_move:
+            node.time_ns = None  # The run changed only its metadata.
+        elif not stores.is_inside(node.now):
+            self.changed.update(path for path in differing if not self._is_original(path))
+
+    def _differs(self, path: str, status: stat_result) -> bool:
+        if sealed := self._seal.paths.get(path):
+            return not sealed.is_at(path, status)
+        return not stat.S_ISDIR(status.st_mode) and not asides.is_placeholder(path)
+
+    def _finds_rows(self, node: Node, is_same: bool) -> bool:
+        assert node.status
+        if (sealed := self._seal.own_rows.get(node.now)) is None:
+            return False
+        spans = rows.locate(node.now, sealed)
+        if spans is None and node.size and node.status.st_size == node.size.a:
+            spans = []  # The user has taken them out.
+        if spans is None:
+            return False
+        is_all_ours = not rows.gaps(spans, 0, node.status.st_size)
+        if not (node.then or is_all_ours or self._model.is_free(node.now)):
+            return False  # The others' rows have no file to stay in.
+        self.own_rows[node.now] = spans
+        if not is_same and not spans:
+            node.time_ns = None
+        return True
+
+    def _is_original(self, path: str) -> bool:
+        """Whether the user has put back what the undo would."""
+        original = self._coming.get(path)
+        return bool(
+            original and original.is_file and not original.size and files.are_equal(path, original.now)
+        )

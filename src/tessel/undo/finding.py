@@ -1,0 +1,149 @@
+"""Finding a job's store, also after its folder was renamed, moved or copied."""
+
+import os
+import shutil
+from collections.abc import Iterator
+
+from tessel.undo import files, flags, machines, seals, stores
+from tessel.undo.choices import AS_THEY_ARE, Choice, Refused
+from tessel.undo.jobs import Index, Job
+from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
+from tessel.wire.removal import remove
+
+
+def find(job: Job) -> Index | None:
+    """Return the index of the job that was begun in this folder, or at its path."""
+    title, place, identity = job.name.split("-")
+    found = [
+        index
+        for folder in _stores(job, title, job.directory)
+        if place in (name := os.path.basename(folder)) or identity in name
+        if (index := Index.load(folder))
+    ]
+    for index in found:
+        if machines.is_same(index.identity, job.identity):
+            return index
+    flag = flags.read(job)
+    for index in found:
+        if flag.token.startswith(index.id) if flag else _has_come_back(index):
+            return index
+    return None
+
+
+def choose(job: Job, choice: Choice, expected: str | None) -> Index | None:
+    """Return the index that a run is to use. Refuse if there must be one that is not here."""
+    index, flag = find(job), flags.read(job)
+    if choice.moved_from and not index:
+        index = _find_moved(job, os.path.realpath(choice.moved_from))
+    if choice.keep or choice.fresh:
+        return index
+    if index:
+        for token in filter(None, (expected, flag and flag.token)):
+            if flags.is_behind(index, token):
+                raise stale(index)
+        if flag and not flag.token.startswith(index.id) and not index.is_finished:
+            raise missing(flag.folder)
+    elif flag and not machines.is_same(flag.identity, job.identity):
+        _check_copy(job, flag)
+    elif flag or expected:
+        raise missing(flag.folder if flag else stores.root_for(job.directory))
+    return index
+
+
+def missing(where: str) -> Refused:
+    return Refused(
+        f"a stopped run of this job may have changed files here, and its undo log in {where} is"
+        f" missing or out of reach. Put that back, or run where it can be reached. {AS_THEY_ARE}"
+    )
+
+
+def stale(index: Index) -> Refused:
+    return Refused(
+        f"the undo log in {index.folder} is older than the job's files, as when it comes from a"
+        f" backup. Put the latest one there. {AS_THEY_ARE}"
+    )
+
+
+def bring(index: Index, job: Job) -> None:
+    """Make a job belong to the folder that it is now run in. Its store follows."""
+    folder = f"{stores.root_of(index.folder)}/{job.name}"
+    if stores.root_of(folder) not in stores.roots_above(job.directory) or (
+        not files.is_same_mount(index.folder, job.directory)
+    ):
+        folder = f"{stores.root_for(job.directory)}/{job.name}"
+    if (folder, job.directory, job.identity) == (index.folder, index.directory, index.identity):
+        return
+    index.directory, index.identity = job.directory, job.identity
+    if folder == index.folder:
+        return index.save()
+    stores.make(os.path.dirname(folder))
+    remove(folder)
+    if files.is_same_mount(index.folder, os.path.dirname(folder)):
+        os.rename(index.folder, folder)
+    else:
+        _copy_store(index.folder, folder)
+    index.folder = folder
+    index.save()
+    files.sync_names([folder])
+
+
+def _copy_store(source: str, target: str) -> None:
+    remove(draft := f"{os.path.dirname(target)}/draft-{os.path.basename(target)}")
+    shutil.copytree(source, draft, symlinks=True)
+    files.sync(path for path, _ in files.walk(draft))
+    os.rename(draft, target)
+
+
+def _stores(job: Job, title: str, *places: str) -> Iterator[str]:
+    roots = [root for place in places for root in stores.roots_above(place)]
+    if flag := flags.read(job):
+        roots.append(stores.root_of(flag.folder))
+    for root in dict.fromkeys(roots):
+        yield from (f"{root}/{name}" for name in files.names_in(root) if name.startswith(title))
+
+
+def _find_moved(job: Job, old: str) -> Index | None:
+    found: dict[str, Index] = {}
+    for folder in _stores(job, job.name.partition("-")[0], job.directory, old):
+        if (index := Index.load(folder)) and files.is_within(index.directory, {old}):
+            found.setdefault(index.id, index)  # The nearest copy of its store.
+    if (flag := flags.read(job)) and (index := found.get(flag.token.partition(".")[0])):
+        return _unless_shared(index, job)
+    exact = [index for index in found.values() if index.directory == old] or list(found.values())
+    if len({index.directory for index in exact}) > 1:
+        raise Refused(f"several folders under {old} have such a job. Give --moved-from one of them")
+    latest = max(exact, key=lambda index: [run.began_ns for run in index.runs[-1:]], default=None)
+    return latest and _unless_shared(latest, job)
+
+
+def _unless_shared(index: Index, job: Job) -> Index:
+    """Refuse if a path outside the folder could mean either the old one's or the copy's."""
+    for path in changed_paths(run.records()) if (run := index.standing()) else ():
+        if stores.is_inside(path) or files.is_within(path, {index.directory}):
+            continue
+        twin = os.path.normpath(f"{job.directory}/{os.path.relpath(path, index.directory)}")
+        if twin != path and files.exists(twin) and files.exists(path):
+            raise Refused(
+                f"the stopped job changed {path}, which lies outside its folder, and {twin} may be"
+                f" a copy of that. Move the one away that the script is not to use. {AS_THEY_ARE}"
+            )
+    return index
+
+
+def _check_copy(job: Job, flag: flags.Flag) -> None:
+    """A copy may begin a job of its own, unless the files that it starts from are half updated."""
+    if (index := Index.load(flag.folder)) and flag.token.startswith(index.id):
+        records = run.records() if (run := index.standing()) else []
+        if not any(each.kind in DESTRUCTIVE or each.kind == Kind.ROWS for each in records):
+            return
+    raise Refused(
+        f"{job.directory} is a copy of {flag.directory}, made while a job was unfinished there. To"
+        f" resume that job here, add --moved-from {flag.directory}; that needs its undo log,"
+        f" {flag.folder}, in this folder or one above it. {AS_THEY_ARE}"
+    )
+
+
+def _has_come_back(index: Index) -> bool:
+    """Whether another folder at a job's path holds that job's changes, and so is a copy of it."""
+    run = index.standing()
+    return run is not None and seals.is_on_disk(run)

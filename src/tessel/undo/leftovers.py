@@ -1,0 +1,189 @@
+"""What becomes of leftovers when a job ends: they return, are saved, or are there already.
+
+After an edit, what the last run neither made nor removed returns to its path. With no edit it is
+saved: the run has made all that the script makes, and more would double a data set whose parts get
+random names. Each step moves a whole file, so after a kill the rest can be done in the same way.
+"""
+
+import os
+import stat
+import tempfile
+from collections.abc import Iterator
+from contextlib import suppress
+from os import lstat
+
+from tessel.undo import applying, asides, files, looks, plans, rows, stores
+from tessel.undo.choices import Notify, named
+from tessel.undo.jobs import Index, LoggedRun, State
+from tessel.undo.metadata import open_up
+from tessel.undo.plans import Plan, Rewrite
+from tessel.undo.records import Kind
+from tessel.undo.saving import Saver
+
+
+def undone_plans(index: Index) -> Iterator[tuple[LoggedRun, Plan]]:
+    """Yield them newest first."""
+    for run in reversed(index.logged()):
+        if run.entry.state == State.UNDONE:
+            yield run, plans.load(run)
+
+
+def settle(index: Index, notify: Notify, *, may_return: bool = True) -> None:
+    saver, returned = Saver(index.id), list[str]()
+    for run, plan in undone_plans(index):
+        later = [each for each in index.logged()[run.entry.number + 1 :] if _counts(each)]
+        is_edited = may_return and looks.is_edited_since(run)
+        _Settling(index, plan, later, saver, returned, is_edited=is_edited).settle()
+    files.sync(each for path in returned for each in files.upwards(path))
+    if returned:
+        notify(f"this run did not make {named(returned)}, so an earlier run's is back in place")
+    saver.report(notify)
+
+
+def save_originals(index: Index, notify: Notify) -> None:
+    """Save what the runs of a job that is given up have overwritten or removed."""
+    saver = Saver(index.id)
+    for run in filter(_counts, index.logged()):
+        records = run.records()
+        set_aside = {item: path for path, item in run.noted(asides.LIST)}
+        for each in records:
+            if each.kind == Kind.OLD and files.exists(each.other):
+                saver.save(each.other, set_aside.get(each.path, each.path))
+        blocks = [each for each in records if each.kind == Kind.BLOCK]
+        for each in records:
+            if each.kind == Kind.SIZE and files.exists(each.other):
+                spans = [(one.a, one.a + one.b) for one in blocks if one.other == each.other]
+                with suppress(OSError):
+                    _fill(each.other, each.path, rows.gaps(spans, 0, each.a))
+                    saver.save(each.other, each.path)
+    saver.report(notify, "the original of")
+
+
+def _counts(run: LoggedRun) -> bool:
+    """Whether its changes are part of the job's result."""
+    return run.entry.state in (State.STANDS, State.KEPT)
+
+
+def _fill(image: str, source: str, spans: list[rows.Span]) -> None:
+    with open(image, "r+b", buffering=0) as file:
+        for start, stop in spans:
+            files.copy_range(source, file.fileno(), start, stop, start)
+
+
+class _Settling:
+    """The leftovers of one run."""
+
+    def __init__(
+        self,
+        index: Index,
+        plan: Plan,
+        later: list[LoggedRun],
+        saver: Saver,
+        returned: list[str],
+        *,
+        is_edited: bool,
+    ) -> None:
+        self._plan, self._saver, self._returned, self._is_edited = plan, saver, returned, is_edited
+        self._directory, self._foreign = index.directory, set(plan.foreign)
+        records = [each for run in later for each in run.records()]
+        self._touched = looks.touched_by(records)
+        self._read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
+        self._new = {each.path for each in records if each.kind == Kind.NEW}
+        self._left = {path for path, _ in looks.left_files(plan)}
+        self._restored = {move.then for move in plan.moves if move.then}
+        self._newcomers: dict[str, dict[int, list[str]]] = {}
+
+    def settle(self) -> None:
+        for move in self._plan.leftovers():
+            if files.exists(move.slot):
+                self._settle(move.slot, move.now)
+        for rewrite in self._plan.rewrites:
+            if files.exists(rewrite.later):
+                self._settle_bytes(rewrite)
+
+    def _settle(self, item: str, path: str) -> None:
+        if files.is_folder(item):
+            return self._settle_folder(item, path)
+        if asides.is_placeholder(item) or files.starts_with(path, item):
+            return
+        if self._returns(path) and not self._has_twin(item, path):
+            if files.exists(path):
+                self._saver.save(path, path, stores.root_of(item))
+            with suppress(PermissionError, NotADirectoryError, FileExistsError):
+                files.move(item, path)
+                return self._returned.append(path)
+        self._saver.save(item, path)
+
+    def _settle_folder(self, item: str, path: str) -> None:
+        mode, is_missing = stat.S_IMODE(lstat(item).st_mode), not files.exists(path)
+        open_up(item)
+        for name in (names := files.names_in(item)):
+            self._settle(f"{item}/{name}", f"{path}/{name}")
+        with suppress(OSError):
+            if is_missing and not names and self._returns(path):
+                os.makedirs(path)
+            if is_missing:
+                os.chmod(path, mode)
+
+    def _returns(self, path: str) -> bool:
+        if path in self._foreign:
+            return not files.exists(path)
+        if not self._is_edited or path in self._touched or self._is_temporary(path):
+            return False
+        if any(each in self._touched and not files.is_folder(each) for each in files.upwards(path)):
+            return False  # The run has removed its folder.
+        return not files.exists(path) or self._is_unused_original(path)
+
+    def _is_unused_original(self, path: str) -> bool:
+        """Whether the undo put this file back, and no later run had anything to do with it."""
+        is_used = path in self._read or path in self._returned or files.is_within(path, self._new)
+        return path in self._restored and not is_used and not files.is_folder(path)
+
+    def _is_temporary(self, path: str) -> bool:
+        tops = {os.path.realpath(tempfile.gettempdir()), "/dev/shm"}
+        tops = {top for top in tops if not files.is_within(self._directory, {top})}
+        return files.is_within(path, tops)
+
+    def _has_twin(self, item: str, path: str) -> bool:
+        """Whether a later run has made the same bytes beside it, under a name of its own."""
+        if (folder := os.path.dirname(path)) not in self._newcomers:
+            self._newcomers[folder] = {}
+            for each in (f"{folder}/{name}" for name in files.names_in(folder)):
+                if each not in self._left and files.is_within(each, self._new):
+                    self._newcomers[folder].setdefault(lstat(each).st_size, []).append(each)
+        size = lstat(item).st_size
+        alike = self._newcomers[folder].get(size, ()) if size and path not in self._foreign else ()
+        return any(files.are_equal(each, item) for each in alike)
+
+    def _settle_bytes(self, rewrite: Rewrite) -> None:
+        path, later = rewrite.then, rewrite.later
+        kept = rows.gaps(rewrite.lost, 0, rewrite.size)
+        is_untouched = not files.is_within(path, self._touched) and files.is_file(path)
+        is_untouched = is_untouched and path not in self._returned
+        if is_untouched and self._is_edited and self._can_rewrite(rewrite):
+            if rewrite.blocks:
+                self._saver.save_copy(path, path, stores.root_of(later))
+            applying.write_later(rewrite, path)
+            files.sync([path])
+            os.unlink(later)
+            self._returned.append(path)
+        elif not rewrite.blocks and rewrite.now not in self._foreign:
+            own = rows.gaps(rewrite.theirs, rewrite.cut, rewrite.size)
+            if not rows.are_in(path, later, own):
+                self._save_rows(rewrite, own)
+        elif is_untouched or not kept:
+            _fill(later, path, kept)
+            if not files.starts_with(path, later):
+                self._saver.save(later, rewrite.now)
+
+    def _can_rewrite(self, rewrite: Rewrite) -> bool:
+        if rewrite.now != rewrite.then or rewrite.now in self._foreign or rewrite.then in self._read:
+            return False
+        status = lstat(rewrite.then)
+        is_as_undone = rewrite.old_time_ns in (None, status.st_mtime_ns)
+        return is_as_undone and status.st_size == rewrite.old_size and os.access(rewrite.then, os.W_OK)
+
+    def _save_rows(self, rewrite: Rewrite, own: list[rows.Span]) -> None:
+        with open(self._saver.place_for(rewrite.now, stores.root_of(rewrite.later)), "wb") as file:
+            file.writelines(chunk for span in own for chunk in files.read(rewrite.later, *span))
+        os.unlink(rewrite.later)

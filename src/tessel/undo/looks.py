@@ -1,0 +1,116 @@
+"""What a run's looks at files tell: that its inputs were edited, or that it missed earlier work."""
+
+import os
+import stat
+from collections.abc import Iterable, Sequence
+
+from tessel.undo import files, plans, stores
+from tessel.undo.jobs import LoggedRun, State
+from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.seals import Seal
+
+
+def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
+    """Whether a stranger has changed something that a run saw. Ask before that run is undone."""
+    records = run.records()
+    touched = changed_paths(records)
+    for look in _looks(records):
+        status = files.status_of(os.path.realpath(look.path))
+        if look.a == Look.LISTED and status:
+            if status.st_mtime_ns > seal.ended_ns and _has_other_names(look.path, seal):
+                return True
+        elif not files.is_within(look.path, touched) and _differs(look, status):
+            return True
+    return False
+
+
+def _differs(look: Record, status: os.stat_result | None) -> bool:
+    if look.b < 0 or not status:
+        return (look.b < 0) != (not status)
+    is_same = (status.st_size, status.st_mtime_ns) == (look.b, look.c)
+    return stat.S_ISREG(status.st_mode) and not is_same
+
+
+def _has_other_names(folder: str, seal: Seal) -> bool:
+    """Whether a folder that has changed since a run may have gained or lost an input."""
+    paths = [f"{folder}/{name}" for name in files.names_in(folder)]
+    later = {p for p in paths if (each := files.status_of(p)) and each.st_ctime_ns > seal.ended_ns}
+    others = later - seal.paths.keys() - set(files.outputs())
+    return not later or not all(map(stores.is_inside, others))
+
+
+def has_seen_own_paths(run: LoggedRun) -> bool:
+    """Whether a run could have told its own files from none, and so taken another way by them."""
+    records = run.records()
+    changed = changed_paths(records)
+    folders = set(map(os.path.dirname, changed))
+    return any(
+        files.is_within(each.path, changed) or (each.a == Look.LISTED and each.path in folders)
+        for each in _looks(records)
+    )
+
+
+def touched_by(records: Sequence[Record]) -> set[str]:
+    """Return the paths that a run made, changed or removed. New folders stand for their files."""
+    return changed_paths(records) | {each.path for each in records if each.kind == Kind.GONE}
+
+
+def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]] | None:
+    """Find an undone run whose files an edited one has looked for, and has not made again.
+
+    Of a run that was cut short, that is known only if it has made none of them.
+    """
+    records = run.records()
+    if not (looks := _looks(records)):
+        return None
+    seen = {each.path for each in looks if each.a != Look.LISTED}
+    listed = {each.path for each in looks if each.a == Look.LISTED}
+    new = {each.path for each in records if each.kind == Kind.NEW}
+    touched = touched_by(records)
+    for earlier in reversed(run.index.logged()[: run.entry.number]):
+        if earlier.entry.state == State.KEPT:
+            break
+        if not is_edited_since(earlier):
+            continue
+        plan = plans.load(earlier)
+        undone = {path for path, _ in left_files(plan)} | {each.now for each in plan.rewrites}
+        undone |= {move.now for move in plan.moves if move.now and move.then}
+        undone = {path for path in undone - set(plan.foreign) if not stores.is_inside(path)}
+        again = {p for p in undone if p in touched or (files.is_within(p, new) and files.exists(p))}
+        if again and not is_whole:
+            return None
+        worked_in = {each for path in again for each in files.upwards(path)}
+        missed = [
+            path
+            for path in undone - again
+            if path in seen or _would_show(path, seen, listed - worked_in)
+        ]
+        if missed:
+            return earlier, missed
+    return None
+
+
+def _would_show(path: str, seen: set[str], listed: set[str]) -> bool:
+    """Whether a look or a listing would have met a path, or a folder that is missing with it."""
+    absent = [each for each in files.upwards(path) if not files.exists(each)]
+    return any(each in seen or os.path.dirname(each) in listed for each in absent)
+
+
+def is_edited_since(run: LoggedRun) -> bool:
+    """Whether the job's latest run has another script, arguments or inputs than this one had."""
+    later = run.index.runs[run.entry.number + 1 :]
+    return bool(later) and (
+        later[-1].version != run.entry.version or any(each.is_edited for each in later)
+    )
+
+
+def left_files(plan: plans.Plan) -> Iterable[tuple[str, str]]:
+    """Yield each leftover but the folders: its path, and where it now lies."""
+    for move in plan.leftovers():
+        for item, status in files.walk(move.slot):
+            if not stat.S_ISDIR(status.st_mode):
+                yield move.now + item[len(move.slot) :], item
+
+
+def _looks(records: Sequence[Record]) -> list[Record]:
+    return [each for each in records if each.kind == Kind.LOOK and not stores.is_inside(each.path)]

@@ -1,0 +1,187 @@
+"""Beginning a run, and the other things that can be done to a job that is not running."""
+
+import os
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from os import lstat
+
+from tessel.intercept import observer
+from tessel.undo import (
+    files,
+    finding,
+    flags,
+    leftovers,
+    machines,
+    resuming,
+    stores,
+    survivors,
+    tidying,
+    watcher,
+)
+from tessel.undo.choices import Choice, Notify, Refused
+from tessel.undo.jobs import Entry, Index, Job, LoggedRun, locked
+from tessel.undo.records import Head, Record
+from tessel.undo.running import ENDING, Run
+from tessel.wire.removal import remove
+
+
+def begin(
+    job: Job,
+    *,
+    version: str = "",
+    script: str = "",
+    choice: Choice = Choice(),  # noqa: B008 (it is frozen)
+    expected: str | None = None,
+    exempt: Iterable[str] = (),
+    notify: Notify,
+    is_resumable: bool = True,
+) -> Run:
+    """Undo the job's last run, and start to observe this process as its next.
+
+    `version` stands for the script and its arguments. `expected` is the last `Run.token` that is
+    known elsewhere.
+    """
+    with observer.paused(), _refusing(), _opened(job, choice, expected, notify) as index:
+        is_edited = False
+        if choice.keep:
+            resuming.keep(index, choice, notify)
+        else:
+            is_edited = resuming.undo(index, choice, notify)
+        index.is_resumable = is_resumable
+        logged = _add_run(index, version, os.path.realpath(script) if script else "")
+        logged.entry.is_edited = is_edited
+        observer.attach(logged.folder)
+        try:
+            logged.log[Head.NOTES_GONE] = logged.entry.number > 0
+            files.sync([logged.log.file, logged.folder])
+            index.save()
+            flags.put_up(job, index)
+            run = Run(logged, notify, choice)
+            for path in exempt:
+                run.exempt(path)
+            watcher.start(logged)
+        except BaseException:
+            observer.detach()
+            raise
+        return run
+
+
+def is_open(job: Job) -> bool:
+    """Whether a run of this job has begun here, and the job is not finished."""
+    return bool(finding.find(job) or flags.read(job))
+
+
+def is_running(job: Job) -> bool:
+    run = index.standing() if (index := finding.find(job)) else None
+    return run is not None and survivors.is_alive(run)
+
+
+def discard(job: Job, notify: Notify) -> None:
+    """Give a job up. Its files stay as they are, and its originals and leftovers are saved."""
+    with observer.paused(), _refusing():
+        if finding.find(job):
+            with _opened(job, Choice(fresh=True), None, notify):
+                pass
+        flags.take_down(job)
+
+
+def adopt(job: Job, changes: Iterable[Record]) -> None:
+    """Make these the log of a job's stopped run, which has been ended and sealed just now."""
+    with observer.paused(), _refusing(), _opened(job, Choice(keep=True), None, print) as index:
+        assert not index.runs
+        run = _add_run(index, "", "")
+        run.log.create()
+        run.log.append(changes)
+        files.store(f"{run.folder}/ended", None)
+        index.save()
+        flags.put_up(job, index)
+
+
+@contextmanager
+def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> Iterator[Index]:
+    """Yield the index of an open job, or of a new one. It is locked, and has no live run."""
+    if moved := finding.choose(job, choice, expected):
+        if os.path.basename(moved.folder) != job.name or moved.identity != job.identity:
+            _end_last_run(moved)
+        finding.bring(moved, job)
+    folder = moved.folder if moved else _folder_for(job)
+    try:
+        with locked(folder):
+            if (index := Index.load(folder)) and not index.is_finished:
+                _end_last_run(index)
+                index = Index.load(folder)  # It may have finished instead.
+            if index and (index.is_finished or choice.fresh):
+                _close(index, choice, notify)
+            else:
+                _check_ending(folder, choice)
+                yield index or Index(folder, job.title, job.directory, job.identity)
+                return
+        with locked(folder):
+            _check_ending(folder, choice)
+            yield Index(folder, job.title, job.directory, job.identity)
+    finally:
+        tidying.remove_if_unused(folder)
+
+
+def _folder_for(job: Job) -> str:
+    """That of a job that has just finished is used again, since it may hold a note."""
+    folders = (f"{root}/{job.name}" for root in stores.roots_above(job.directory))
+    return next(filter(files.is_folder, folders), f"{stores.root_for(job.directory)}/{job.name}")
+
+
+def _end_last_run(index: Index) -> None:
+    for run in index.logged()[-1:]:
+        if files.exists(run.log.file):
+            survivors.end(run)
+
+
+def _close(index: Index, choice: Choice, notify: Notify) -> None:
+    """End a job that is given up, or complete a commit that was cut off."""
+    if not index.is_finished:
+        resuming.keep(index, choice, notify)
+        leftovers.save_originals(index, notify)
+    leftovers.settle(index, notify, may_return=index.is_finished)
+    ending = next((name for name in files.names_in(index.folder) if name.startswith(ENDING)), "")
+    tidying.remove_job(index, but_for=f"{index.folder}/{ending}" if index.is_finished else "")
+
+
+def _check_ending(folder: str, choice: Choice) -> None:
+    for name in files.names_in(folder):
+        if name.startswith(ENDING):
+            if not (choice.fresh or choice.keep or name.endswith(f".{os.getpid()}")):
+                raise Refused(
+                    "the last run was stopped as it ended. Its job has finished and its files are"
+                    " complete, so this run would update them twice. To do that, add --fresh"
+                )
+            remove(f"{folder}/{name}")
+
+
+def _add_run(index: Index, version: str, script: str) -> LoggedRun:
+    remove(folder := f"{index.folder}/run-{len(index.runs)}")  # Of a run that never began.
+    os.mkdir(folder, 0o700)
+    entry = Entry(
+        number=len(index.runs),
+        version=version,
+        script=script,
+        directory=index.directory,
+        folder=index.folder,
+        identities=[index.identity, machines.identity_of(folder)],
+        host=machines.host(),
+        cache=machines.cache_of(folder),
+        began_ns=lstat(folder).st_mtime_ns,
+        outputs=files.outputs(),
+    )
+    index.runs.append(entry)
+    return LoggedRun(index, entry)
+
+
+@contextmanager
+def _refusing() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        where = f" ({error.filename})" if error.filename else ""
+        raise Refused(
+            f"cannot keep or undo the job's changes of files: {error.strerror}{where}. Nothing is"
+            " lost. Mend that, and give the same command again"
+        ) from error

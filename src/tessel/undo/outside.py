@@ -1,0 +1,94 @@
+"""What a run did where the observer could not see: on servers, and by unobserved writers."""
+
+import os
+import stat
+from collections.abc import Iterator, Sequence
+
+from tessel.undo import files, stores
+from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.jobs import LoggedRun
+from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.seals import Seal
+
+#: These only widen the search to after the run's end, and so can only make a resume ask more.
+_LAUNCHERS = frozenset(("srun", "sbatch", "salloc", "ssh", "qsub", "bsub"))
+_CHOICES = (
+    "To undo the rest and run the script again, add --undo. To go on from the files as they are, as"
+    " Python would, add --keep"
+)
+
+
+def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
+    """Say what an undo cannot reach, and refuse where repeating it may do harm."""
+    records = run.records()
+    launchers = [
+        each.path
+        for each in records
+        if each.kind == Kind.PROGRAM and os.path.basename(each.path) in _LAUNCHERS
+    ]
+    unseen = launchers + [each.path for each in records if each.kind == Kind.UNSEEN]
+    # A unix socket leads to a service of this machine, such as the one that names accounts.
+    remote = [e for e in records if e.kind == Kind.CONNECT and not e.path.startswith(("/", "@"))]
+    if writers := unseen + [each.other for each in remote if each.a]:
+        started = f"the stopped run started {os.path.basename(writers[0])}"
+        odd = set(_unexplained(run, records, seal, is_open_ended=bool(unseen)))
+        if odd and not choice.undo:
+            raise Refused(
+                f"{started}, whose work Tessel cannot see, and {named(odd)} changed with no record."
+                f" If that was its work, it cannot be undone, and may be repeated. {_CHOICES}"
+            )
+        if unseen:
+            notify(f"{started}, whose work Tessel cannot see. That is not undone, and is repeated")
+    if not remote:
+        return
+    if (marker := _marker(records, remote)) and not choice.undo:
+        raise Refused(
+            f"the stopped run looked for {marker}, connected to {remote[-1].path}, and then made"
+            f" that file. If that is undone, what it did there is repeated. {_CHOICES}"
+        )
+    notify(
+        f"the stopped run connected to {remote[-1].path}. What it did there is not undone, and may"
+        " be repeated"
+    )
+
+
+def _marker(records: Sequence[Record], remote: Sequence[Record]) -> str | None:
+    """Return a path that was missed before a connection, and that the run has made."""
+    last = max(at for at, each in enumerate(records) if each is remote[-1])
+    made = {each.path for each in records if each.kind == Kind.NEW}
+    missed = (e.path for e in records[:last] if e.kind == Kind.LOOK and e.a == Look.MISSED)
+    found = [path for path in missed if files.is_within(path, made) and files.exists(path)]
+    return min(found, key=files.is_folder, default=None)
+
+
+def _unexplained(
+    run: LoggedRun, records: Sequence[Record], seal: Seal, *, is_open_ended: bool
+) -> Iterator[str]:
+    """Yield what has changed with no record, under the directory and beside the run's files."""
+    changed = changed_paths(records)
+    new = {each.path for each in records if each.kind == Kind.NEW} | set(seal.unlogged)
+    explained = changed | {os.path.dirname(path) for path in changed} | set(seal.paths)
+    explained |= {os.path.dirname(run.relocate(run.entry.script)), run.relocate(run.entry.script)}
+    spared = new | set(map(run.relocate, run.noted("exempt")))
+    outputs = {*files.outputs(), *map(run.relocate, run.entry.outputs)}
+    explained |= outputs | set(map(os.path.dirname, outputs))
+    used = changed | {e.path for e in records if e.kind == Kind.LOOK and e.a != Look.MISSED}
+    beside = {os.path.dirname(path) for path in used if not stores.is_inside(path)}
+    beside = {each for each in beside if not files.is_within(each, {run.index.directory})}
+    beside = {each for each in beside if os.access(each, os.W_OK) and not stores.is_shared(each)}
+    near = (f"{folder}/{name}" for folder in beside for name in files.names_in(folder))
+    for path in *_under(run.index.directory, spared), *filter(files.is_file, near):
+        status = files.status_of(path)
+        if not status or path in explained or files.is_within(path, spared):
+            continue
+        is_dated = run.is_copy or stat.S_ISDIR(status.st_mode)
+        changed_ns = status.st_mtime_ns if is_dated else status.st_ctime_ns
+        if changed_ns > run.entry.began_ns and (is_open_ended or changed_ns <= seal.ended_ns):
+            yield path
+
+
+def _under(folder: str, spared: set[str]) -> Iterator[str]:
+    yield folder
+    for path in (f"{folder}/{name}" for name in files.names_in(folder)):
+        if path not in spared and not stores.is_inside(path) and not path.endswith("/__pycache__"):
+            yield from _under(path, spared) if files.is_folder(path) else [path]

@@ -1,0 +1,121 @@
+"""Bringing a job's files to where its next run is to start."""
+
+from contextlib import suppress
+
+from tessel.undo import (
+    applying,
+    conflicts,
+    files,
+    finding,
+    looks,
+    machines,
+    neighbours,
+    outside,
+    room,
+    seals,
+    tidying,
+)
+from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused
+from tessel.undo.jobs import Index, LoggedRun, State
+from tessel.undo.records import CHANGES, Head
+from tessel.undo.saving import Saver
+from tessel.undo.seals import Seal
+
+
+def complete_steps(index: Index, notify: Notify) -> None:
+    """Finish an undo, or the reverse of one, that has begun."""
+    saver = Saver(index.id)
+    try:
+        for state in State.UNDOING, State.REDOING:
+            for run in index.logged():
+                if run.entry.state == state:
+                    applying.complete(run, saver)
+    finally:
+        saver.report(notify)
+
+
+def undo(index: Index, choice: Choice, notify: Notify) -> bool:
+    """Undo the run that stands. Return whether an input of it has been edited."""
+    complete_steps(index, notify)
+    if not (run := index.standing()):
+        return False
+    if reason := room.explain(run):
+        raise Refused(f"{reason}. {AS_THEY_ARE}")
+    seal = sealed(run)
+    outside.check(run, seal, choice, notify)
+    is_edited = looks.has_edited_input(run, seal)
+    plan = conflicts.plan_undo(run, seal, choice, notify)
+    if not choice.undo:
+        neighbours.check(run, plan)
+    applying.start_undo(run, plan)
+    index.save()
+    complete_steps(index, notify)
+    return is_edited or bool(choice.kept_paths)
+
+
+def keep(index: Index, choice: Choice, notify: Notify) -> None:
+    """Leave the files as the last run that did any work left them."""
+    complete_steps(index, notify)
+    if (run := index.standing()) is None:
+        if not index.runs or index.runs[-1].state != State.UNDONE:
+            return
+        applying.start_redo(index.logged()[-1])  # Its undo was all that the next run came to.
+        index.save()
+        complete_steps(index, notify)
+        run = index.logged()[-1]
+    with suppress(Refused):  # For a log that is missing or stale.
+        sealed(run)
+        if earlier := _better_than(run):
+            withdraw(run, earlier, notify)
+            run = earlier
+    if not choice.fresh and run.log[Head.IS_AHEAD]:
+        run.log[Head.IS_AHEAD] = 0
+        raise Refused(
+            "the stopped run changed files before those of earlier tasks were on disk, so a marker"
+            " may be there without its work. To undo that run, leave out --keep. To go on from the"
+            " files as they are, give the same command again"
+        )
+    run.entry.state = State.KEPT
+
+
+def withdraw(run: LoggedRun, earlier: LoggedRun, notify: Notify) -> None:
+    """Undo a run that missed an earlier one's work, and put that work back."""
+    plan = conflicts.plan_undo(run, sealed(run), Choice(undo=True), notify)
+    applying.start_undo(run, plan)
+    applying.start_redo(earlier)
+    run.index.save()
+    complete_steps(run.index, notify)
+
+
+def sealed(run: LoggedRun) -> Seal:
+    """Return the seal of a run that has ended. Make it, if its watcher has not."""
+    if not files.exists(run.log.file):
+        raise finding.missing(run.folder)
+    seal = seals.load(run)
+    if run.log.whole_bytes() < (seal.log_bytes if seal else run.log[Head.SYNCED]):
+        raise finding.stale(run.index)
+    if seal:
+        return seal
+    is_restored = not machines.is_same(machines.identity_of(run.folder), run.entry.identities[1])
+    if is_restored and not run.is_copy and not files.exists(f"{run.folder}/ended"):
+        raise finding.stale(run.index)  # It was copied while the run was alive.
+    seal = seals.make(run)
+    run.log.sync()
+    seals.save(run, seal)
+    tidying.sweep(run)
+    tidying.shrink(run)
+    return seal
+
+
+def _better_than(run: LoggedRun) -> LoggedRun | None:
+    """Return an earlier run whose files this one had undone, and then did nothing in place of."""
+    if room.explain(run):
+        return None
+    if missed := looks.missed_work(run, is_whole=False):
+        return missed[0]
+    for each in reversed(run.index.logged()[: run.entry.number + 1]):
+        if each.entry.state == State.KEPT:
+            break
+        if any(record.kind in CHANGES for record in each.log.records()):
+            return each if each.entry.state == State.UNDONE else None
+    return None

@@ -1,0 +1,217 @@
+"""Undoing a log in memory, on a model of the paths that it names.
+
+The records are read from last to first. What comes out is their net effect: where each file and
+folder must go, and which bytes and modes it must get. Nothing on disk is changed here.
+"""
+
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+
+from tessel.undo import files, stores
+from tessel.undo.records import DONE, Kind, Record
+
+Block = tuple[str, int, int]  # A before-image, and the start and end of some bytes in it.
+
+
+@dataclass(eq=False)
+class Node:
+    """A file or folder."""
+
+    now: str  #: Its path on disk, which may be in the store. A folder to be made has none.
+    status: os.stat_result | None = None
+    home: "tuple[Node, str] | None" = None  #: The folder that holds it now, and its name there.
+    children: "dict[str, Node | None]" = field(default_factory=dict)  #: Those that were asked for.
+    then: str = ""  #: Its path after the undo. A leftover has none.
+    must_move: bool = False
+    is_needed: bool = True  #: False for a folder that only the model needs, while it is empty.
+    size: Record | None = None
+    blocks: list[Block] = field(default_factory=list)  #: In the order in which they go back.
+    rows: Record | None = None
+    meta: Record | None = None
+    time_ns: int | None = None
+
+    @property
+    def is_folder(self) -> bool:
+        return self.status is None or stat.S_ISDIR(self.status.st_mode)
+
+    @property
+    def is_file(self) -> bool:
+        return self.status is not None and stat.S_ISREG(self.status.st_mode)
+
+    def has_inode(self, record: Record) -> bool:
+        return self.status is not None and self.status.st_ino == record.inode % 2**64
+
+
+class Rewound:
+    def __init__(
+        self, records: Sequence[Record], kept: Iterable[str] = (), *, is_copy: bool = False
+    ) -> None:
+        """`kept` are paths that stay as they are. In a copy, inodes mean nothing."""
+        self.vanished: set[str] = set()  #: Old files that a stranger has removed.
+        self.lost: dict[str, str] = {}  #: Before-images that are missing, by path.
+        self.unused: list[str] = []  #: Those whose change never came about.
+        self._root, self._kept, self._is_copy = Node("/"), set(kept), is_copy
+        self._above_kept = {each for path in self._kept for each in files.upwards(path)}
+        self._touched: dict[Node, None] = {}
+        self._blocks: dict[str, list[Block]] = defaultdict(list)
+        for record in records:
+            if record.kind == Kind.BLOCK:
+                self._blocks[record.other].append((record.other, record.a, record.a + record.b))
+        for record in reversed(records):
+            if (step := _STEPS.get(record.kind)) and not self._is_kept(record):
+                step(self, record)
+        self._settle(self._root, "")
+        #: All that the undo has to do with.
+        self.nodes = [node for node in self._touched if node.then or _is_users(node.now)]
+
+    def leftovers(self) -> Iterator[Node]:
+        return (node for node in self.nodes if node.must_move and not node.then)
+
+    def is_free(self, path: str) -> bool:
+        """Whether nothing is at a path after the undo, and its folder is where it is now."""
+        folder = self._find(above := os.path.dirname(path).rstrip("/"))
+        return bool(folder and folder.now.rstrip("/") == above and not self._find(path))
+
+    def folders_changed(self) -> set[str]:
+        """Return the paths, as they are now, of the folders that lose or gain a name."""
+        moved = [node for node in self.nodes if node.must_move]
+        folders = [node.home[0] for node in moved if node.home]
+        folders += filter(None, (self._find(n.then.rpartition("/")[0]) for n in moved if n.then))
+        return {folder.now for folder in folders if folder.now}
+
+    def _new(self, record: Record) -> None:
+        self._clear(record.path)
+
+    def _old(self, record: Record) -> None:
+        present, image = self._find(record.path), files.status_of(record.other)
+        is_unchanged = present and not self._is_copy and present.has_inode(record)
+        if is_unchanged and present and present.now == record.path and not record.c:
+            self.unused += [record.other] if image else []
+        elif image:
+            self._put(record.path, Node(record.other, image))
+        elif record.state == DONE:
+            self.lost[record.path] = record.other
+
+    def _folder(self, record: Record) -> None:
+        present = self._find(record.path)
+        if record.state == DONE or not (present and present.is_folder):
+            self._put(record.path, Node(""))
+
+    def _moved(self, record: Record) -> None:
+        source, target = self._find(record.path), self._find(record.other)
+        if self._is_copy:
+            was_made = record.state == DONE or not source
+        elif target and target.has_inode(record):
+            was_made = not (source and source.has_inode(record))
+        else:  # A loss of power can undo a rename, and yet keep the record that it was made.
+            is_back = source and source.has_inode(record) and not (record.a and target)
+            was_made = record.state == DONE and not is_back
+        if was_made and target:
+            self._take(record.other)
+            self._put(record.path, target)
+        elif was_made and not record.a and record.state == DONE:
+            self.vanished.add(record.other)
+
+    def _size(self, record: Record) -> None:
+        if not (node := self._find(record.path)) or not node.is_file:
+            self.vanished.add(record.path)
+            return
+        if (blocks := self._blocks.get(record.other, [])) and not files.exists(record.other):
+            self.lost[record.path] = record.other
+        node.size, node.time_ns = record, record.b
+        node.blocks += blocks
+        self._touched[node] = None
+
+    def _rows(self, record: Record) -> None:
+        if (node := self._find(record.path)) and node.is_file and not node.rows:
+            node.rows = record
+
+    def _meta(self, record: Record) -> None:
+        if not (node := self._find(record.path)):
+            return
+        if stat.S_IFMT(record.a) == stat.S_IFMT(node.status.st_mode if node.status else record.a):
+            node.meta, node.time_ns = record, record.b
+            self._touched[node] = None
+
+    def _is_kept(self, record: Record) -> bool:
+        """A kept file stays as it is under each name that it has had."""
+        if not self._kept:
+            return False
+        if record.kind != Kind.MOVED:
+            return files.is_within(record.path, self._kept)
+        ends = record.path, record.other
+        if is_kept := any(files.is_within(path, self._kept) for path in ends):
+            added = set(ends)
+        else:
+            inside = (path for path in self._kept if path.startswith(record.other + "/"))
+            added = {record.path + path[len(record.other) :] for path in inside}
+        self._kept |= added
+        self._above_kept.update(each for path in added for each in files.upwards(path))
+        return is_kept
+
+    def _find(self, path: str) -> Node | None:
+        node: Node | None = self._root
+        for name in path.split("/")[1:]:
+            if (node := node and self._child(node, name)) is None:
+                break
+        return node
+
+    def _child(self, folder: Node, name: str) -> Node | None:
+        if name not in folder.children:
+            path = f"{folder.now.rstrip('/')}/{name}"
+            status = files.status_of(path) if folder.now and folder.is_folder else None
+            folder.children[name] = status and Node(path, status, (folder, name))
+        return folder.children[name]
+
+    def _take(self, path: str) -> None:
+        above, _, name = path.rpartition("/")
+        if (folder := self._find(above)) and (node := self._child(folder, name)):
+            folder.children[name], node.must_move = None, True
+            self._touched[node] = None
+
+    def _clear(self, path: str) -> None:
+        """Make a leftover of what is at a path, but for the kept paths inside it."""
+        if not (node := self._find(path)):
+            return
+        if path not in self._above_kept or not node.is_folder:
+            return self._take(path)
+        for name in {*node.children, *(files.names_in(node.now) if node.now else ())}:
+            if f"{path}/{name}" not in self._kept:
+                self._clear(f"{path}/{name}")
+
+    def _put(self, path: str, node: Node) -> None:
+        above, _, name = path.rpartition("/")
+        if not (folder := self._find(above)) or not folder.is_folder:
+            self._put(above, folder := Node("", is_needed=False))
+        self._take(path)
+        folder.children[name], node.must_move = node, True
+        self._touched[node] = None
+
+    def _settle(self, folder: Node, path: str) -> bool:
+        """Give each node its path. Return whether the folder holds any."""
+        has_any = False
+        for name, node in folder.children.items():
+            if node and (self._settle(node, f"{path}/{name}") or node.is_needed):
+                has_any = True
+                node.must_move &= node.home != (folder, name)
+                is_set_aside = node.must_move and stores.is_inside(path)
+                node.then = "" if is_set_aside else f"{path}/{name}"
+        return has_any
+
+
+def _is_users(path: str) -> bool:
+    return bool(path) and not stores.is_inside(path)
+
+
+_STEPS = {
+    Kind.NEW.value: Rewound._new,
+    Kind.OLD.value: Rewound._old,
+    Kind.FOLDER.value: Rewound._folder,
+    Kind.MOVED.value: Rewound._moved,
+    Kind.SIZE.value: Rewound._size,
+    Kind.ROWS.value: Rewound._rows,
+    Kind.META.value: Rewound._meta,
+}

@@ -1,0 +1,268 @@
+"""A live run: what the script's process tells the transaction, and how it ends it."""
+
+import itertools
+import mmap
+import os
+import threading
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
+from functools import cached_property, wraps
+from importlib.machinery import FileFinder
+from pathlib import Path
+
+from tessel.intercept import observer
+from tessel.undo import (
+    asides,
+    files,
+    finding,
+    flags,
+    leftovers,
+    looks,
+    resuming,
+    room,
+    stores,
+    tidying,
+)
+from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.jobs import LoggedRun, State, locked
+from tessel.undo.records import CHANGES, DESTRUCTIVE, HEAD_BYTES, Head, Kind, Look
+from tessel.undo.steps import Steps
+
+ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
+
+
+class Run:
+    def __init__(self, logged: LoggedRun, notify: Notify, choice: Choice) -> None:
+        self._logged, self._index, self._notify = logged, logged.index, notify
+        self.folder = logged.index.folder  #: It lasts over runs, and goes at the commit.
+        self.log_folder = logged.folder
+        self.token = flags.token_of(logged.index)  #: Names this run, for `check`.
+        self.keeps, self._insists = choice.keep, choice.undo or choice.keep
+        self.is_resumed = logged.entry.number > 0
+        with open(logged.log.file, "r+b") as log:
+            self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
+        self._steps, self._numbers = Steps(logged, notify), itertools.count()
+        self._lock = threading.Lock()
+        self._process, self._is_over = os.getpid(), False
+        _hide_import_listings()
+
+    @property
+    def is_edited(self) -> bool:
+        return self.is_resumed and looks.is_edited_since(self._index.logged()[-2])
+
+    @property
+    def has_changes(self) -> bool:
+        with observer.paused():
+            return any(each.kind in CHANGES for each in self._logged.log.records())
+
+    def check(self, token: str) -> None:
+        """Refuse if an earlier run's token, which was kept elsewhere, shows the log to be stale."""
+        job, _, runs = token.partition(".")
+        if not self.is_resumed:
+            raise finding.missing(self.folder)
+        if job == self._index.id and int(runs) > self._logged.entry.number:
+            raise finding.stale(self._index)
+
+    def note_edit(self) -> None:
+        """Something else differs from the last run, such as a variable or a task's input."""
+        if self.is_resumed and not self._logged.entry.is_edited and self._is_current():
+            with observer.paused(), self._lock:
+                self._logged.entry.is_edited = True
+                self._index.save()
+
+    def exempt(self, path: str) -> None:
+        """Stop tracking a path, and all below it."""
+        with observer.paused():
+            observer.exempt((path := path.rstrip("/")) + "/")
+            if not self._is_over:
+                self._logged.note("exempt", path)
+
+    def litter(self, path: str) -> None:
+        """Exempt a path of Tessel's own, and remove it when the run has ended."""
+        self.exempt(path)
+        with observer.paused():
+            self._logged.note(tidying.LITTER, path)
+
+    def saw(self, path: str, *, listed: bool = False) -> None:
+        """Note that a task has read, missed or listed a path."""
+        observer.look(path, chr(Look.LISTED if listed else Look.READ))
+
+    def leftover(self, path: str) -> str | None:
+        """Return where the latest file lies that an undone run had left at a path."""
+        return next(iter(self.leftovers(path)), None)
+
+    def leftovers(self, path: str) -> list[str]:
+        with observer.paused():
+            found = (
+                slots[top] + path[len(top) :]
+                for slots in self._slots
+                for top in files.upwards(path)
+                if top in slots
+            )
+            return [item for item in found if files.exists(item)]
+
+    def mark(self, mark: int) -> None:
+        """Name the call that the script's next changes follow. Marks rise, and 0 is none."""
+        self._head[Head.MARK] = mark
+
+    @contextmanager
+    def acting_for(self, mark: int) -> Iterator[None]:
+        """Give this thread's changes another mark. Those with 0 never go back with a call."""
+        outer = getattr(_acting, "mark", -1)
+        observer.set_mark(mark)
+        _acting.mark = mark
+        try:
+            yield
+        finally:
+            observer.set_mark(outer)
+            _acting.mark = outer
+
+    def release(self, mark: int) -> None:
+        """No run will go back to a mark before this one."""
+        with observer.paused(), self._lock:
+            self._steps.release(mark)
+
+    def undo_to(self, mark: int, until: int | None = None, spare: Collection[str] = ()) -> None:
+        """Undo the changes that have this mark or a later one.
+
+        Those from `until` on stay, with all of each file that they touch. So do the files `spare`.
+        """
+        with self._lock, self.acting_for(0):
+            self._steps.undo(mark, until, spare)
+
+    def set_pending(self, is_pending: bool) -> None:
+        """Say whether the script has changed files while earlier tasks' were not on disk."""
+        self._head[Head.IS_AHEAD] = is_pending
+
+    def scratch(self, near: str) -> str:
+        """Return a folder on a path's file system, whose changes are not tracked."""
+        return self._folder_near(near, tidying.SCRATCH)
+
+    def set_aside(self, path: str) -> str:
+        """Move what is at a path into the store, as an observed change. Return where it is."""
+        item = f"{self._folder_near(path, asides.FOLDER)}/{next(self._numbers)}"
+        with observer.paused():
+            self._logged.note(asides.LIST, [path, item])
+        os.rename(path, item)
+        return item
+
+    def prepare_commit(self) -> None:
+        """Refuse to finish a run that has missed an earlier one's work, and put that work back.
+
+        The caller has flushed the script's open files.
+        """
+        with observer.paused():
+            self._require_current()
+            if self._insists or room.explain(self._logged):
+                return
+            if not (missed := looks.missed_work(self._logged, is_whole=True)):
+                return
+            with locked(self.folder):
+                self._head[Head.FENCED], self._is_over = 1, True
+                observer.detach()
+                Path(self.log_folder, "ended").touch()
+                resuming.withdraw(self._logged, missed[0], self._notify)
+        raise Refused(
+            f"the edited script looked for {named(missed[1])}, which the stopped run had made or"
+            " changed, and did not do that again. This run is undone, and the files are as the"
+            " stopped run left them. To go on from them, add --keep. To do without, add --undo"
+        )
+
+    def commit(self, *, at_exit: bool = True) -> None:
+        """Finish the job. With `at_exit`, a kill before this process exits makes the next run ask."""
+        if self._is_over or os.getpid() != self._process:
+            return
+        with observer.paused(), self._lock, locked(self.folder):
+            self._require_current()
+            records = self._logged.log.records()
+            updates = [each for each in records if each.kind in DESTRUCTIVE | {Kind.ROWS}]
+            results = {e.other if e.kind == Kind.MOVED else e.path for e in updates}
+            files.sync([*results, *map(os.path.dirname, results)])  # Their originals are about to go.
+            ending = f"{self.folder}/{ENDING}.{self._index.id}.{os.getpid()}"
+            if updates or self._head[Head.GAVE_UP]:
+                Path(ending).touch()
+            self._index.is_finished = self._is_over = True
+            self._index.save()
+            observer.finish()
+            leftovers.settle(self._index, self._notify)
+            tidying.sweep(self._logged)
+            tidying.remove_job(self._index, but_for=ending if at_exit else "")
+            if files.exists(ending):
+                tidying.remove_at_exit(ending)
+            observer.detach()
+
+    def stop(self, status: int | None = None, *, has_progressed: bool = True) -> None:
+        """The job is not finished. This process is still observed, until it exits.
+
+        `status` is what the script itself exits with, if it does. `has_progressed` is whether any
+        task was done for the first time.
+        """
+        if self._is_over or os.getpid() != self._process:
+            return
+        with observer.paused():
+            if not self._is_current():
+                return
+            observer.sync()
+            if reason := room.explain(self._logged):
+                self._notify(f"{reason}. It can only be resumed with --keep")
+                return
+            if missed := looks.missed_work(self._logged, is_whole=False):
+                self._notify(
+                    f"this run looked for {named(missed[1])}, which an earlier run had made or"
+                    " changed, and which was undone. To start from that run's files, add --keep"
+                )
+            if status is not None:
+                self._note_exit(status, has_progressed)
+
+    def _note_exit(self, status: int, has_progressed: bool) -> None:
+        self._logged.entry.status = status
+        with self._lock:
+            self._index.save()
+        if has_progressed or not self.is_resumed:
+            return
+        last = self._index.logged()[-2]
+        if last.entry.status != status or last.entry.state != State.UNDONE or self.is_edited:
+            return
+        if not looks.has_seen_own_paths(self._logged):
+            return
+        text = (
+            f"this run exited with {status} as the last one did, whose files it had undone, and no"
+            " new task was done. If the script goes on from its own files, run it with --keep"
+        )
+        if status != 1:
+            raise Refused(text)  # Or whatever submits it again would do so for ever.
+        self._notify(text)
+
+    def _is_current(self) -> bool:
+        return not self._head[Head.FENCED] and not self._is_over
+
+    def _require_current(self) -> None:
+        if self._head[Head.FENCED]:
+            raise Refused("a later run has taken over this job")
+
+    def _folder_near(self, path: str, name: str) -> str:
+        with observer.paused(), self._lock:
+            stores.make(folder := f"{self._logged.store_near(path)}/{name}")
+        return folder
+
+    @cached_property
+    def _slots(self) -> list[dict[str, str]]:
+        plans = (plan for _, plan in leftovers.undone_plans(self._index))
+        return [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
+
+
+_acting = threading.local()
+
+
+def _hide_import_listings() -> None:
+    """Python lists the script's folder to find modules. That is no look at a run's outputs."""
+    fill = FileFinder._fill_cache  # type: ignore[attr-defined]
+    if hasattr(fill, "__wrapped__"):
+        return
+
+    @wraps(fill)
+    def fill_unobserved(finder: FileFinder) -> None:
+        with observer.paused():
+            fill(finder)
+
+    FileFinder._fill_cache = fill_unobserved  # type: ignore[attr-defined]

@@ -1,0 +1,56 @@
+"""Saving for good what must leave its path, and has no other to go to."""
+
+import itertools
+import os
+import shutil
+import stat
+
+from tessel.undo import files, stores
+from tessel.undo.choices import Notify, named
+from tessel.undo.metadata import open_up
+
+
+class Saver:
+    def __init__(self, job_id: str) -> None:
+        self._job_id = job_id
+        self._saved: dict[str, list[str]] = {}  # The paths, by the folder that has their content.
+        self._targets: list[str] = []
+        self._folders: dict[str, str] = {}
+
+    def save(self, item: str, path: str, root: str = "") -> None:
+        """Move away `item`, which was once at `path`. It is in a store, or beside that `root`."""
+        for source, status in files.walk(item):
+            if stat.S_ISDIR(status.st_mode):
+                open_up(source)
+            else:
+                target = self.place_for(path + source[len(item) :], root or stores.root_of(item))
+                files.move(source, target)
+        if files.is_folder(item):
+            shutil.rmtree(item)
+
+    def save_copy(self, item: str, path: str, root: str) -> str:
+        files.sync([target := shutil.copy2(item, self.place_for(path, root))])
+        return str(target)
+
+    def place_for(self, path: str, root: str) -> str:
+        """Return a free path that ends as `path` does."""
+        if root not in self._folders:
+            self._folders[root] = f"{stores.saved_folder(root)}/{self._job_id}"
+            os.makedirs(self._folders[root], 0o700, exist_ok=True)
+        for number in itertools.count(1):
+            target = f"{self._folders[root]}/{number}{path}"
+            nearest = next(filter(files.exists, files.upwards(target)))
+            if nearest != target and files.is_folder(nearest):
+                break
+        os.makedirs(os.path.dirname(target), exist_ok=True)
+        self._saved.setdefault(self._folders[root], []).append(path)
+        self._targets.append(target)
+        return target
+
+    def report(self, notify: Notify, what: str = "an earlier content of") -> None:
+        """Make all that was saved durable, and say where it is."""
+        files.sync(each for target in self._targets for each in files.upwards(target))
+        for folder, paths in self._saved.items():
+            where = self._targets[0] if len(self._targets) == 1 else folder
+            notify(f"{what} {named(set(paths))} is now in {where}")
+        self._saved, self._targets = {}, []

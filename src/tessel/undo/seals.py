@@ -1,0 +1,183 @@
+"""The seal: how the paths that a run changed were when its last process had gone.
+
+The watcher makes it at once. If that died with the run, the next run makes it late, and takes for
+a stranger's whatever has changed since the watcher's last sign of life.
+"""
+
+import os
+import stat
+from contextlib import suppress
+from dataclasses import asdict, dataclass, field
+from os import lstat, stat_result
+from typing import NamedTuple
+
+from tessel.undo import asides, files, machines, rows, stores
+from tessel.undo.jobs import LoggedRun
+from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.rewinding import Node, Rewound
+
+BEAT_SECONDS = 1.0
+_SLACK_NS = int(2e9 * BEAT_SECONDS)  # How long a run may have outlived the last beat.
+_LONGEST_STALL_NS = 60 * 10**9
+_TICK_NS = 20_000_000  # File systems' clocks are this coarse.
+_MOST_HASHED_BYTES, _LARGEST_HASHED = 256 << 20, 16 << 20
+
+
+class Sealed(NamedTuple):
+    """One path."""
+
+    kind: int
+    size: int
+    time_ns: int
+    digest: str  #: Of a file that is not large, or a link's text.
+
+    def is_at(self, path: str, status: stat_result) -> bool:
+        """New permissions or times are no change of what it holds."""
+        if stat.S_IFMT(status.st_mode) != self.kind:
+            return False
+        if stat.S_ISDIR(self.kind):
+            return True
+        if status.st_size != self.size:
+            return False
+        if self.digest:
+            return _digest_of(path, status) == self.digest
+        return status.st_mtime_ns in (self.time_ns, self.time_ns // 10**9 * 10**9)  # As by `tar`.
+
+
+@dataclass
+class Seal:
+    directory: str
+    folder: str
+    ended_ns: int
+    log_bytes: int
+    #: Without those that a stranger had changed already.
+    paths: dict[str, Sealed] = field(default_factory=dict)
+    own_rows: dict[str, list[rows.Rows]] = field(default_factory=dict)
+    unchanged: list[str] = field(default_factory=list)  #: Files whose bytes are the originals.
+    unlogged: list[str] = field(default_factory=list)  #: New names whose records were lost.
+    doubtful: list[str] = field(default_factory=list)  #: These may be such, or a stranger's.
+    is_late: bool = False
+
+
+def load(run: LoggedRun) -> Seal | None:
+    if (fields := files.load(f"{run.folder}/seal")) is None:
+        return None
+    seal = Seal(**fields)
+
+    def now(path: str) -> str:
+        return run.index.relocate(path, seal.directory, seal.folder)
+
+    seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
+    seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
+    for paths in seal.unchanged, seal.unlogged, seal.doubtful:
+        paths[:] = map(now, paths)
+    return seal
+
+
+def save(run: LoggedRun, seal: Seal) -> None:
+    files.store(f"{run.folder}/seal", asdict(seal))
+
+
+def make(run: LoggedRun) -> Seal:
+    ended = files.status_of(f"{run.folder}/ended")
+    end = ended.st_mtime_ns if ended else _latest_end(run)
+    restored = asides.put_back(run)
+    seal = Seal(run.index.directory, run.index.folder, end, run.log.whole_bytes())
+    seal.is_late, records = not ended, run.records()
+    has_lost_writes = run.entry.cache != machines.cache_of(run.folder)
+    if has_lost_writes:
+        _find_unlogged(run, records, seal)
+    device, appends, room = lstat(run.folder).st_dev, rows.Appends(records), _MOST_HASHED_BYTES
+
+    def is_strangers(path: str, status: stat_result) -> bool:
+        if stores.is_inside(path) or files.is_within(path, restored):
+            return False
+        changed = status.st_mtime_ns if run.is_copy else status.st_ctime_ns
+        return changed > end + (status.st_dev != device) * _SLACK_NS  # That has its own clock.
+
+    for node in Rewound(records + as_new(seal.unlogged), is_copy=run.is_copy).nodes:
+        for path, status in subjects(node):
+            if stat.S_ISDIR(status.st_mode) or not is_strangers(path, status):
+                is_hashed = status.st_size <= min(room, _LARGEST_HASHED)
+                room -= status.st_size * is_hashed
+                digest = _digest_of(path, status) if is_hashed else ""
+                kind = stat.S_IFMT(status.st_mode)
+                seal.paths[path] = Sealed(kind, status.st_size, status.st_mtime_ns, digest)
+        with suppress(PermissionError):
+            is_exact = appends.is_exact(node) and not has_lost_writes
+            if rows.is_appended(node) and (node.now in seal.paths or is_exact):
+                spans = (appends if is_exact else rows.Appends([])).own(node)
+                seal.own_rows[node.now] = rows.describe(node.now, spans)
+            if node.now in seal.paths and node.size and has_original_bytes(node):
+                seal.unchanged.append(node.now)
+    return seal
+
+
+def subjects(node: Node) -> list[tuple[str, stat_result]]:
+    """Return the paths at which an undo of a node would move or overwrite a stranger's change."""
+    if node.status is None:
+        return []
+    return [(node.now, node.status)] if node.then else list(files.walk(node.now))
+
+
+def as_new(paths: list[str]) -> list[Record]:
+    return [Record(Kind.NEW, path) for path in paths]
+
+
+def has_original_bytes(node: Node) -> bool:
+    assert node.size and node.status
+    return node.status.st_size == node.size.a and all(
+        files.exists(image) and files.share_bytes(image, node.now, start, stop)
+        for image, start, stop in node.blocks
+    )
+
+
+def is_on_disk(run: LoggedRun) -> bool:
+    """Whether any file is at its path as the run left it."""
+    if seal := load(run):
+        found = ((path, each, files.status_of(path)) for path, each in seal.paths.items())
+        return any(
+            status and stat.S_ISREG(each.kind) and each.is_at(path, status)
+            for path, each, status in found
+            if files.is_within(path, {run.index.directory}) and path not in seal.unchanged
+            if each.size and not stores.is_inside(path)
+        )
+    statuses = filter(None, map(files.status_of, changed_paths(run.records())))
+    return any(run.entry.began_ns <= s.st_mtime_ns <= _last_beat(run) for s in statuses)
+
+
+def _last_beat(run: LoggedRun) -> int:
+    """Return a time at which the run was alive, and before which all its records are durable."""
+    beat = files.status_of(f"{run.folder}/beat")
+    return beat.st_mtime_ns if beat else run.entry.began_ns
+
+
+def _latest_end(run: LoggedRun) -> int:
+    end = _last_beat(run) + _SLACK_NS
+    if run.entry.host == machines.host() and not run.entry.cache.startswith(machines.boot()):
+        # A failing disk may have held the beats up. Nobody here changed files until the boot.
+        return min(max(end, machines.booted_ns()), end + _LONGEST_STALL_NS)
+    return end
+
+
+def _find_unlogged(run: LoggedRun, records: list[Record], seal: Seal) -> None:
+    """New names are synced only with each beat, so look for those that came after the last."""
+    known = changed_paths(records) | {run.relocate(run.entry.script)}
+    known |= {each.path for each in records if each.kind == Kind.LOOK and each.a == Look.READ}
+    since = max(_last_beat(run) - _TICK_NS, run.entry.began_ns)
+    for folder in {os.path.dirname(each.path) for each in records if each.kind == Kind.INSIDE}:
+        for path in (f"{folder}/{name}" for name in files.names_in(folder)):
+            if path in known or stores.is_inside(path) or not (status := files.status_of(path)):
+                continue
+            birth = 0 if run.is_copy else machines.birth_of(path)
+            if since <= (birth or status.st_mtime_ns) <= seal.ended_ns:
+                (seal.unlogged if birth else seal.doubtful).append(path)
+
+
+def _digest_of(path: str, status: stat_result) -> str:
+    with suppress(OSError):
+        if stat.S_ISLNK(status.st_mode):
+            return os.readlink(path)
+        if stat.S_ISREG(status.st_mode):
+            return files.digest(path, 0, status.st_size)
+    return ""

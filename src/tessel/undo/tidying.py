@@ -1,0 +1,98 @@
+"""Removing what a job no longer needs from its stores."""
+
+import ctypes
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from tessel.undo import files, flags, stores
+from tessel.undo.jobs import Index, Job, LoggedRun, locked
+from tessel.undo.records import HEAD_BYTES, Head, Kind
+from tessel.undo.survivors import TAKEN
+from tessel.wire.removal import discard_folder, remove
+
+SCRATCH = "scratch"  #: A folder in each of a run's stores.
+LITTER = "litter"  #: A list of paths outside them.
+_LIVE_ONLY = "table", "steps", "calls", "beat.next"  # In a run's folder.
+
+
+def sweep(run: LoggedRun) -> None:
+    """Remove Tessel's own temporary paths, however a run has ended.
+
+    Each run has the same litter, so one that has been replaced leaves that to the next.
+    """
+    paths = [f"{store}/{SCRATCH}" for store in (run.folder, *run.other_stores())]
+    if not files.exists(f"{run.folder}/{TAKEN}"):
+        paths += run.noted(LITTER)
+    for path in paths:
+        with suppress(OSError):
+            remove(path)
+
+
+def shrink(run: LoggedRun) -> None:
+    """Remove what only a live run could use, once it is sealed."""
+    for name in _LIVE_ONLY:
+        Path(run.folder, name).unlink(missing_ok=True)
+    os.truncate(run.log.file, HEAD_BYTES + run.log[Head.LENGTH])
+    if run.log[Head.GAVE_UP]:
+        return
+    images = {each.other for each in run.records() if each.kind in (Kind.OLD, Kind.SIZE)}
+    for folder in (f"{store}/items" for store in (run.folder, *run.other_stores())):
+        for path in {f"{folder}/{name}" for name in files.names_in(folder)} - images:
+            os.unlink(path)
+
+
+def remove_job(index: Index, *, but_for: str = "") -> None:
+    """Take down a finished job's flag, and remove its stores. The file `but_for` may stay."""
+    with suppress(FileNotFoundError):
+        flags.take_down(Job(index.directory, index.title))
+    for store in {store for run in index.logged() for store in run.other_stores()}:
+        discard_folder(store)
+        _remove_if_empty(os.path.dirname(store))
+    os.unlink(f"{index.folder}/index")
+    files.sync([index.folder])
+    for path in (f"{index.folder}/{name}" for name in files.names_in(index.folder)):
+        if files.is_folder(path):
+            discard_folder(path)
+        elif path != but_for:
+            Path(path).unlink(missing_ok=True)
+    _remove_if_empty(index.folder)
+
+
+def remove_if_unused(folder: str) -> None:
+    """Remove a job's store if it holds only its lock."""
+    if files.names_in(folder) == ["lock"]:
+        with locked(folder):
+            if files.names_in(folder) == ["lock"]:
+                os.unlink(f"{folder}/lock")
+        _remove_if_empty(folder)
+
+
+def remove_at_exit(file: str) -> None:
+    """Remove the last file of a job's store, and the store, as this process's very last act."""
+    folder = os.path.dirname(file)
+    for function, path in ("rmdir", stores.root_of(file)), ("rmdir", folder), ("unlink", file):
+        _at_last(function, os.fsencode(path))  # The newest is called first.
+
+
+def _remove_if_empty(folder: str) -> None:
+    with suppress(OSError):
+        os.rmdir(folder)
+        os.rmdir(stores.root_of(folder))
+
+
+class _StreamFunctions(ctypes.Structure):
+    _fields_ = [(name, ctypes.c_void_p) for name in ("read", "write", "seek", "close")]
+
+
+def _at_last(function: str, path: bytes) -> None:
+    """Have the C library call `function(path)` as the process exits.
+
+    Finalizers, exit handlers and destructors can take any time, and a kill among them must find the
+    step not taken. Only the flushing of streams comes after those, so this is a stream's `write`.
+    """
+    library = ctypes.CDLL("libc.so.6")
+    library.strdup.restype = library.fopencookie.restype = ctypes.c_void_p
+    functions = _StreamFunctions(write=ctypes.cast(library[function], ctypes.c_void_p))
+    stream = library.fopencookie(ctypes.c_void_p(library.strdup(path)), b"w", functions)
+    library.fputc(0, ctypes.c_void_p(stream))

@@ -1,0 +1,99 @@
+"""The process that outlives a run, to seal it.
+
+Until then it syncs the log once a beat, makes room when a disk fills, and ends the run if one on
+another machine has taken the job. It is started with no `site`, so this package needs no other.
+"""
+
+import fcntl
+import mmap
+import signal
+import subprocess
+import sys
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+from tessel.undo import files, machines, room, seals, survivors, tidying
+from tessel.undo.jobs import Index, LoggedRun, try_lock
+from tessel.undo.records import Head
+
+_POLL_SECONDS = 0.1
+_MAIN = f"import sys; sys.path.append(sys.argv[1]); import {__name__} as w; w.watch(*sys.argv[2:])"
+#: A batch system sends these to all of a job's processes, some time before it kills them.
+_IGNORED = signal.SIGHUP, signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2
+
+
+def start(run: LoggedRun) -> None:
+    """It is no child of the script, which may wait for all of those."""
+    with open(f"{run.folder}/watch", "w+b") as held:
+        held.truncate(1)
+        try_lock(held.fileno(), fcntl.LOCK_SH)
+        ignored = " ".join(each.name.removeprefix("SIG") for each in _IGNORED)
+        shell = ["/bin/sh", "-c", f'trap "" {ignored}; "$@" &', "sh"]
+        python = [sys.executable, "-IS", "-c", _MAIN, str(Path(__file__).parents[2])]
+        subprocess.run(
+            [*shell, *python, run.index.folder, str(run.entry.number), str(held.fileno())],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            pass_fds=[held.fileno()],
+            start_new_session=True,
+            cwd="/",
+        )
+
+
+def watch(folder: str, number: str, held: str) -> None:
+    if not (index := Index.load(folder)):
+        return
+    run, has_gone = index.logged()[int(number)], threading.Event()
+    with mmap.mmap(int(held), 1), open(f"{run.folder}/alive", "r+b") as alive:
+        threading.Thread(target=_await_end, args=(run, alive.fileno(), has_gone), daemon=True).start()
+        next_beat = 0.0
+        while not has_gone.wait(_POLL_SECONDS):
+            if not files.exists(run.log.file):
+                return  # The job is finished, or its store has moved.
+            with suppress(OSError):
+                room.tend(run)
+            if time.monotonic() >= next_beat:
+                next_beat = time.monotonic() + seals.BEAT_SECONDS
+                with suppress(OSError):
+                    _beat(run)
+        _seal(run)
+
+
+def _await_end(run: LoggedRun, alive: int, has_gone: threading.Event) -> None:
+    if try_lock(alive, fcntl.LOCK_EX) is None:
+        while survivors.holders(f"{run.folder}/alive"):
+            time.sleep(_POLL_SECONDS)
+    with suppress(OSError):
+        run.log[Head.FENCED] = 1  # A process holds no lock during its `exec`.
+        Path(run.folder, "ended").touch()
+    has_gone.set()
+
+
+def _beat(run: LoggedRun) -> None:
+    if files.exists(f"{run.folder}/{survivors.TAKEN}"):
+        run.log[Head.FENCED] = 1
+        survivors.kill(f"{run.folder}/alive")
+        return
+    (beat := Path(run.folder, "beat.next")).touch()
+    run.log.sync()
+    beat.replace(f"{run.folder}/beat")
+    files.sync([run.folder])
+
+
+def _seal(run: LoggedRun) -> None:
+    index = Index.load(run.index.folder)
+    if not index or index.id != run.index.id or index.is_finished:
+        return
+    tidying.sweep(run)
+    seal = seals.make(run)
+    if not index.is_resumable:
+        return tidying.remove_job(index)
+    # If the folder was renamed meanwhile, this has seen none of its files.
+    if machines.is_same(machines.identity_of(index.directory), index.identity) and not seal.is_late:
+        files.sync(seal.paths)  # Else a loss of power could pass for a stranger.
+        run.log.sync()
+        seals.save(run, seal)
+        tidying.shrink(run)
