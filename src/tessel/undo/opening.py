@@ -53,7 +53,6 @@ def begin(
         observer.attach(logged.folder)
         try:
             logged.log[Head.NOTES_GONE] = logged.entry.number > 0
-            files.sync([logged.log.file, logged.folder])
             index.save()
             flags.put_up(job, index)
             run = Run(logged, notify, choice)
@@ -63,7 +62,8 @@ def begin(
         except BaseException:
             observer.detach()
             raise
-        return run
+    observer.adopt()
+    return run
 
 
 def is_open(job: Job) -> bool:

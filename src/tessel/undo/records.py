@@ -1,4 +1,4 @@
-"""The log's format. The observer writes it, and `intercept` has the same layout in C.
+"""Reading a run's log, which the observer writes. `intercept/observer.h` defines its format.
 
 A log is a head of 64-bit numbers, which all processes of a run share, and then records. Each has
 its size at both ends, so one that a loss of power tore is known, and ends the log.
@@ -11,22 +11,12 @@ from contextlib import suppress
 from enum import IntEnum, StrEnum
 from typing import NamedTuple
 
-HEAD_BYTES = 4096
-_CULPRIT_AT = 1024  # In the head: the path whose before-image could not be kept.
-_FIXED, _SIZE, _NUMBER = struct.Struct("<IccH5q"), struct.Struct("<I"), struct.Struct("<q")
+from tessel.intercept.layout import HEAD_BYTES, RECORD, RECORD_END, UNKEPT_AT, new_head
+from tessel.intercept.layout import Head as Head
 
-
-class Head(IntEnum):
-    LENGTH = 0  #: Of the records.
-    MARK = 1  #: Names the latest call.
-    GAVE_UP = 2  #: An error number. No more before-images are kept.
-    FENCED = 3  #: Every change fails.
-    WANTS_ROOM = 4  #: Counts the times that a process has met a full disk.
-    MADE_ROOM = 5  #: Counts those that the watcher has answered.
-    STEPS_LOST = 6  #: The latest mark that cannot be gone back to.
-    SYNCED = 8  #: The length that is known to be durable.
-    NOTES_GONE = 10  #: Whether there are to be `GONE` records.
-    IS_AHEAD = 32  #: The script has changed files while earlier tasks' files were not on disk.
+#: In the head: the script has changed files while earlier tasks' files were not on disk.
+IS_AHEAD = 32
+_NUMBER = struct.Struct("=q")
 
 
 class Kind(StrEnum):
@@ -84,22 +74,22 @@ class Log:
     def __init__(self, file: str) -> None:
         self.file = file
 
-    def __getitem__(self, field: Head) -> int:
+    def __getitem__(self, field: int) -> int:
         return int.from_bytes(self._read(field * _NUMBER.size, _NUMBER.size), "little", signed=True)
 
-    def __setitem__(self, field: Head, value: int) -> None:
+    def __setitem__(self, field: int, value: int) -> None:
         self._write(field * _NUMBER.size, _NUMBER.pack(value))
 
     def culprit(self) -> str:
-        return os.fsdecode(self._read(_CULPRIT_AT, HEAD_BYTES - _CULPRIT_AT).partition(b"\0")[0])
+        return os.fsdecode(self._read(UNKEPT_AT, HEAD_BYTES - UNKEPT_AT).partition(b"\0")[0])
 
     def scan(self, start: int = 0) -> Iterator[tuple[Record, int]]:
         """Yield each whole record, and where it ends."""
         data, at = self._read(HEAD_BYTES + start, max(self[Head.LENGTH] - start, 0)), 0
-        while at + _FIXED.size < len(data):
-            size, kind, state, path_bytes, mark, inode, a, b, c = _FIXED.unpack_from(data, at)
-            texts, end = at + _FIXED.size, at + size
-            if not texts < end <= len(data) or _SIZE.unpack_from(data, end - 4)[0] != size:
+        while at + RECORD.size < len(data):
+            size, kind, state, path_bytes, mark, inode, a, b, c = RECORD.unpack_from(data, at)
+            texts, end = at + RECORD.size, at + size
+            if not texts < end <= len(data) or RECORD_END.unpack_from(data, end - 4)[0] != size:
                 return
             path = os.fsdecode(data[texts : texts + path_bytes])
             other = os.fsdecode(data[texts + path_bytes : end - 4].partition(b"\0")[0])
@@ -122,7 +112,7 @@ class Log:
 
     def create(self) -> None:
         with open(self.file, "xb") as file:
-            file.write(bytes(HEAD_BYTES))
+            file.write(new_head())
 
     def sync(self) -> None:
         with open(self.file, "rb") as file:
@@ -142,7 +132,7 @@ class Log:
 
 def _encode(record: Record) -> bytes:
     path, other = os.fsencode(record.path), os.fsencode(record.other)
-    size = (_FIXED.size + len(path) + len(other) + 1 + _SIZE.size + 7) // 8 * 8
+    size = (RECORD.size + len(path) + len(other) + 1 + RECORD_END.size + 7) // 8 * 8
     numbers = record.mark, record.inode, record.a, record.b, record.c
-    fixed = _FIXED.pack(size, record.kind.encode(), record.state.encode(), len(path), *numbers)
-    return (fixed + path + other).ljust(size - _SIZE.size, b"\0") + _SIZE.pack(size)
+    fixed = RECORD.pack(size, record.kind.encode(), record.state.encode(), len(path), *numbers)
+    return (fixed + path + other).ljust(size - RECORD_END.size, b"\0") + RECORD_END.pack(size)

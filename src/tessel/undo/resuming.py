@@ -17,7 +17,7 @@ from tessel.undo import (
 )
 from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused
 from tessel.undo.jobs import Index, LoggedRun, State
-from tessel.undo.records import CHANGES, Head
+from tessel.undo.records import CHANGES, IS_AHEAD, Head
 from tessel.undo.saving import Saver
 from tessel.undo.seals import Seal
 
@@ -68,8 +68,8 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         if earlier := _better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
-    if not choice.fresh and run.log[Head.IS_AHEAD]:
-        run.log[Head.IS_AHEAD] = 0
+    if not choice.fresh and run.log[IS_AHEAD]:
+        run.log[IS_AHEAD] = 0
         raise Refused(
             "the stopped run changed files before those of earlier tasks were on disk, so a marker"
             " may be there without its work. To undo that run, leave out --keep. To go on from the"

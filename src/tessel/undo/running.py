@@ -11,6 +11,7 @@ from importlib.machinery import FileFinder
 from pathlib import Path
 
 from tessel.intercept import observer
+from tessel.intercept.layout import HEAD_BYTES
 from tessel.undo import (
     asides,
     files,
@@ -21,11 +22,12 @@ from tessel.undo import (
     resuming,
     room,
     stores,
+    survivors,
     tidying,
 )
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import LoggedRun, State, locked
-from tessel.undo.records import CHANGES, DESTRUCTIVE, HEAD_BYTES, Head, Kind, Look
+from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
 from tessel.undo.steps import Steps
 
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
@@ -85,7 +87,7 @@ class Run:
 
     def saw(self, path: str, *, listed: bool = False) -> None:
         """Note that a task has read, missed or listed a path."""
-        observer.look(path, chr(Look.LISTED if listed else Look.READ))
+        observer.look(path, "l" if listed else "r")
 
     def leftover(self, path: str) -> str | None:
         """Return where the latest file lies that an undone run had left at a path."""
@@ -132,7 +134,7 @@ class Run:
 
     def set_pending(self, is_pending: bool) -> None:
         """Say whether the script has changed files while earlier tasks' were not on disk."""
-        self._head[Head.IS_AHEAD] = is_pending
+        self._head[IS_AHEAD] = is_pending
 
     def scratch(self, near: str) -> str:
         """Return a folder on a path's file system, whose changes are not tracked."""
@@ -158,9 +160,9 @@ class Run:
             if not (missed := looks.missed_work(self._logged, is_whole=True)):
                 return
             with locked(self.folder):
-                self._head[Head.FENCED], self._is_over = 1, True
+                self._is_over = True
                 observer.detach()
-                Path(self.log_folder, "ended").touch()
+                survivors.end(self._logged)
                 resuming.withdraw(self._logged, missed[0], self._notify)
         raise Refused(
             f"the edited script looked for {named(missed[1])}, which the stopped run had made or"

@@ -5,9 +5,10 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from tessel.intercept.layout import HEAD_BYTES
 from tessel.undo import files, flags, stores
 from tessel.undo.jobs import Index, Job, LoggedRun, locked
-from tessel.undo.records import HEAD_BYTES, Head, Kind
+from tessel.undo.records import Head, Kind
 from tessel.undo.survivors import TAKEN
 from tessel.wire.removal import discard_folder, remove
 
