@@ -90,8 +90,10 @@ class Rewound:
         is_unchanged = present and not self._is_copy and present.has_inode(record)
         if is_unchanged and present and present.now == record.path and not record.c:
             self.unused += [record.other] if image else []
-        elif image:
-            self._put(record.path, Node(record.other, image))
+        elif image and (node := self._find(record.other)):  # It may have been written there.
+            self._take(record.other)
+            node.home = None
+            self._put(record.path, node)
         elif record.state == DONE:
             self.lost[record.path] = record.other
 
