@@ -1,18 +1,14 @@
-import tempfile
-from pathlib import Path
-
 import pytest
 
-from tessel.wire.removal import discard_folder
 from tests.undo.harness import Project
 
 
 @pytest.fixture
-def top():
-    """A folder straight under /tmp, so that the stores of a folder in it are made there."""
-    folder = Path(tempfile.mkdtemp(prefix="undo-test-", dir="/tmp")).resolve()
-    yield folder
-    discard_folder(folder)
+def top(tmp_path):
+    """A folder in one like /tmp, so that the stores of the folders in it are made there."""
+    tmp_path.chmod(0o1777)
+    (folder := tmp_path / "top").mkdir()
+    return folder
 
 
 @pytest.fixture

@@ -85,7 +85,10 @@ class Project:
 
     def saved(self):
         """Return each saved file's name and content."""
-        found = [*self.top.glob("home/rolled-back/**/*"), *self.top.glob(".tessel-rolled-back/**/*")]
+        found = [
+            *self.top.glob("home/rolled-back/**/*"),
+            *self.top.glob(".tessel-rolled-back/**/*"),
+        ]
         return sorted((path.name, path.read_text()) for path in found if path.is_file())
 
     def is_tidy(self):

@@ -78,7 +78,9 @@ class _Survey:
 
     def removed(self) -> set[str]:
         """Return the paths that the run left in use, that are free, and that an undo would fill."""
-        return {path for path in self._coming if path in self._seal.paths and not files.exists(path)}
+        return {
+            path for path in self._coming if path in self._seal.paths and not files.exists(path)
+        }
 
     def _check(self, node: Node) -> None:
         differing = [path for path, status in seals.subjects(node) if self._differs(path, status)]
@@ -119,5 +121,8 @@ class _Survey:
         """Whether the user has put back what the undo would."""
         original = self._coming.get(path)
         return bool(
-            original and original.is_file and not original.size and files.are_equal(path, original.now)
+            original
+            and original.is_file
+            and not original.size
+            and files.are_equal(path, original.now)
         )

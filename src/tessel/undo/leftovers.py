@@ -177,11 +177,17 @@ class _Settling:
                 self._saver.save(later, rewrite.now)
 
     def _can_rewrite(self, rewrite: Rewrite) -> bool:
-        if rewrite.now != rewrite.then or rewrite.now in self._foreign or rewrite.then in self._read:
+        if (
+            rewrite.now != rewrite.then
+            or rewrite.now in self._foreign
+            or rewrite.then in self._read
+        ):
             return False
         status = lstat(rewrite.then)
         is_as_undone = rewrite.old_time_ns in (None, status.st_mtime_ns)
-        return is_as_undone and status.st_size == rewrite.old_size and os.access(rewrite.then, os.W_OK)
+        return (
+            is_as_undone and status.st_size == rewrite.old_size and os.access(rewrite.then, os.W_OK)
+        )
 
     def _save_rows(self, rewrite: Rewrite, own: list[rows.Span]) -> None:
         with open(self._saver.place_for(rewrite.now, stores.root_of(rewrite.later)), "wb") as file:

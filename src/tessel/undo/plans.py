@@ -157,6 +157,8 @@ def load(run: LoggedRun) -> Plan:
         lost, theirs = ([(a, b) for a, b in spans] for spans in (each.lost, each.theirs))
         plan.rewrites.append(paths._replace(blocks=blocks, lost=lost, theirs=theirs))
     for one, other, later, old in fields["restyles"]:
-        plan.restyles.append(Restyle(now(one), now(other), later and Metadata(*later), Metadata(*old)))
+        plan.restyles.append(
+            Restyle(now(one), now(other), later and Metadata(*later), Metadata(*old))
+        )
     plan.foreign = [now(path) for path in fields["foreign"]]
     return plan

@@ -171,7 +171,7 @@ class Run:
         )
 
     def commit(self, *, at_exit: bool = True) -> None:
-        """Finish the job. With `at_exit`, a kill before this process exits makes the next run ask."""
+        """Finish the job. With `at_exit`, a kill before the exit makes the next run ask."""
         if self._is_over or os.getpid() != self._process:
             return
         with observer.paused(), self._lock, locked(self.folder):
@@ -179,7 +179,9 @@ class Run:
             records = self._logged.log.records()
             updates = [each for each in records if each.kind in DESTRUCTIVE | {Kind.ROWS}]
             results = {e.other if e.kind == Kind.MOVED else e.path for e in updates}
-            files.sync([*results, *map(os.path.dirname, results)])  # Their originals are about to go.
+            files.sync(
+                [*results, *map(os.path.dirname, results)]
+            )  # Their originals are about to go.
             ending = f"{self.folder}/{ENDING}.{self._index.id}.{os.getpid()}"
             if updates or self._head[Head.GAVE_UP]:
                 Path(ending).touch()

@@ -1,7 +1,7 @@
 """Where stores lie: on their files' own file system, and as far above the files as they can.
 
 There, a script's listings and globs do not meet them, and nor does `tar c .`. A folder that all
-accounts share, such as /tmp, is used only if the files have no other above them.
+accounts share, such as /tmp, is never passed, and is used only if there is no other.
 """
 
 import errno
@@ -32,7 +32,11 @@ def root_in(folder: str) -> str:
 def root_for(folder: str) -> str:
     """Return where a store is to be made for the files of a folder."""
     folder = next(filter(files.is_folder, files.upwards(folder)), "/")
-    usable = [each for each in files.upwards(folder) if _can_hold_root(each, folder)]
+    usable = []
+    for each in files.upwards(folder):
+        usable += [each] * _can_hold_root(each, folder)
+        if each != folder and is_shared(each):
+            break
     private = [each for each in usable if each != folder and not is_shared(each)]
     return root_in((private or usable or [home()])[-1])
 
@@ -78,7 +82,7 @@ def _can_hold_root(above: str, folder: str) -> bool:
 
 
 def is_shared(folder: str) -> bool:
-    return bool(lstat(folder).st_mode & stat.S_IWOTH)
+    return bool(lstat(folder).st_mode & stat.S_ISVTX)
 
 
 def _is_ours(root: str) -> bool:

@@ -48,7 +48,9 @@ def watch(folder: str, number: str, held: str) -> None:
         return
     run, has_gone = index.logged()[int(number)], threading.Event()
     with mmap.mmap(int(held), 1), open(f"{run.folder}/alive", "r+b") as alive:
-        threading.Thread(target=_await_end, args=(run, alive.fileno(), has_gone), daemon=True).start()
+        threading.Thread(
+            target=_await_end, args=(run, alive.fileno(), has_gone), daemon=True
+        ).start()
         next_beat = 0.0
         while not has_gone.wait(_POLL_SECONDS):
             if not files.exists(run.log.file):
