@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tessel.undo import Job, finding
 from tests.support.scripts import EMBEDDED, PYTHON, SCRIPT, SEQUENTIAL, write_files
 
 SOURCE = """
@@ -114,9 +115,7 @@ def test_a_copy_with_no_log_changes_nothing(cluster, work):
 
 
 def lose_log(work):
-    from tessel import undo
-
-    shutil.rmtree(undo.Job(str(work), SCRIPT).folder)
+    shutil.rmtree(finding.find(Job(str(work), SCRIPT)).folder)
 
 
 def test_a_job_that_changed_no_file_needs_no_log(cluster, work):
@@ -126,7 +125,8 @@ def test_a_job_that_changed_no_file_needs_no_log(cluster, work):
     shutil.rmtree(work)
     write_files(work, {SCRIPT: source.replace("abs", "lambda x: -x")})
     outcome = cluster.runner.run(work)
-    assert (outcome.status, outcome.report["skipped"]) == (0, 1), str(outcome)
+    assert outcome.status == 0, str(outcome)
+    assert outcome.report["skipped"] == 1
 
 
 def test_a_run_line_by_line_resumes_too(cluster, work):

@@ -48,8 +48,8 @@ def cancel(job: str, directory: Path | None, any_user: bool) -> None:
 def discard(names: list[str], directory: Path | None, every: bool, any_user: bool) -> None:
     """Remove stopped or kept jobs and their data. They can no longer be resumed or reused."""
     from tessel import undo
+    from tessel.script.files.transaction import job_of
     from tessel.script.link import print_notice
-    from tessel.script.transaction import job_of
 
     if bool(names) == every:
         raise ClusterError("name the jobs to discard, or give --all")

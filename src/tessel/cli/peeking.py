@@ -15,13 +15,13 @@ from tessel.cli import options
 from tessel.cli.choosing import JOB_HELP, matching, only_one, running_first
 from tessel.cli.options import command, option
 from tessel.cli.survey import SHORT_ID, JobState, all_jobs
-from tessel.script.files.stashes import is_placeholder
 from tessel.store import recipes
 from tessel.store.disk import Disk
 from tessel.store.parts import read_private
 from tessel.store.peers import Peers
 from tessel.store.shelf import Shelf
 from tessel.store.transfer import Transfers
+from tessel.undo import is_placeholder
 from tessel.values import tree
 from tessel.values.uses import Deed, Uses
 from tessel.wire.cluster import Cluster, ClusterError

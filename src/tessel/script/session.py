@@ -14,11 +14,11 @@ from typing import TYPE_CHECKING, Any
 from tessel.launch.embedded import Embedded, kept_limit
 from tessel.launch.masters import Master
 from tessel.launch.resources import peak_memory
-from tessel.script import engine, native, transaction
+from tessel.script import engine, native
 from tessel.script.ambient.start import watch
 from tessel.script.ending import committing, is_cut_short, is_own_error, is_success
 from tessel.script.failures import Failures
-from tessel.script.files import Files
+from tessel.script.files import Files, transaction
 from tessel.script.future import Future, Hooks, on_drop
 from tessel.script.gating import gate, loader
 from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link

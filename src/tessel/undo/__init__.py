@@ -53,7 +53,7 @@ comes down and its stores go. If that is cut off, the next run completes it, and
 """
 
 from tessel.intercept.observer import paused
-from tessel.undo.asides import PLACEHOLDER
+from tessel.undo.asides import PLACEHOLDER, is_placeholder
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
 from tessel.undo.opening import adopt, begin, discard, is_open, is_running
@@ -69,6 +69,7 @@ __all__ = [
     "begin",
     "discard",
     "is_open",
+    "is_placeholder",
     "is_running",
     "paused",
 ]

@@ -7,8 +7,8 @@ log. If it gets to its end, its files stand.
 import os
 
 from tessel import undo
-from tessel.script import transaction
 from tessel.script.ending import is_success
+from tessel.script.files import transaction
 from tessel.script.link import JobStopped
 from tessel.script.start.naming import wanted_by
 from tessel.script.start.options import RunOptions

@@ -13,6 +13,7 @@ staging    large versions, unpacked near their paths by nodes or the master
 loans      large files that stand for versions, so that they need no copy
 dates      modification times in program order
 disk       every change made to the user's files
+transaction  the job's undo log, and the ledger's note of it
 ahead      the script's own changes, which run ahead of its tasks
 opened     the files that it has open
 databases  the files beside an SQLite database

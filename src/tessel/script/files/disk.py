@@ -26,11 +26,11 @@ from tessel.script.files.names import is_within, parents
 from tessel.script.files.opened import Opened
 from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, prepare_update
 from tessel.script.files.programs import Programs
-from tessel.script.files.stashes import exists, is_placeholder
+from tessel.script.files.stashes import exists
+from tessel.script.files.transaction import Transaction
 from tessel.script.files.updates import Base
 from tessel.script.link import JobStopped, Link
-from tessel.script.transaction import Transaction
-from tessel.undo import PLACEHOLDER
+from tessel.undo import PLACEHOLDER, is_placeholder
 from tessel.values import tree
 
 _ASK_SECONDS = 1.0  # How old the heads' word may be, when the script changes a file by itself.

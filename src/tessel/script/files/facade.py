@@ -27,6 +27,7 @@ from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.staging import Staging
 from tessel.script.files.table import Table
 from tessel.script.files.temporaries import Temporaries
+from tessel.script.files.transaction import Transaction
 from tessel.script.files.undeclared.checks import Written
 from tessel.script.files.undeclared.gifts import Gifts
 from tessel.script.files.undeclared.hints import Hints
@@ -40,7 +41,6 @@ from tessel.script.files.watcher import Watcher
 from tessel.script.files.whereabouts import Whereabouts
 from tessel.script.link import Link
 from tessel.script.sites import Sites
-from tessel.script.transaction import Transaction
 from tessel.values import tree
 from tessel.values._guard import Guard
 from tessel.wire.peeks import Layer

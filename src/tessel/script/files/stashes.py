@@ -4,23 +4,16 @@ import ctypes
 import os
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
-from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from os import access, lstat  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISLNK, S_IWUSR
 
-from tessel.undo import PLACEHOLDER
+from tessel.undo import is_placeholder
 
 MAX_SEPARATE_SYNCS = 200  #: For more files than this, `sync_file_system` is quicker.
 
 
 def exists(path: str) -> bool:
     return access(path, os.F_OK, follow_symlinks=False)
-
-
-def is_placeholder(path: str) -> bool:
-    try:
-        return readlink(path).endswith(PLACEHOLDER)
-    except OSError:
-        return False
 
 
 def refuse_placeholder(path: str, index: list[tuple[str, int, int]]) -> None:

@@ -60,7 +60,7 @@ def begin_hosted() -> None:
         return
     if not ((options := _options()).job or options.script.name):
         return
-    from tessel.script import transaction
+    from tessel.script.files import transaction
     from tessel.script.link import JobStopped
     from tessel.script.start import naming
 

@@ -74,7 +74,7 @@ def take_over_if_script() -> None:
 
 def _name_earlier_lines(tree: ast.Module, file: str, line: int) -> None:
     """The job begins at the import, so a resume can undo nothing that came before."""
-    from tessel.script import transaction
+    from tessel.script.files import transaction
     from tessel.script.link import print_notice
 
     earlier = [

@@ -129,10 +129,6 @@ class Checker:
             if write.deed is Deed.REMOVE:
                 self._removed[path] = ticket
 
-    @property
-    def has_writes(self) -> bool:
-        return bool(self._ahead)
-
     def is_written(self, path: str) -> bool:
         """Whether what is at a path comes from a task of this run of them."""
         return path in self._ahead or bool(self._last_removal(path))

@@ -185,6 +185,8 @@ class Retirer:
                 continue
             if not checker.can_tell(task):
                 return count, []
+            for read in task.uses.reads:
+                self._disk.run.saw(read.path, listed=read.is_listing)
             fetches, stale = self._past.fetches, checker.stale_reads(task)
             if self._past.fetches > fetches and task.report.site not in self._distrusted:
                 self._distrusted.add(task.report.site)

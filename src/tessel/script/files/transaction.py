@@ -78,7 +78,7 @@ class Transaction:
             kept_paths=tuple(map(_unfollowed, options.kept_paths)),
             undo=options.undo,
             fresh=options.fresh,
-            moved_from=options.moved_from and os.path.realpath(options.moved_from),
+            moved_from=os.path.realpath(options.moved_from) if options.moved_from else None,
         )
         tempfile.gettempdir()  # It tries each candidate by writing a file there.
         with self.refusing():
@@ -149,9 +149,11 @@ class Transaction:
     def stop(self, error: BaseException | None, *, has_progressed: bool) -> None:
         """The run ends with this, and leaves the job to be resumed."""
         self._flush()
-        status = error.code if isinstance(error, SystemExit) else None
+        code = error.code if isinstance(error, SystemExit) else None
         with self.refusing():
-            self.run.stop(status if isinstance(status, int) else None, has_progressed)
+            self.run.stop(
+                code if isinstance(code, int) else None, has_progressed=has_progressed
+            )
 
     def _flush(self) -> None:
         if self.run.is_resumed:  # What this run has made is compared with what the last one left.
@@ -165,7 +167,7 @@ def _unfollowed(path: Path) -> str:
 
 def _exempt(options: RunOptions, directory: str) -> list[str]:
     """Return the paths whose changes no resume undoes. The job's own folder is never one."""
-    own = options.cluster, options.report, options.trace, options.graph
+    own = "/dev/stdin", options.cluster, options.report, options.trace, options.graph
     paths = [*installed_folders(), *cache_folders(), *(str(path) for path in own if path)]
     real = {os.path.realpath(path) for path in paths}
     return [*untracked.paths, *(p for p in real if not f"{directory}/".startswith(p + "/"))]
