@@ -90,11 +90,17 @@ static bool has_changed(const Inode *inode, const struct statx *status) {
             (inode->time && inode->time != nanoseconds_of(status->stx_mtime)));
 }
 
+/* Than the job left in it. */
+bool has_other_content(const Site *site) {
+    const Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
+    return inode && has_changed(inode, &site->self);
+}
+
 /* Before the job changes a file again. */
 void check_for_stranger(const Site *site) {
-    Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
-    if (!inode || !has_changed(inode, &site->self))
+    if (!has_other_content(site))
         return;
+    Inode *inode = find_inode(&site->self);
     add_record(LOG, THEIR_CHANGE, site->path, (Facts){site->self.stx_ino, .a = inode->born[LOG]});
     inode->is_known = false;
     sync_log();

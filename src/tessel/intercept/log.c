@@ -131,16 +131,16 @@ static void set_up(Table *new, const char *run) {
 }
 
 /* The files are there, and the logs have their heads. Returns 0 or -errno. */
-int open_logs(const char *run, bool is_first) {
+int open_logs(const char *run, Role role) {
     char boot[40];
     long error = strlen(run) > PATH_MAX - 64 ? -ENAMETOOLONG
-                 : is_first                  ? fill(run, TABLE, 0, sizeof *table)
+                 : role == FIRST             ? fill(run, TABLE, 0, sizeof *table)
                                              : 0;
     long its_table = error ? error : map(open_in(run, file_names[TABLE], 0), sizeof *table);
     long its_head = its_table < 0 ? its_table : map(open_in(run, file_names[LOG], 0), HEAD_BYTES);
     if (its_head < 0)
         return its_head;
-    if (is_first)
+    if (role == FIRST)
         set_up((Table *)its_table, run);
     read_boot(boot);
     if (((Head *)its_head)->format != FORMAT || strcmp(boot, ((Table *)its_table)->boot))
@@ -148,7 +148,7 @@ int open_logs(const char *run, bool is_first) {
     table = (Table *)its_table;
     shared = &table->shared;
     /* A mapping keeps its file's lock, and follows a fork. */
-    if ((error = map(hold_file("alive", 0), 1)) < 0 ||
+    if ((role != ONLOOKER && (error = map(hold_file("alive", 0), 1)) < 0) ||
         (own_call && (error = map(hold_file("call", own_call), 1)) < 0))
         return error;
     head = (Head *)its_head;
@@ -167,12 +167,14 @@ static void lock_table(void) {
 /* Other threads may be in the middle of a call, so blank memory takes each mapping's place. They
  * may be waiting for the lock, so the first mapping stays until the next time. */
 void close_logs(void) {
+    static const Head ended = {.finished = 1};
     static Mapping last_table;
-    if (!head)
+    if (!head || head == &ended) {
+        mapping_count = 0;
         return;
+    }
     lock_table();
     held.depth++;
-    static const Head ended = {.finished = 1};
     head = (Head *)&ended;
     Mapping own_table = mappings[0];
     mappings[0] = last_table;

@@ -31,14 +31,21 @@ static int enter(Call *call, Site *site, int at, const char *path, int following
     return !error;
 }
 
-/* Before the job changes what has this name: is that what the job left there? */
+static long holder_of(const Site *site) { return exists(site) ? inode_of(&site->self)->serial : NO_HOLDER; }
+
+/* Than the job left there. */
+bool has_other_holder(const Site *site) {
+    long left = name_of(site)->holder;
+    return left && left != holder_of(site);
+}
+
+/* Before the job changes what has this name. */
 static void check_name(const Site *site) {
-    Name *name = name_of(site);
-    long holder = exists(site) ? inode_of(&site->self)->serial : NO_HOLDER;
-    if (name->holder && name->holder != holder) {
+    if (has_other_holder(site)) {
+        Name *name = name_of(site);
         add_record(LOG, THEIR_CHANGE, site->path,
                    (Facts){.a = name->made[LOG] || is_new(&site->folder, LOG), .c = 1});
-        name->holder = holder;
+        name->holder = holder_of(site);
         sync_log();
     }
 }
@@ -83,6 +90,7 @@ static void keep_absence(Call *call, Log log, const Site *site) {
 
 static void vacate(Call *call, const Site *site) {
     call->vacated = name_of(site);
+    call->vacated->holder = 0; /* This process may be killed. */
     call->ending = ENDS_NAMING;
     if (head->notes_gone && !call->vacated->was_gone && is_new(&site->self, LOG))
         await_result(call, add_record(LOG, GONE, site->path, (Facts){site->self.stx_ino}));
@@ -99,6 +107,7 @@ static void keep_name(Call *call, const Site *site, bool is_removal) {
     if (is_removal)
         return vacate(call, site);
     call->taken = name_of(site);
+    call->taken->holder = 0;
     call->ending = ENDS_NAMING;
 }
 
@@ -324,7 +333,7 @@ int before_open(Call *call, int at, const char *path, int flags) {
         check_name(&site);
     }
     /* On an overlay file system, opening a file to write makes it another. */
-    if (site.is_tracked && name_of(&site)->holder)
+    if (site.is_tracked && exists(&site) && name_of(&site)->holder)
         call->taken = name_of(&site);
     call->ending = ENDS_OPEN;
     return 0;

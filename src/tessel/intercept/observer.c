@@ -179,7 +179,7 @@ void join_log(const char *address) {
     own_call = strtol(address, &rest, 10);
     holds[0] = strtol(rest, &rest, 10);
     holds[1] = strtol(rest, &rest, 10);
-    int failure = -open_logs(rest + 1, false);
+    int failure = -open_logs(rest + 1, LATER);
     release_run(holds);
     if (failure && failure != ENOENT) {
         fprintf(stderr, "tessel: %s cannot open the job's undo log in %s: %s\n",
@@ -223,7 +223,7 @@ int tessel_log_attach(const char *run, const char *library) {
     minds_forks = minds_forks || !pthread_atfork(NULL, NULL, leave_if_paused);
     own_call = 0;
     is_script = may_hold_locks = true;
-    int error = -open_logs(run, true);
+    int error = -open_logs(run, FIRST);
     if (!error && take_log_lock()) {
         exempt_output(STDOUT_FILENO);
         exempt_output(STDERR_FILENO);
@@ -241,6 +241,24 @@ void tessel_log_adopt_streams(void) {
 void tessel_log_adopt_mapping(const char *path, long start, long size) {
     if (is_observed())
         expect_mapped_writes(path, start, size);
+}
+
+/* For a process that belongs to no run, so that it can ask the next function. */
+bool tessel_log_look_on(const char *run) {
+    if (head && !head->finished)
+        return false;
+    close_logs();
+    own_call = 0;
+    return !open_logs(run, ONLOOKER);
+}
+
+bool tessel_log_has_changed(const char *path) {
+    Site site;
+    if (!take_log_lock())
+        return false;
+    bool has_changed = !find_site(&site, AT_FDCWD, path, NO_FOLLOW) && (has_other_holder(&site) || has_other_content(&site));
+    give_log_lock();
+    return has_changed;
 }
 
 void tessel_log_detach(void) { close_logs(); }

@@ -187,7 +187,8 @@ void *original_symbol(const char *name, const char *version);
 extern Head *head;
 extern long own_call; /* The number of the recorded call that this process belongs to, or 0. */
 extern THREADS_OWN long own_mark;
-int open_logs(const char *run, bool is_first);
+typedef enum { FIRST, LATER, ONLOOKER } Role;
+int open_logs(const char *run, Role role);
 void close_logs(void);
 int hold_file(const char *name, long number);
 const char *run_folder(void);
@@ -252,10 +253,12 @@ int before_removal(Call *call, int at, const char *path, bool is_folder);
 int before_rename(Call *call, int at, const char *path, int to_at, const char *to, int flags);
 int before_describing(Call *call, int at, const char *path, int following);
 int before_truncation(Call *call, const char *path, long size);
+bool has_other_holder(const Site *site);
 void mind_folder(Log log, const Site *site);
 void after_naming(Call *call, long result);
 
 /* bytes.c */
+bool has_other_content(const Site *site);
 void check_for_stranger(const Site *site);
 void keep_bytes(Log log, Inode *inode, const char *source, long start, long end);
 void lose_sight(Inode *inode);

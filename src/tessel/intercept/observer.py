@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+from collections.abc import Iterable
 from typing import Literal
 
 from tessel.intercept import layout
@@ -14,7 +15,8 @@ _process = ctypes.CDLL(None)
 # A program of another job has the library already, and perhaps from another installation.
 _library = _process if hasattr(_process, "tessel_log_attach") else ctypes.CDLL(LIBRARY)
 _library.tessel_log_sight.restype = ctypes.c_long
-_library.tessel_log_is_joined.restype = ctypes.c_bool
+for _name in "is_joined", "look_on", "has_changed":
+    getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool
 
 
 def attach(run: str) -> None:
@@ -113,3 +115,17 @@ def look(path: str, how: How) -> None:
 def sight(path: str, how: How) -> int:
     """Return a digest of what such a look finds now, as recorded calls have it. 0 is nothing."""
     return int(_library.tessel_log_sight(os.fsencode(path), ord(how)))
+
+
+def changed_by_others(run: str, paths: Iterable[str]) -> list[str]:
+    """Return those that are known not to be as a run left them, even if only added to.
+
+    Nothing is known on another machine, or to a process that belongs to a run.
+    """
+    with paused():
+        if not _library.tessel_log_look_on(os.fsencode(run)):
+            return []
+        try:
+            return [path for path in paths if _library.tessel_log_has_changed(os.fsencode(path))]
+        finally:
+            detach()
