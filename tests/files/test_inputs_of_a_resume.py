@@ -6,8 +6,8 @@ import shutil
 import subprocess
 
 import pytest
-
 from tessel.script.files.branches import Branches
+
 from tests.files.test_second_runs import AFTER_MODEL, BEFORE, Study
 from tests.support.scripts import write_files
 

@@ -10,9 +10,9 @@ from pathlib import Path
 
 import psutil
 import pytest
+from tessel.script.files.homes import locked, remove_if_unused
 
 from tessel.script.files import journal
-from tessel.script.files.homes import locked, remove_if_unused
 from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT, read_files, write_files
 
