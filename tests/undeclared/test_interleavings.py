@@ -204,8 +204,8 @@ def test_a_folder_that_a_later_output_brings(cluster, tmp_path):
         from tessel import *
 
         @task
-        def look(flag):
-            while "TESSEL_VIEW" in os.environ and not os.path.exists(flag):
+        def look(flag, script):
+            while os.getpid() != script and not os.path.exists(flag):
                 time.sleep(0.01)
             return os.path.exists("out"), "out" in os.listdir()
 
@@ -214,7 +214,7 @@ def test_a_folder_that_a_later_output_brings(cluster, tmp_path):
             os.mkdir("out")
             os.close(os.open(path, os.O_CREAT))
 
-        found = look(flag := untracked(os.path.abspath("flag")))
+        found = look(flag := untracked(os.path.abspath("flag")), os.getpid())
         save("out/a.txt")
         sync("out/a.txt")
         open(flag, "w").close()
