@@ -211,7 +211,7 @@ def test_a_folder_that_a_later_output_brings(cluster, tmp_path):
 
         @task
         def save(path: WriteFile):
-            os.mkdir("out")
+            os.mkdir(os.path.dirname(path))
             os.close(os.open(path, os.O_CREAT))
 
         found = look(flag := untracked(os.path.abspath("flag")), os.getpid())
