@@ -151,9 +151,7 @@ class Transaction:
         self._flush()
         code = error.code if isinstance(error, SystemExit) else None
         with self.refusing():
-            self.run.stop(
-                code if isinstance(code, int) else None, has_progressed=has_progressed
-            )
+            self.run.stop(code if isinstance(code, int) else None, has_progressed=has_progressed)
 
     def _flush(self) -> None:
         if self.run.is_resumed:  # What this run has made is compared with what the last one left.
