@@ -15,7 +15,7 @@ from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 SOURCE = """
 import ctypes, os, signal, sys, time
 from tessel import *
-from tessel.script.files.run import Run
+from tessel.script.files.transaction import Transaction
 from tessel.script.link import Link
 
 @task
@@ -35,9 +35,9 @@ def close(self, close=Link.close, **how):
     reach("after")
     return summary
 
-def clear(self, finished, close=Run.close):
+def commit(self, commit=Transaction.commit):
     reach("clearing")
-    close(self, finished)
+    commit(self)
     reach("cleared")
 
 class Last:
@@ -46,7 +46,7 @@ class Last:
 
 if when[:1] == ["last-handler"]:  # Handlers run in reverse order.
     ctypes.CDLL(None)["__cxa_atexit"](ctypes.CDLL(None)["raise"], int(when[1]), None)
-Link.close, Run.close, last = close, clear, Last()
+Link.close, Transaction.commit, last = close, commit, Last()
 deposit("balance")
 barrier()
 reach("middle")

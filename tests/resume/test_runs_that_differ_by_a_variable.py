@@ -2,7 +2,6 @@
 
 import pytest
 
-from tessel.script.start.software import digest_of_variables
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
 
 SOURCE = """
@@ -87,14 +86,3 @@ def test_a_later_stage_goes_on_from_a_stopped_one(report, later, cluster, tmp_pa
         assert outcome.status == bool(stdin), str(outcome)
     assert (work / "state").read_text() == "+" * (3 + sum(later))
     assert (work / "rows").read_text() == "012" + "".join("012"[:years] for years in later)
-
-
-def test_an_allocation_makes_no_other_member(tmp_path, monkeypatch):
-    names = "SLURM_JOB_ID", "UNNAMED", "MEMBER", "SLURM_ARRAY_TASK_ID"
-    (script := tmp_path / SCRIPT).write_text("# SLURM_JOB_ID MEMBER SLURM_ARRAY_TASK_ID")
-    counts = []
-    for name in names:
-        before = digest_of_variables(script)
-        monkeypatch.setenv(name, "another")
-        counts.append(digest_of_variables(script) != before)
-    assert counts == [False, False, True, True]

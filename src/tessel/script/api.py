@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+from tessel.intercept import observer
 from tessel.script import engine, mapping
 from tessel.values import untracked as untracked_paths
 
@@ -45,7 +46,8 @@ def put(value: T) -> T:
 
 def untracked(path: T) -> T:
     """Return `path`. From now on tasks use it, and all below it, in place and unwatched."""
-    untracked_paths.add(cast(str, path))
+    with observer.paused():  # Resolving it is no look at an input.
+        untracked_paths.add(cast(str, path))
     return path
 
 

@@ -12,6 +12,7 @@ def member(number):
     logging.basicConfig(filename="log", filemode="w")
     return os.urandom(8).hex()
 results = [member(number) for number in range(3)]
+tessel.untracked("seen")
 os.system(f"echo {results[0]} >> seen")
 tessel.barrier()
 if os.path.exists("$D/stop"):

@@ -1,6 +1,6 @@
 #: Wrong answers
 #: After a killed kernel, a kernel that calls no task rewrites a file that the job updates, and is killed too:
-#: the next one undoes that edit, and saves it.
+#: the next one undoes that edit, and saves it. To keep it, set `TESSEL_RESUME=keep`.
 #: Shows: FAULT: the state is 102
 # A named notebook's kernel is killed. In the next, a cell reads the state file and sets it to 50, with no call,
 # and that kernel is killed too. Right: the third starts from 50, as on 0.3.0. control: the first kernel is not killed.

@@ -1,5 +1,5 @@
 #: Lost data
-#: A job's overwritten inputs beyond 16 MB are kept in one copy. If that is lost, the resume stops.
+#: A job's overwritten inputs are kept in one copy, in its undo log. If that is lost, the resume stops.
 #: Shows: FAULT: exit 1, restart has 20000001 bytes
 # A job overwrites a 20 MB input, and stops. The original that Tessel put aside is lost. Right: the resume ends, from
 # a second copy of the input.
@@ -17,6 +17,7 @@ if os.path.exists("$D/stop"):
     raise RuntimeError("stop here")
 P
 stopped "$T" run study.py
-find "$D" -path "*cluster*" -o -type f -size 20000000c -printf "%p\n" -delete | grep . || broken "there is no original"
+STORE='import os, tessel.undo.finding as f; print(f.find(f.Job(os.getcwd(), "study.py")).folder)'
+find "$("$PYTHON" -c "$STORE")" -type f -size 20000000c -printf "%p\n" -delete | grep . || broken "there is no original"
 "$T" run study.py; status=$?
 [ "$status $(wc -c < restart)" = "0 20000001" ]; verdict $? "exit $status, restart has $(wc -c < restart) bytes"

@@ -1,9 +1,6 @@
-#: Wrong answers
-#: The script adds records to a new netCDF file, and later starts any program: a resume adds them again.
-#: Shows: FAULT: exit 0, got 6
 # The script adds records to a netCDF file that it has made, and later starts any program.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work
 cat > s.py <<'P'
 import os, subprocess, netCDF4, tessel

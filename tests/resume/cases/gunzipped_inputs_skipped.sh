@@ -1,9 +1,6 @@
-#: Wrong answers
-#: A loop over a listing unpacks each input with `gunzip`: a resume leaves out the members that it had unpacked.
-#: Shows: FAULT: exit 0, got 0
 # The script lists compressed inputs, and unpacks each with gunzip for a task.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work; for n in 1 2 3; do echo $n > f$n; gzip f$n; done
 cat > s.py <<'P'
 import subprocess

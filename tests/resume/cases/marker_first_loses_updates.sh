@@ -1,10 +1,6 @@
-#: Lost data
-#: A loop writes each member's done-marker first, then runs a program, and has a task update a file: after a stop
-#: in the loop, the resume lacks some finished members' updates.
-#: Shows: FAULT: exit 0, bal is 0\+\+
 # A loop writes each member's marker, runs a program, and has a task update a file.
 # A resume skips the marked members, but undoes some of their updates. CONTROL=1 leaves the program out.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 up
 printf 0 > bal
 cat > job.py <<P

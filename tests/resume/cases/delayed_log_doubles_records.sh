@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A resume repeats the records of a log handler with `delay=True`.
-#: Shows: FAULT: exit 0, 0.5 0.5
 # The script logs through a FileHandler with delay=True. control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 cat > s.py <<'P'
 import ctypes, glob, logging, os, subprocess, tessel
 @tessel.task

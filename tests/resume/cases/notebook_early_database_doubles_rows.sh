@@ -1,9 +1,6 @@
-#: Wrong answers
-#: A notebook opens a database or a table before its first call, and its kernel is killed: the rows come twice.
-#: Shows: FAULT: got 2 3
 # A cell opens an old database and an old table before the first call. The kernel is killed.
 # control: the first kernel is not run.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir work; cd work; echo old > table; printf 5 > x
 export TESSEL_SLOTS=1 IPYTHONDIR=$D/ipython JPY_SESSION_NAME=$PWD/a.ipynb
 kernel() { timeout 240 "$PYTHON" -m IPython --simple-prompt --no-banner > "$D/out" 2>&1 <<P

@@ -1,9 +1,5 @@
-#: Wrong answers
-#: A batch array chains restarts of one job, and the script uses its index other than to print it: each slot
-#: appends the earlier slots' rows again. Name the index's variable in `TESSEL_IGNORE_ENV`.
-#: Shows: FAULT: exit 0, rows: 0 1 2 0 1 2 3 4 5
 # sbatch --array=1-9%1 chains restarts of a script that names a file after its slot and appends rows. Slot 2 adds them again.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 unset TESSEL_CLUSTER
 mkdir w && cd w && cat > s.py <<P
 import os, tessel

@@ -1,9 +1,5 @@
-#: Wrong answers
-#: The script skips done members by catching the error of `open(name, "x")`, and stops while one is open: that
-#: file stays empty.
-#: Shows: FAULT: exit 0, 0.5 2.5
 # The script skips members whose file exists, by mode "x", and stops while one is open. control: it asks `exists`.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 cat > s.py <<'P'
 import os, tessel
 @tessel.task

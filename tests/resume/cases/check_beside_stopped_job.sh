@@ -1,9 +1,5 @@
-#: Wrong answers
-#: You run `--check` or `--sequential` beside a stopped job whose appended rows hold times: the resume adds its
-#: rows again.
-#: Shows: FAULT: members 0101230123; two runs in turn: 01230123
 # A job that adds rows with times stops. A run line by line follows, and then the resume. Right: two whole runs' rows.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 unset TESSEL_CLUSTER; mkdir work && cd work || broken setup
 cat > ../s.py <<P
 import os, time, tessel

@@ -1,10 +1,6 @@
-#: Wrong answers
-#: The script holds a lock file, which it removes in `finally`, while it runs a program and tasks update a file:
-#: a resume repeats the updates.
-#: Shows: FAULT: exit 0, state.txt is 115
 # A script holds a lock file, which it removes in `finally`, while it runs a program and updates a file.
 # A resume repeats the updates. CONTROL=1 leaves the program out.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 up
 echo 100 > state.txt
 cat > job.py <<P

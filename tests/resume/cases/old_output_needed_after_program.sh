@@ -1,10 +1,6 @@
-#: Hangs, crashes, stopped jobs and slowness
-#: The script has run a program, and tasks overwrite over 16 MB of old outputs: a resume stops if it cannot reach
-#: the first `TESSEL_HOME`.
-#: Shows: FAULT: exit 1
 # The script logs `uname` by a program, and its tasks overwrite last week's outputs (20 MB), which nothing reads. It stops, and is resumed from
 # a login node that has another TESSEL_HOME and cannot reach the first. `control`: no program. Right: it resumes.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 up --nodes 2 --slots 1; mkdir exp; cd exp; for i in 0 1 2 3; do head -c 20000000 /dev/urandom > out$i; done
 cat > study.py <<P
 import os, subprocess, tessel

@@ -1,8 +1,5 @@
-#: Wrong answers
-#: Your own program converts a file, and the script moves the result onto it: a resume converts it twice.
-#: Shows: FAULT: exit 0, -258
 # A program of the user's converts a file, and the script moves the result onto it. control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 echo 288 > tas; echo "awk '{print \$1 - 273}'" > convert.sh
 cat > s.py <<'P'
 import os, subprocess, tessel

@@ -1,10 +1,6 @@
-#: Hangs, crashes, stopped jobs and slowness
-#: The script saves by a plain `to_zarr`, and later starts any program: a resume raises `FileExistsError`. Remove
-#: the store.
-#: Shows: FAULT: exit 1, got
 # The script saves a result by a plain to_zarr, and later starts any program.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work
 cat > s.py <<'P'
 import os, subprocess, tessel, xarray

@@ -1,9 +1,6 @@
-#: Wrong answers
-#: The script reads a table with Polars, adds rows and writes it back: a resume adds them again.
-#: Shows: FAULT: exit 0, got 3
 # The script reads a table with Polars, adds rows, and writes it back.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work; printf 'v\n9.0\n' > t.csv
 cat > s.py <<'P'
 import os, polars, tessel

@@ -1,10 +1,6 @@
-#: Lost data
-#: The script lists the members that have no output, and for each runs a program and appends a row: a resume
-#: drops the finished members' rows. Skip them by an `if` in the loop.
-#: Shows: FAULT: exit 0, rows: 20
 # A script lists the members whose output is missing, then runs a program and appends a row for each.
 # A resume skips the finished members, and drops their rows. CONTROL=1 skips by an `if` in the loop.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 up
 cat > job.py <<P
 import os, tessel

@@ -1,9 +1,6 @@
-#: Wrong answers
-#: A `multiprocessing.Pool` of the script's converts inputs in place: a resume converts them twice.
-#: Shows: FAULT: exit 0, got -246
 # A multiprocessing pool of the script converts the inputs in place, and tasks then read them.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work; printf 300 > tas
 cat > s.py <<'P'
 import multiprocessing, os, pathlib, tessel

@@ -1,11 +1,7 @@
-#: Wrong answers
-#: Runs of one command in one folder that differ only by a variable that no Python file names share a job, and
-#: may repeat updates. Give each its own `--job`.
-#: Shows: FAULT: exit 0, state1.txt is 115
 # Two runs of one command in one folder differ by a variable that only a settings file names, and each has its own state file.
 # Run 1 is killed half way, as at its time limit. Run 2 then runs to its end, and run 1 is submitted again.
 # `control`: run 2 is left out. Right: state1.txt ends as 110, or a run is refused.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 cat > study.py <<P
 import os, time, tessel
 @tessel.task

@@ -1,9 +1,5 @@
-#: Lost data
-#: A program of the script's merges or packs old files, which are then removed. If it runs in the background, or
-#: they lie far from the working directory and its command does not name them, a resume merges without them.
-#: Shows: FAULT: exit 0, 2000.5
 # A program merges and removes old files in a distant folder that its command does not name. control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir far work; echo 1999.5 > far/1999; cd work; echo 'cat ../far/* > merged; rm ../far/*' > merge.sh
 cat > s.py <<'P'
 import ctypes, glob, logging, os, subprocess, tessel

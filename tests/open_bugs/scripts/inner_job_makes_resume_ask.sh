@@ -1,6 +1,6 @@
-#: Wrong answers
-#: Two jobs append to one table at once: a resume adds its rows again, with a notice.
-#: Shows: FAULT: exit 0, the rows are A B A
+#: Correct scripts that are refused
+#: A resume, if the script has run another Tessel job as a program. Add `--undo`.
+#: Shows: FAULT: exit 1, the rows are A B
 # Two jobs append a row each to one table while both run. The first stops, and is resumed. control: no second job.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 echo 'import tessel; print("B", file=open("rows", "a"))' > b.py
@@ -12,4 +12,4 @@ if not os.path.exists(tessel.untracked("go")):
     raise RuntimeError("stop here")
 P
 "$T" run a.py 2> err; grep -q "stop here" err || broken "$(cat err)"; touch go; "$T" run a.py 2> err; status=$?
-[ "$(grep -c A rows)" = 1 ]; verdict $? "exit $status, the rows are $(xargs < rows)"
+[ "$status $(grep -c A rows)" = "0 1" ]; verdict $? "exit $status, the rows are $(xargs < rows)"

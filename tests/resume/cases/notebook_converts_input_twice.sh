@@ -1,10 +1,6 @@
-#: Wrong answers
-#: A notebook converts a file in place before its first call, and its kernel is killed: the file is converted
-#: twice.
-#: Shows: FAULT: got -246
 # A cell converts a file in place before the first call. The kernel is killed.
 # control: the first kernel is not run.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir work; cd work; printf 300 > tas
 export TESSEL_SLOTS=1 IPYTHONDIR=$D/ipython JPY_SESSION_NAME=$PWD/a.ipynb
 kernel() { timeout 240 "$PYTHON" -m IPython --simple-prompt --no-banner > "$D/out" 2>&1 <<P

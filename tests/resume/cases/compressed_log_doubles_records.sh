@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A resume repeats the records that a `RotatingFileHandler` had rotated into compressed backups.
-#: Shows: FAULT: exit 0, 5 records
 # The script logs through a RotatingFileHandler that compresses its backups. control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 cat > s.py <<'P'
 import gzip, logging.handlers, os, tessel
 @tessel.task

@@ -1,9 +1,5 @@
-#: Wrong answers
-#: A program that the script starts changes a task's input: a resume starts from the changed one, but for the
-#: simplest uses of `sed -i`, `echo` and `printf`.
-#: Shows: FAULT: exit 0, restart is 0\+\+
 # A task reads restart, and a program that the script starts then adds to it. Its command does not name it. control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 printf 0 > restart; echo "printf + >> restart" > edit.sh
 cat > s.py <<P
 import os, tessel

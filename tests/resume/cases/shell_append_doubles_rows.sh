@@ -1,9 +1,6 @@
-#: Wrong answers
-#: The script runs `cat part >> all`: a resume adds the rows again.
-#: Shows: FAULT: exit 0, got 6
 # The script adds each task's output to a table with `cat >>`.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work
 cat > s.py <<'P'
 import os, pathlib, tessel

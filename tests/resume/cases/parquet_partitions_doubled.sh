@@ -1,10 +1,6 @@
-#: Wrong answers
-#: A resume doubles the rows of a Parquet data set that is written with `partition_cols`. Remove the folder in
-#: the script first.
-#: Shows: FAULT: exit 0, got 4
 # The script saves its results as a new partitioned Parquet data set.
 # control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 mkdir work; cd work
 cat > s.py <<'P'
 import os, pandas, tessel

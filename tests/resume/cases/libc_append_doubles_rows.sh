@@ -1,8 +1,5 @@
-#: Wrong answers
-#: A resume repeats rows that the script appends by calling libc through `ctypes`.
-#: Shows: FAULT: exit 0, 0.5 0.5
 # The script appends a row by calling libc through ctypes. control: the run does not stop.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER; export TESSEL_SLOTS=1
 cat > s.py <<'P'
 import ctypes, glob, logging, os, subprocess, tessel
 @tessel.task

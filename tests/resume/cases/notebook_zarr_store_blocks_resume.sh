@@ -1,9 +1,6 @@
-#: Hangs, crashes, stopped jobs and slowness
-#: A notebook's plain `to_zarr` raises `FileExistsError`, after a killed kernel.
-#: Shows: FAULT: got 2
 # After the first call, a cell saves a result by a plain to_zarr. The kernel is killed.
 # control: the first kernel is not run.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir work; cd work; printf 5 > x
 export TESSEL_SLOTS=1 IPYTHONDIR=$D/ipython JPY_SESSION_NAME=$PWD/a.ipynb
 kernel() { timeout 240 "$PYTHON" -m IPython --simple-prompt --no-banner > "$D/out" 2>&1 <<P

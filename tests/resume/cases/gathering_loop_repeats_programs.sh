@@ -1,9 +1,5 @@
-#: Wrong answers
-#: A loop gathers results, starts programs and removes the inputs that it listed: a resume runs those programs
-#: again.
-#: Shows: FAULT: total 10, 6 rows
 # A loop gathers results, has a program add a row, and removes each input that it listed. It stops half way.
-. "$(dirname "$0")/lib.bash"
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"
 unset TESSEL_CLUSTER; mkdir -p work/in && cd work || broken setup
 for n in 1 2 3 4; do echo $n > in/$n; done
 echo 'echo "$1" >> rows' > ../note.sh

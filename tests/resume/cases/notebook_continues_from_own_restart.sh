@@ -1,10 +1,6 @@
-#: Wrong answers
-#: A notebook looks for the newest restart file before its first call, and its kernel is killed: the next kernel
-#: starts from the restart files that the job wrote, and runs too many years.
-#: Shows: FAULT: got restart6
 # A cell finds the newest restart file before the first call, and the next runs three years on from it. The kernel is killed,
 # and the next runs all cells. Right: the last restart is that of year 3. control: the first kernel is not run.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir work; cd work; echo 0 > restart0
 export TESSEL_SLOTS=1 IPYTHONDIR=$D/ipython JPY_SESSION_NAME=$PWD/a.ipynb
 kernel() { timeout 240 "$PYTHON" -m IPython --simple-prompt --no-banner > "$D/out" 2>&1 <<P

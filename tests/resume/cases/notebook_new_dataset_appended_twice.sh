@@ -1,9 +1,6 @@
-#: Wrong answers
-#: Cells add records to a new netCDF file or Zarr store, and the kernel is killed: the records come twice.
-#: Shows: FAULT: got 2
 # After the first call, a cell adds a record to a netCDF file that it has made. The kernel is killed.
 # control: the first kernel is not run.
-. "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
+. "$(dirname "$0")/../../open_bugs/scripts/lib.bash"; unset TESSEL_CLUSTER
 mkdir work; cd work; printf 5 > x
 export TESSEL_SLOTS=1 IPYTHONDIR=$D/ipython JPY_SESSION_NAME=$PWD/a.ipynb
 kernel() { timeout 240 "$PYTHON" -m IPython --simple-prompt --no-banner > "$D/out" 2>&1 <<P
