@@ -30,8 +30,8 @@ Invariants
         phases. Any part of a phase can be repeated, and it is durable before the next begins.
     9.  An undo destroys nothing, so it can be reversed. The same plan does that.
     10. A stranger's change is never undone unasked. A stranger's rows stay.
-    11. A leftover is deleted only at the commit, and only if its path holds all that it does.
-        Otherwise it returns to its path, or is saved.
+    11. A leftover is deleted only at the commit, and only if its path holds all that it does, or
+        the script has since removed that path. Otherwise it returns to its path, or is saved.
     12. Once the index says that a job is finished, no run of it is undone.
 
 The states of a run, in the index

@@ -125,7 +125,7 @@ class Steps:
         """A leftover that is a hard link to a live file would change with it. It becomes a copy."""
         links: dict[tuple[int, int], list[str]] = {}
         folders = {}
-        for move in self._plan.leftovers():
+        for move in (each for each in self._plan.moves if not each.then):
             for path, status in files.walk(move.slot):
                 if stat.S_ISREG(status.st_mode) and status.st_nlink > 1:
                     links.setdefault((status.st_dev, status.st_ino), []).append(path)

@@ -72,15 +72,14 @@ class _Survey:
         self.changed: set[str] = set()
         self.own_rows: dict[str, list[rows.Span]] = {}
         self._model, self._seal, self._unchanged = model, seal, set(seal.unchanged)
-        self._coming = {node.then: node for node in model.nodes if node.then and node.must_move}
+        self._coming = model.coming()
         for node in model.nodes:
             self._check(node)
 
     def removed(self) -> set[str]:
         """Return the paths that the run left in use, that are free, and that an undo would fill."""
-        return {
-            path for path in self._coming if path in self._seal.paths and not files.exists(path)
-        }
+        used = {*self._seal.paths, *self._seal.removed}
+        return {path for path in self._coming if path in used and not files.exists(path)}
 
     def _check(self, node: Node) -> None:
         differing = [path for path, status in seals.subjects(node) if self._differs(path, status)]

@@ -88,6 +88,7 @@ class _Settling:
         records = [each for run in later for each in run.records()]
         self._touched = looks.touched_by(records)
         self._read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
+        self._gone = {each.path for each in records if each.kind == Kind.GONE}
         self._new = {each.path for each in records if each.kind == Kind.NEW}
         self._left = {path for path, _ in looks.left_files(plan)}
         self._restored = {move.then for move in plan.moves if move.then}
@@ -106,6 +107,8 @@ class _Settling:
             return self._settle_folder(item, path)
         if asides.is_placeholder(item) or files.starts_with(path, item):
             return
+        if path in self._gone and path not in self._foreign and not files.exists(path):
+            return  # A later run has made it again, and has then removed it.
         if self._returns(path) and not self._has_twin(item, path):
             if files.exists(path):
                 self._saver.save(path, path, stores.root_of(item))

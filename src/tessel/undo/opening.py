@@ -113,7 +113,7 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
             if index and (index.is_finished or choice.fresh):
                 _close(index, choice, notify)
             else:
-                _check_ending(folder, choice)
+                _check_ending(folder, Choice(fresh=True) if index else choice)
                 yield index or Index(folder, job.title, job.directory, job.identity)
                 return
         with locked(folder):

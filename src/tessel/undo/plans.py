@@ -64,7 +64,8 @@ class Plan:
     foreign: list[str] = field(default_factory=list)  #: What the user said to undo, though theirs.
 
     def leftovers(self) -> list[Move]:
-        return [move for move in self.moves if not move.then and not stores.is_inside(move.now)]
+        ending = (move for move in self.moves if move.now and not move.then)
+        return [move for move in ending if not stores.is_inside(move.now)]
 
 
 def make(
@@ -99,7 +100,8 @@ def make(
 
 def _is_shared(node: Node, own: list[Span], model: Rewound) -> bool:
     assert node.status
-    return bool(rows.gaps(own, 0, node.status.st_size)) and model.is_free(node.now)
+    has_theirs = bool(rows.gaps(own, 0, node.status.st_size))
+    return has_theirs and not node.size and model.is_free(node.now)
 
 
 def _rewrite(node: Node, own: list[Span] | None, later: str, is_foreign: bool) -> Rewrite:

@@ -36,7 +36,7 @@ class Kind(StrEnum):
     CONNECT = "c"  #: The program `other` connected to this address. `a`: it is not the script.
     PROGRAM = "x"  #: This program was started.
     UNSEEN = "u"  #: This program ran unobserved.
-    LINK = "h"  #: A hard link was made.
+    LINK = "h"  #: A hard link was made, to `other`.
     STORE = "S"  #: This folder holds before-images, on another file system.
 
 

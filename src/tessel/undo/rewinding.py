@@ -7,7 +7,7 @@ folder must go, and which bytes and modes it must get. Nothing on disk is change
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from tessel.undo import files, stores
@@ -27,7 +27,9 @@ class Node:
     then: str = ""  #: Its path after the undo. A leftover has none.
     must_move: bool = False
     is_needed: bool = True  #: False for a folder that only the model needs, while it is empty.
-    size: Record | None = None
+    #: The records about its bytes and metadata, each after its place in the log.
+    history: list[tuple[int, Record]] = field(default_factory=list)
+    size: Record | None = None  #: The earliest such. The same goes for `meta`.
     blocks: list[Block] = field(default_factory=list)  #: In the order in which they go back.
     rows: Record | None = None
     meta: Record | None = None
@@ -55,20 +57,24 @@ class Rewound:
         self.unused: list[str] = []  #: Those whose change never came about.
         self._root, self._kept, self._is_copy = Node("/"), set(kept), is_copy
         self._above_kept = {each for path in self._kept for each in files.upwards(path)}
+        self._place = 0  # In the log.
         self._touched: dict[Node, None] = {}
         self._blocks: dict[str, list[Block]] = defaultdict(list)
         for record in records:
             if record.kind == Kind.BLOCK:
                 self._blocks[record.other].append((record.other, record.a, record.a + record.b))
-        for record in reversed(records):
+        for place, record in reversed(list(enumerate(records))):
+            self._place = place
             if (step := _STEPS.get(record.kind)) and not self._is_kept(record):
                 step(self, record)
         self._settle(self._root, "")
+        self._sum_up()
         #: All that the undo has to do with.
-        self.nodes = [node for node in self._touched if node.then or _is_users(node.now)]
+        self.nodes = [node for node in self._touched if node.then or node.now]
 
-    def leftovers(self) -> Iterator[Node]:
-        return (node for node in self.nodes if node.must_move and not node.then)
+    def coming(self) -> dict[str, Node]:
+        """Return what the undo brings to each path."""
+        return {node.then: node for node in self.nodes if node.then and node.must_move}
 
     def is_free(self, path: str) -> bool:
         """Whether nothing is at a path after the undo, and its folder is where it is now."""
@@ -121,11 +127,18 @@ class Rewound:
         if not (node := self._find(record.path)) or not node.is_file:
             self.vanished.add(record.path)
             return
-        if (blocks := self._blocks.get(record.other, [])) and not files.exists(record.other):
+        if record.other in self._blocks and not files.exists(record.other):
             self.lost[record.path] = record.other
-        node.size, node.time_ns = record, record.b
-        node.blocks += blocks
+        node.history.append((self._place, record))
         self._touched[node] = None
+
+    def _link(self, record: Record) -> None:
+        """What was done through a new name is undone through the old one."""
+        node, source = self._find(record.path), record.other and self._find(record.other)
+        if node and source and node.history:
+            source.history += node.history
+            node.history = []
+            self._touched[source] = None
 
     def _rows(self, record: Record) -> None:
         if (node := self._find(record.path)) and node.is_file and not node.rows:
@@ -135,7 +148,7 @@ class Rewound:
         if not (node := self._find(record.path)):
             return
         if stat.S_IFMT(record.a) == stat.S_IFMT(node.status.st_mode if node.status else record.a):
-            node.meta, node.time_ns = record, record.b
+            node.history.append((self._place, record))
             self._touched[node] = None
 
     def _is_kept(self, record: Record) -> bool:
@@ -192,6 +205,21 @@ class Rewound:
         folder.children[name], node.must_move = node, True
         self._touched[node] = None
 
+    def _sum_up(self) -> None:
+        """Give each file's history to one of its names."""
+        names: dict[object, list[Node]] = defaultdict(list)
+        for node in self._touched:
+            names[(node.status.st_dev, node.status.st_ino) if node.status else node].append(node)
+        for nodes in names.values():
+            node = max(nodes, key=lambda each: (bool(each.then), bool(each.history)))
+            for _, record in sorted((each for one in nodes for each in one.history), reverse=True):
+                node.time_ns = record.b
+                if record.kind == Kind.SIZE:
+                    node.size = record
+                    node.blocks += self._blocks.get(record.other, [])
+                else:
+                    node.meta = record
+
     def _settle(self, folder: Node, path: str) -> bool:
         """Give each node its path. Return whether the folder holds any."""
         has_any = False
@@ -204,10 +232,6 @@ class Rewound:
         return has_any
 
 
-def _is_users(path: str) -> bool:
-    return bool(path) and not stores.is_inside(path)
-
-
 _STEPS = {
     Kind.NEW.value: Rewound._new,
     Kind.OLD.value: Rewound._old,
@@ -215,5 +239,6 @@ _STEPS = {
     Kind.MOVED.value: Rewound._moved,
     Kind.SIZE.value: Rewound._size,
     Kind.ROWS.value: Rewound._rows,
+    Kind.LINK.value: Rewound._link,
     Kind.META.value: Rewound._meta,
 }

@@ -11,6 +11,7 @@ from dataclasses import asdict, dataclass, field
 from os import lstat, stat_result
 from typing import NamedTuple
 
+from tessel.intercept import observer
 from tessel.undo import asides, files, machines, rows, stores
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import Kind, Look, Record, changed_paths
@@ -56,6 +57,7 @@ class Seal:
     unchanged: list[str] = field(default_factory=list)  #: Files whose bytes are the originals.
     unlogged: list[str] = field(default_factory=list)  #: New names whose records were lost.
     doubtful: list[str] = field(default_factory=list)  #: These may be such, or a stranger's.
+    removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     is_late: bool = False
 
 
@@ -69,7 +71,7 @@ def load(run: LoggedRun) -> Seal | None:
 
     seal.paths = {now(path): Sealed(*each) for path, each in seal.paths.items()}
     seal.own_rows = {now(p): [rows.Rows(*r) for r in each] for p, each in seal.own_rows.items()}
-    for paths in seal.unchanged, seal.unlogged, seal.doubtful:
+    for paths in seal.unchanged, seal.unlogged, seal.doubtful, seal.removed:
         paths[:] = map(now, paths)
     return seal
 
@@ -95,9 +97,15 @@ def make(run: LoggedRun) -> Seal:
         changed = status.st_mtime_ns if run.is_copy else status.st_ctime_ns
         return changed > end + (status.st_dev != device) * _SLACK_NS  # That has its own clock.
 
-    for node in Rewound(records + as_new(seal.unlogged), is_copy=run.is_copy).nodes:
-        for path, status in subjects(node):
-            if stat.S_ISDIR(status.st_mode) or not is_strangers(path, status):
+    model = Rewound(records + as_new(seal.unlogged), is_copy=run.is_copy)
+    found = {node: subjects(node) for node in model.nodes}
+    paths = {path for pairs in found.values() for path, _ in pairs} | set(model.coming())
+    is_known = not (has_lost_writes or run.is_copy)
+    foreign = set(observer.changed_by_others(run.folder, paths - restored) if is_known else ())
+    seal.removed = [path for path in foreign if not files.exists(path)]
+    for node, pairs in found.items():
+        for path, status in pairs:
+            if stat.S_ISDIR(status.st_mode) or not (path in foreign or is_strangers(path, status)):
                 is_hashed = status.st_size <= min(room, _LARGEST_HASHED)
                 room -= status.st_size * is_hashed
                 digest = _digest_of(path, status) if is_hashed else ""

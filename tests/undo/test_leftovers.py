@@ -1,0 +1,192 @@
+"""What becomes of an earlier run's files, and the answers other than an undo."""
+
+import socket
+
+import pytest
+
+from tests.undo.harness import REFUSED
+
+MEMBERS = """
+os.makedirs("out", exist_ok=True)
+for member in {}:
+    Path("out/lock").touch()
+    Path(f"out/{{member}}").write_text(f"member {{member}}")
+    stop() if member == "c" else None
+    os.remove("out/lock")
+"""
+PARTS = 'os.mkdir("set"); Path("set", os.urandom(8).hex()).write_text("rows")\n'
+COUNT = 'print(len(list(Path().glob("out/*"))))\n'
+STEP = """
+done = int(Path("done").read_text()) if os.path.exists("done") else 0
+Path("done").write_text(str(done + 1))
+if done < 2:
+    raise SystemExit(99)
+"""
+
+
+def names(project, folder):
+    return sorted(path.name for path in (project / folder).iterdir())
+
+
+def test_what_is_made_again_is_not_saved(project):
+    project.write(MEMBERS.format('"abcd"'))
+    project.stop()
+    assert not project.run().stderr
+    assert (names(project, "out"), project.saved()) == (list("abcd"), [])
+    assert project.is_tidy()
+
+
+@pytest.mark.parametrize("edit", ["", "# A comment."])
+def test_a_data_set_with_random_names_is_not_doubled(project, edit):
+    project.write(PARTS)
+    project.stop()
+    (old,) = names(project, "set")
+    project.write(PARTS + edit)
+    assert old in project.run().stderr
+    assert len(names(project, "set")) == 1
+    assert project.saved() == [(old, "rows")]
+
+
+def test_they_return_after_an_edit_of_the_script(project):
+    project.write(MEMBERS.format('"abcd"'))
+    project.stop()
+    project.write(MEMBERS.format('"az"') + COUNT)
+    assert project.run().stdout == "2\n"
+    assert names(project, "out") == list("abcz")
+    assert project.read("out/b") == "member b"
+
+
+@pytest.mark.parametrize("members", ['open("list").read()', 'sorted(os.listdir("in"))'])
+def test_they_return_after_an_edit_of_an_input(project, members):
+    project.write(MEMBERS.format(members), list="abc")
+    (project / "in").mkdir()
+    for name in "abc":
+        (project / "in" / name).touch()
+    project.stop()
+    project.write(list="ab")
+    (project / "in/c").unlink()
+    project.run()
+    assert names(project, "out") == list("abc")
+
+
+def test_updates_that_an_edited_script_never_touches_return(project):
+    script = 'open("rows", "a").write("new"); Path("a").write_text("new"); os.remove("b"); Path("b").write_text("new")'
+    project.write(script, rows="old", a="old", b="old")
+    project.stop()
+    project.write("pass")
+    project.run()
+    assert [project.read(name) for name in ("rows", "a", "b")] == ["oldnew", "new", "new"]
+    assert project.saved() == [("a", "old"), ("b", "old")]
+
+
+def test_they_outlast_a_run_that_fails_early(project):
+    project.write(MEMBERS.format('"abc"'))
+    project.stop()
+    project.write("1 / 0")
+    project.run(status=1)
+    project.write("pass")
+    project.run()
+    assert names(project, "out") == [*"abc", "lock"]
+
+
+@pytest.mark.parametrize("look", [COUNT, 'print(4 * os.path.exists("out/b"))', 'print(4 * ("out" in os.listdir()))'])
+def test_an_analysis_of_a_stopped_run_is_not_given_an_empty_folder(project, look):
+    project.write(MEMBERS.format('"abc"'))
+    project.stop()
+    project.write(f'{look}\nPath("plot").write_text("x")')
+    assert "--keep" in project.refusal()
+    assert project.run("--keep").stdout == "4\n"
+    assert project.is_tidy()
+
+
+def test_an_analysis_that_fails_is_told_to_keep(project):
+    project.write(MEMBERS.format('"abc"'))
+    project.stop()
+    project.write('Path("plot").touch(); print(open("out/b").read())')
+    assert "--keep" in project.run(status=1).stderr
+    assert project.run("--keep").stdout == "member b\n"
+
+
+def test_a_model_can_be_turned_off_and_on_again(project):
+    project.write(MEMBERS.format('"abcd"') + COUNT)
+    project.stop()
+    project.write(COUNT)
+    project.refusal()
+    project.write(MEMBERS.format('"abcd"') + COUNT)
+    assert project.run().stdout == "4\n"
+
+
+def test_a_script_that_would_only_repeat_itself_names_the_flag(project):
+    project.write(STEP)
+    project.run(status=99)
+    assert "--keep" in project.run(status=REFUSED).stderr
+    project.run("--keep", status=99)
+    project.run("--keep")
+    assert project.read("done") == "3"
+    assert project.is_tidy()
+
+
+def test_kept_files_are_what_a_later_undo_goes_back_to(project):
+    project.write('open("rows", "a").write("x")')
+    project.stop()
+    project.stop("--keep")
+    project.run()
+    assert project.read("rows") == "xx"
+
+
+def test_keep_asks_once_if_the_script_was_ahead_of_its_tasks(project):
+    project.write('Path("done").touch(); run.set_pending(True)')
+    project.stop()
+    assert "marker" in project.refusal("--keep")
+    project.run("--keep")
+
+
+@pytest.mark.parametrize("flag", ["--fresh", "--discard"])
+def test_giving_up_leaves_the_files_and_saves_the_originals(project, flag):
+    project.write('Path("a").write_text("new"); os.remove("b")', a="old a", b="old b")
+    project.stop()
+    project.write("pass")
+    before = project.files()
+    assert "the original of" in project.run(flag).stderr
+    assert project.saved() == [("a", "old a"), ("b", "old b")]
+    assert project.is_tidy()
+    assert project.files().items() >= before.items()
+
+
+def test_a_killed_run_leaves_no_placeholder(project):
+    project.write(
+        """
+        from tessel.undo import PLACEHOLDER
+        print(open("a").read(), os.path.exists("b"), flush=True)
+        Path("b").write_text("new")
+        for path in map(os.path.abspath, "ab"):
+            item = run.set_aside(path)
+            os.symlink(item + PLACEHOLDER, path)
+        """,
+        a="old",
+    )
+    for _ in range(2):
+        assert project.stop().stdout == "old False\n"
+        assert (project.read("a"), project.read("b")) == ("old", "new")
+
+
+def test_a_marked_connection_is_not_repeated_unasked(project):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        connect = f"import socket; socket.create_connection({server.getsockname()})"
+        project.write(f'if not os.path.exists("sent"):\n    {connect}; Path("sent").touch()')
+        project.stop()
+        assert "connected to 127.0.0.1" in project.refusal()
+        assert "may be repeated" in project.run("--undo").stderr
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_a_writer_that_cannot_be_seen_is_never_silent(project, has_written):
+    (launcher := project.control / "srun").write_text("#!/bin/sh\n")
+    launcher.chmod(0o755)
+    (project / "data").mkdir()
+    project.write(f"subprocess.run([{str(launcher)!r}]); Path('done').touch()")
+    project.stop()
+    if has_written:
+        (project / "data/state").write_text("from afar")
+        assert "data/state" in project.refusal()
+    assert "started srun" in project.run(*["--undo"] * has_written).stderr

@@ -1,0 +1,232 @@
+"""What a resume does about changes that are not the job's."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from tessel.undo import survivors
+
+CONVERT = """
+Path("tas").write_text(str(int(Path("tas").read_text()) - 273))
+os.mkdir("out")
+Path("out/1").write_text("one")
+"""
+REPLACE = """
+Path("new").write_text(str(int(Path("tas").read_text()) - 273))
+os.replace("new", "tas")
+"""
+PAUSE = 'print(flush=True); input()\n'
+ROW = 'with open("rows", "a") as file: print({!r}, file=file)\n'
+
+
+def append(path, text):
+    with open(path, "a") as file:
+        file.write(text)
+
+
+def stop_after(project, *actions):
+    """Run the script, do each of these at one of its pauses, and have it killed at its end."""
+    with project.start("--stop") as process:
+        for action in actions:
+            assert process.stdout.readline() == "\n", process.stderr.read()
+            action()
+            print(file=process.stdin, flush=True)
+    assert process.returncode == -signal.SIGKILL
+    project.await_watchers()
+
+
+@pytest.mark.parametrize("script", [CONVERT, REPLACE], ids=["in place", "replaced"])
+class TestAnInputThatTheJobConverted:
+    @pytest.fixture(autouse=True)
+    def written(self, project, script):
+        project.write(script, tas="300")
+
+    def test_is_kept_if_you_say_so(self, project):
+        project.stop()
+        project.write(tas="310")
+        assert f"--keep {project / 'tas'}" in project.refusal()
+        project.run("--keep-path", "tas")
+        assert project.read("tas") == "37"
+
+    def test_is_saved_if_you_undo(self, project):
+        project.stop()
+        project.write(tas="310")
+        assert "is now in" in project.run("--undo").stderr
+        assert (project.read("tas"), project.saved()) == ("27", [("tas", "310")])
+
+    def test_may_be_touched_or_restored(self, project):
+        project.stop()
+        (project / "tas").touch()
+        project.stop()
+        project.write(tas="300")
+        project.run()
+        assert project.read("tas") == "27"
+
+    def test_is_not_brought_back_unasked(self, project):
+        project.stop()
+        (project / "tas").unlink()
+        assert "has removed it" in project.refusal()
+
+    def test_is_known_to_be_changed_while_the_job_ran(self, project, script):
+        project.write(script + PAUSE)
+        stop_after(project, lambda: project.write(tas="3100"))
+        assert "so has someone else" in project.refusal()
+
+    def test_is_known_to_be_changed_between_two_of_the_jobs_changes(self, project, script):
+        project.write(script + PAUSE + REPLACE)
+        stop_after(project, lambda: project.write(tas="3100"))
+        assert "so has someone else" in project.refusal()
+
+    def test_is_known_to_be_changed_though_the_watcher_died(self, project):
+        project.stop()
+        project.lose_seal()
+        beat = project.runs()[-1] / "beat"
+        beat.touch()
+        os.utime(beat, (time.time() - 60,) * 2)
+        project.write(tas="310")
+        assert "so has someone else" in project.refusal()
+
+    def test_goes_back_though_the_watcher_died(self, project):
+        project.stop()
+        project.lose_seal()
+        project.run()
+        assert project.read("tas") == "27"
+
+
+def test_a_file_added_to_the_jobs_folder_comes_back(project):
+    project.write(CONVERT, tas="300")
+    project.stop()
+    (project / "out/plot").write_text("mine")
+    assert "out/plot" in project.refusal()
+    project.run("--undo")
+    assert [project.read(name) for name in ("tas", "out/plot")] == ["27", "mine"]
+
+
+def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
+    project.write('print(sorted(map(str, Path().glob("out/*"))))\nos.makedirs("out", exist_ok=True)\nPath("out/1").touch()')
+    project.stop()
+    (project / "out/plot").write_text("mine")
+    assert project.run("--keep-path", "out/plot").stdout == "['out/plot']\n"
+
+
+def test_outputs_may_be_removed(project):
+    project.write(CONVERT, tas="300")
+    project.stop()
+    (project / "out/1").unlink()
+    assert not project.run().stderr
+
+
+def test_a_file_that_the_job_only_opened_may_be_edited(project):
+    project.write('print(open("notes", "r+").read())', notes="old")
+    project.stop()
+    project.write(notes="mine")
+    assert project.run().stdout == "mine\n"
+
+
+@pytest.mark.parametrize("start", ["old\n", ""], ids=["old", "new"])
+def test_others_rows_stay_and_come_first(project, start):
+    project.write(ROW.format("a") + f"if not run.is_resumed: {PAUSE}" + ROW.format("b"))
+    if start:
+        project.write(rows=start)
+    stop_after(project, lambda: append(project / "rows", "during\n"))
+    append(project / "rows", "after\n")
+    project.run()
+    assert project.read("rows") == f"{start}during\nafter\na\nb\n"
+    assert not project.saved()
+
+
+def test_rows_are_found_after_an_edit_above_them(project):
+    project.write(ROW.format("job"), rows="head\n")
+    project.stop()
+    project.write(rows="a longer head\njob\n")
+    project.run()
+    assert project.read("rows") == "a longer head\njob\n"
+
+
+def test_edited_rows_are_not_cut_unasked(project):
+    project.write(ROW.format("job"), rows="head\n")
+    project.stop()
+    project.write(rows="head\nmine\n")
+    assert "so has someone else" in project.refusal()
+    project.run("--undo")
+    assert (project.read("rows"), project.saved()) == ("head\njob\n", [("rows", "head\nmine\n")])
+
+
+def test_two_stopped_jobs_each_take_out_their_own_rows(project):
+    project.write(rows="head\n", one=ROW.format("first"), two=ROW.format("the second"))
+    for stops in True, False:
+        for name in "one", "two":
+            (project.stop if stops else project.run)("--title", name, "--script", name)
+    assert project.read("rows") == "head\nfirst\nthe second\n"
+
+
+def test_a_file_is_not_cut_under_a_running_job(project):
+    project.write(ROW.format("job"), rows="", other=ROW.format("other") + PAUSE)
+    project.stop()
+    with project.start("--title", "other", "--script", "other") as other:
+        other.stdout.readline()
+        assert "the job 'other' is writing" in project.refusal()
+        other.communicate("\n")
+    project.run()
+    assert project.read("rows") == "other\njob\n"
+
+
+def test_a_file_is_not_cut_under_another_program(project):
+    project.write(ROW.format("job"), rows="")
+    project.stop()
+    with open(project / "rows", "a"):
+        assert "another program is writing" in project.refusal()
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_resume_ends_the_last_run_and_its_orphans(project, is_paused):
+    project.write(
+        ROW.format("job")
+        + """if not run.is_resumed:
+    subprocess.Popen("(echo >&2; while :; do echo late >> log; sleep 0.01; done) &", shell=True, start_new_session=True)
+    input()
+"""
+    )
+    with project.start() as first:
+        first.stderr.readline()
+        if is_paused:
+            first.send_signal(signal.SIGSTOP)
+        alive = str(project.runs()[0] / "alive")
+        assert len(survivors.holders(alive)) > 1
+        project.stop()
+        assert first.wait() == -signal.SIGKILL
+    assert not survivors.holders(alive)
+    assert project.read("rows") == "job\n"
+    assert not (project / "log").exists()
+
+
+def test_a_run_on_another_machine_is_ended_by_its_watcher(project):
+    project.write(ROW.format("job") + f"if not run.is_resumed: {PAUSE}")
+    elsewhere = (
+        "from tessel.undo import machines, survivors\n"
+        "machines.host = machines.boot = lambda: 'other'\n"
+        "survivors.holders = lambda file: []"
+    )
+    with project.start() as first:
+        first.stdout.readline()
+        project.run("--setup", elsewhere)
+        assert first.wait() == -signal.SIGKILL
+    assert project.read("rows") == "job\n"
+
+
+def test_a_run_that_cannot_be_ended_stops_the_next(project):
+    project.write(ROW.format("job") + PAUSE + ROW.format("late"))
+    elsewhere = (
+        "from tessel.undo import survivors\n"
+        "survivors.holders, survivors._PATIENCE_SECONDS = lambda file: [], 0.1"
+    )
+    with project.start() as first:
+        first.stdout.readline()
+        while not (watchers := survivors.holders(str(project.runs()[0] / "watch"))):
+            time.sleep(0.01)
+        os.kill(*watchers, signal.SIGKILL)
+        assert "still alive" in project.refusal("--setup", elsewhere)
+        assert "Read-only" in first.communicate("\n")[1]
+    assert project.read("rows") == "job\n"
