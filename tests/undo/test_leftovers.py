@@ -89,7 +89,9 @@ def test_they_outlast_a_run_that_fails_early(project):
     assert names(project, "out") == [*"abc", "lock"]
 
 
-@pytest.mark.parametrize("look", [COUNT, 'print(4 * os.path.exists("out/b"))', 'print(4 * ("out" in os.listdir()))'])
+@pytest.mark.parametrize(
+    "look", [COUNT, 'print(4 * os.path.exists("out/b"))', 'print(4 * ("out" in os.listdir()))']
+)
 def test_an_analysis_of_a_stopped_run_is_not_given_an_empty_folder(project, look):
     project.write(MEMBERS.format('"abc"'))
     project.stop()

@@ -34,7 +34,9 @@ def store_of(project):
 
 
 def test_the_script_does_not_meet_the_store(project):
-    project.write('os.remove("a"); print(os.listdir(), os.listdir("..").count(".tessel-undo-0"))', a="")
+    project.write(
+        'os.remove("a"); print(os.listdir(), os.listdir("..").count(".tessel-undo-0"))', a=""
+    )
     assert project.run().stdout == "['s.py'] 0\n"
 
 
@@ -85,7 +87,9 @@ def test_a_copy_on_another_file_system_brings_its_store(stopped):
 
 
 def test_a_copy_at_the_same_path_resumes(stopped):
-    subprocess.run("cp -r work copy; rm -r work; mv copy work", shell=True, cwd=stopped.top, check=True)
+    subprocess.run(
+        "cp -r work copy; rm -r work; mv copy work", shell=True, cwd=stopped.top, check=True
+    )
     stopped.run()
     assert stopped.read("tas") == "27"
 

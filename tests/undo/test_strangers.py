@@ -17,7 +17,7 @@ REPLACE = """
 Path("new").write_text(str(int(Path("tas").read_text()) - 273))
 os.replace("new", "tas")
 """
-PAUSE = 'print(flush=True); input()\n'
+PAUSE = "print(flush=True); input()\n"
 ROW = 'with open("rows", "a") as file: print({!r}, file=file)\n'
 
 
@@ -105,7 +105,9 @@ def test_a_file_added_to_the_jobs_folder_comes_back(project):
 
 
 def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
-    project.write('print(sorted(map(str, Path().glob("out/*"))))\nos.makedirs("out", exist_ok=True)\nPath("out/1").touch()')
+    project.write(
+        'print(sorted(map(str, Path().glob("out/*"))))\nos.makedirs("out", exist_ok=True)\nPath("out/1").touch()'
+    )
     project.stop()
     (project / "out/plot").write_text("mine")
     assert project.run("--keep-path", "out/plot").stdout == "['out/plot']\n"

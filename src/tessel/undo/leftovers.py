@@ -2,7 +2,7 @@
 
 After an edit, what the last run neither made nor removed returns to its path. With no edit it is
 saved: the run has made all that the script makes, and more would double a data set whose parts get
-random names. Each step moves a whole file, so after a kill the rest can be done in the same way.
+random names. Each step can be repeated, so after a kill the rest is done in the same way.
 """
 
 import os
@@ -19,6 +19,8 @@ from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
 from tessel.undo.records import Kind
 from tessel.undo.saving import Saver
+
+_RETURNING = ".returning"  # Ends the name of bytes that may be partly back in their file.
 
 
 def undone_plans(index: Index) -> Iterator[tuple[LoggedRun, Plan]]:
@@ -101,6 +103,11 @@ class _Settling:
         for rewrite in self._plan.rewrites:
             if files.exists(rewrite.later):
                 self._settle_bytes(rewrite)
+            if files.exists(later := rewrite.later + _RETURNING):
+                applying.write_later(rewrite._replace(later=later), rewrite.then)
+                files.sync([rewrite.then])
+                os.unlink(later)
+                self._returned.append(rewrite.then)
 
     def _settle(self, item: str, path: str) -> None:
         if files.is_folder(item):
@@ -166,10 +173,8 @@ class _Settling:
         if is_untouched and self._is_edited and self._can_rewrite(rewrite):
             if rewrite.blocks:
                 self._saver.save_copy(path, path, stores.root_of(later))
-            applying.write_later(rewrite, path)
-            files.sync([path])
-            os.unlink(later)
-            self._returned.append(path)
+            os.rename(later, later + _RETURNING)
+            files.sync_names([later])
         elif not rewrite.blocks and rewrite.now not in self._foreign:
             own = rows.gaps(rewrite.theirs, rewrite.cut, rewrite.size)
             if not rows.are_in(path, later, own):
