@@ -21,12 +21,15 @@ print(sorted((str(p), p.stat().st_mode, p.is_file() and p.read_text())
 """
 
 
-def stopped_project(top):
-    top.parent.chmod(0o1777)
-    project = Project(top)
+def prepare(project, changes=CHANGES):
     (project / "d").mkdir()
     project.write(a="a", b="b", small="small", rows="old\n", **{"d/gone": "1", "d/kept": "2"})
-    project.write(f"{SHOW}if not run.is_resumed: exec({CHANGES!r})")
+    project.write(f"{SHOW}if not run.is_resumed: exec({changes!r})")
+
+
+def stopped_project(top):
+    top.parent.chmod(0o1777)
+    prepare(project := Project(top))
     return project, project.stop().stdout
 
 

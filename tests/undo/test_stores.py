@@ -66,6 +66,9 @@ def test_a_copy_resumes_if_told_where_it_is_from(stopped):
     subprocess.run(["cp", "-r", old, stopped.work], check=True)
     stopped.run("--moved-from", old)
     assert stopped.read("tas") == "27"
+    stopped.work = old
+    stopped.run()
+    assert stopped.read("tas") == "27"
 
 
 def test_a_copy_with_the_flag_does_not_update_twice(project):

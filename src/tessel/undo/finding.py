@@ -8,6 +8,7 @@ from tessel.undo import files, flags, machines, seals, stores
 from tessel.undo.choices import AS_THEY_ARE, Choice, Refused
 from tessel.undo.jobs import Index, Job
 from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
+from tessel.wire import renames
 from tessel.wire.removal import remove
 
 
@@ -67,24 +68,40 @@ def stale(index: Index) -> Refused:
 def bring(index: Index, job: Job) -> None:
     """Make a job belong to the folder that it is now run in. Its store follows."""
     folder = f"{stores.root_of(index.folder)}/{job.name}"
-    if stores.root_of(folder) not in stores.roots_above(job.directory) or (
+    if not _is_above(folder, job.directory) or (
         not files.is_same_mount(index.folder, job.directory)
     ):
         folder = f"{stores.root_for(job.directory)}/{job.name}"
     if (folder, job.directory, job.identity) == (index.folder, index.directory, index.identity):
         return
+    is_needed_there = _is_still_in_use(index, job)
     index.directory, index.identity = job.directory, job.identity
     if folder == index.folder:
         return index.save()
     stores.make(os.path.dirname(folder))
     remove(folder)
-    if files.is_same_mount(index.folder, os.path.dirname(folder)):
+    if files.is_same_mount(index.folder, os.path.dirname(folder)) and not is_needed_there:
         os.rename(index.folder, folder)
     else:
         _copy_store(index.folder, folder)
     index.folder = folder
     index.save()
     files.sync_names([folder])
+
+
+def _is_still_in_use(index: Index, job: Job) -> bool:
+    """Whether the folder that this is a copy of is still there, and so needs the originals too."""
+    if machines.is_same(index.identity, job.identity) or not _is_above(
+        index.folder, index.directory
+    ):
+        return False
+    places = index.directory, *renames.new_places(index.directory, index.directory)
+    found = map(machines.identity_of, filter(files.is_folder, places))
+    return any(machines.is_same(each, index.identity) for each in found)
+
+
+def _is_above(store: str, directory: str) -> bool:
+    return stores.root_of(store) in stores.roots_above(directory)
 
 
 def _copy_store(source: str, target: str) -> None:

@@ -1,0 +1,194 @@
+"""A full disk and a loss of power, on a small file system of the test's own, and another account."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tessel.wire.removal import remove
+from tests.undo.harness import KILLED, Project
+from tests.undo.test_kills import CHANGES, SHOW, prepare
+
+MEGABYTE = 1 << 20
+NOBODY = 65534
+
+
+class Disk:
+    def __init__(self, folder):
+        self.image, self.top = folder / "image", folder / "disk"
+        self.top.mkdir()
+        with open(self.image, "wb") as image:
+            image.truncate(48 * MEGABYTE)
+        subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", self.image], check=True)
+
+    def mount(self):
+        """With so long a commit interval, only what is synced reaches the image."""
+        words = ["mount", "-o", "loop,commit=600", self.image, self.top]
+        return subprocess.run(words, capture_output=True).returncode == 0
+
+    def unmount(self):
+        subprocess.run(["umount", "--lazy", self.top], check=True)
+
+    @contextlib.contextmanager
+    def power_cut(self):
+        """Lose all that is not on the device as this begins. End the processes inside it."""
+        lost = shutil.copyfile(self.image, self.image.with_name("after"))
+        yield
+        self.unmount()
+        os.replace(lost, self.image)
+        assert self.mount()
+
+    def fill(self, leaving=0):
+        with contextlib.suppress(OSError), open(self.top / "filler", "wb", buffering=0) as file:
+            while True:
+                file.write(bytes(4096))
+        os.truncate(self.top / "filler", (self.top / "filler").stat().st_size - leaving)
+
+
+@pytest.fixture
+def disk(tmp_path):
+    if os.geteuid() or not shutil.which("mkfs.ext4") or not (disk := Disk(tmp_path)).mount():
+        pytest.skip("this account cannot mount a loop device")
+    yield disk
+    disk.unmount()
+
+
+@pytest.fixture
+def project(disk):
+    return Project(disk.top)
+
+
+#: The watcher dies with the machine, and has had no beat.
+NO_WATCHER = "from tessel.undo import watcher; watcher.start = lambda run: None"
+
+
+@pytest.mark.parametrize("flush", ["", "os.fsync(os.open('.', 0))", "os.fsync(os.open('rows', 0))"])
+def test_a_run_is_undone_after_a_power_cut(disk, project, flush):
+    """With a flush, names reach the disk whose records do not."""
+    prepare(project)
+    project.write(f"{SHOW}{CHANGES}Path('late').touch(); Path('later').mkdir()\n{flush}")
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    began = project.stop("--setup", NO_WATCHER).stdout
+    with disk.power_cut():
+        pass
+    assert project.run().stdout == began
+
+
+@pytest.mark.parametrize("step", range(6, 60, 5))
+def test_an_undo_goes_on_after_a_power_cut(disk, project, step):
+    prepare(project)
+    began = project.stop().stdout
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.run("--stop", "--kill-in", "begin", "--step", step, status=KILLED)
+    with disk.power_cut():
+        pass
+    assert project.run().stdout == began
+    assert ("new", "new") in project.saved()
+
+
+def test_a_finished_job_keeps_its_results_through_a_power_cut(disk, project):
+    project.write('Path("new").write_text("27"); os.replace("new", "tas")', tas="300")
+    subprocess.run(["sync", "-f", disk.top], check=True)
+    project.run()
+    with disk.power_cut():
+        pass
+    assert project.read("tas") == "27"
+
+
+@pytest.mark.parametrize("room", [0, 4096, 16384, 65536])
+def test_an_undo_on_a_full_disk_stops_and_can_be_repeated(disk, project, room):
+    prepare(project, CHANGES + 'open("rows", "a").write("x" * 40_000)')
+    began = project.stop().stdout
+    disk.fill(leaving=room)
+    assert "No space left" in project.run(status=3).stderr
+    remove(str(disk.top / "filler"))
+    assert project.run().stdout == began
+
+
+def test_before_images_give_way_to_the_jobs_own_files(project):
+    for number in range(6):
+        (project / f"in{number}").write_bytes(bytes(4 * MEGABYTE))
+    project.write(
+        """
+        for number in range(6):
+            if os.path.exists(f"in{number}"):
+                Path(f"out{number}").write_bytes(Path(f"in{number}").read_bytes())
+                os.remove(f"in{number}")
+        assert run.is_resumed
+        """
+    )
+    assert "only be resumed with --keep" in project.run(status=1).stderr
+    assert "No space left" in project.refusal()
+    project.run("--keep")
+    assert sorted(project.files()) == [*(f"out{number}" for number in range(6)), "s.py"]
+
+
+def test_recorded_programs_go_first(project):
+    project.write(
+        f"""
+        print(Path("tas").read_text(), flush=True)
+        Path("tas").write_text("27")
+        if not run.is_resumed:
+            os.mkdir(run.folder + "/calls")
+            Path(run.folder, "calls/output").write_bytes(bytes({20 * MEGABYTE}))
+            Path("out").write_bytes(bytes({20 * MEGABYTE}))
+        """,
+        tas="300",
+    )
+    assert project.stop().stdout == project.run().stdout == "300\n"
+
+
+def test_a_job_that_fills_the_disk_by_itself_can_still_be_undone(project):
+    project.write(
+        f"""
+        print(Path("tas").read_text(), flush=True)
+        Path("tas").write_text("27")
+        if not run.is_resumed:
+            Path("out").write_bytes(bytes({60 * MEGABYTE}))
+        """,
+        tas="300",
+    )
+    assert "No space left" in project.run(status=1).stderr
+    (project / "out").unlink()
+    assert project.run().stdout == "300\n"
+
+
+#: Its files may be out of that account's reach, so all is loaded first.
+AS_NOBODY = f"""
+import encodings.latin_1, os, shutil, tempfile
+{NO_WATCHER}
+from tessel.intercept import preload
+os.setgroups([]); os.setgid({NOBODY}); os.setuid({NOBODY})
+import ctypes; ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE, for /proc/self.
+"""
+CLOSED = """
+os.chmod("sealed", 0o755); Path("sealed/new").write_text("new"); os.chmod("sealed", 0o555)
+os.makedirs("made/deep"); Path("made/deep/f").write_text("f")
+os.chmod("made/deep", 0o555); os.chmod("made", 0o555)
+Path("mine").write_text("changed"); os.chmod("mine", 0o444)
+os.remove("roots"); open("everyones", "a").write("job")
+"""
+
+
+def test_an_account_that_is_not_root():
+    with tempfile.TemporaryDirectory() as folder:
+        project = Project(Path(folder).resolve())
+        prepare(project, CHANGES + CLOSED)
+        (project / "sealed").mkdir(0o555)
+        project.write(mine="mine", roots="not ours", everyones="old")
+        (project / "everyones").chmod(0o666)
+        if not os.geteuid():
+            project.flags = ["--setup", AS_NOBODY]
+            subprocess.run(["chown", "-R", f"{NOBODY}:{NOBODY}", folder], check=True)
+            for name in "roots", "everyones":
+                os.chown(project / name, 0, 0)
+        began = project.stop().stdout
+        left = {name: each[0] for name, each in project.files().items()}
+        assert project.stop().stdout == began
+        project.run("--keep")
+        assert {name: each[0] for name, each in project.files().items()} == left
+        assert project.is_tidy()
