@@ -10,9 +10,8 @@ from types import FrameType
 from typing import Any
 
 from tessel.launch.resources import peak_memory
-from tessel.script.checking.unfinished import UnfinishedJob
+from tessel.script.checking.unfinished import join_unfinished, leave_unfinished
 from tessel.script.engine import Engine
-from tessel.script.start.naming import wanted_by
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
 from tessel.values import allocation, origin, setup, threads
@@ -24,15 +23,13 @@ class Sequential(Engine):
         self._report_path = options.report and options.report.absolute()
         self._started, self._calls = time.perf_counter(), 0
         self._modules, self._pools = 0, threads.loaded_pools()
-        self._job = None if options.fresh else UnfinishedJob.watch(wanted_by(options).title)
+        join_unfinished(options)
 
     def call(
         self, task: Task, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType
     ) -> Any:
         if self.in_task:
             return task.function(*args, **kwargs)
-        if self._job:
-            self._job.before_call(task.function, (args, kwargs))
         self._calls += 1
         self.in_task = True
         try:
@@ -59,7 +56,7 @@ class Sequential(Engine):
                 "stored_peak_bytes": 0,
             }
             self._report_path.write_text(json.dumps(figures, indent=2) + "\n")
-        return error
+        return leave_unfinished(error)
 
     @contextlib.contextmanager
     def _threads(self, cores: int) -> Iterator[None]:

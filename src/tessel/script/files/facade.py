@@ -6,29 +6,28 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Iterator
-from functools import partial
 from pathlib import Path
 from typing import Any
 
 from tessel.script import spent
 from tessel.script.files import databases, grounds, hooks
+from tessel.script.files.ahead import Ahead
 from tessel.script.files.describe import Describer, Paths
-from tessel.script.files.guards import Guards
+from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
 from tessel.script.files.hooks import unwatched
-from tessel.script.files.names import Name, Names, parents
+from tessel.script.files.names import Names, parents
 from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
 from tessel.script.files.queries import with_quoted
 from tessel.script.files.repeats import Describe, Repeats
-from tessel.script.files.reruns import Reruns
-from tessel.script.files.run import Run
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.showing import Shower
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.staging import Staging
 from tessel.script.files.table import Table
 from tessel.script.files.temporaries import Temporaries
+from tessel.script.files.transaction import Transaction
 from tessel.script.files.undeclared.checks import Written
 from tessel.script.files.undeclared.gifts import Gifts
 from tessel.script.files.undeclared.hints import Hints
@@ -60,18 +59,14 @@ class Files:
     def __init__(
         self,
         link: Link,
-        name: str,
-        cluster: str,
+        transaction: Transaction,
         resolve: Callable[[object], object],
         fail: Callable[[Report], None],
         sites: Sites,
         settle: Callable[[int, list[Report]], None],
         cleared: Callable[[], int],
-        *,
-        may_resume: bool,
-        is_fresh: bool,
     ) -> None:
-        """Undo what an earlier run of the job `name` overwrote, and start watching the script.
+        """Start watching the script.
 
         `resolve` gives the value of a future, and `fail` raises a failed task's exception.
         `settle` takes the progress that the `retirer` has put off. `cleared` gives the first task
@@ -98,14 +93,12 @@ class Files:
         self._table = table = Table()
         names = Names(table.covers)
         with unwatched:
-            self._run = Run(link, name, cluster, may_resume=may_resume, is_fresh=is_fresh)
-        self._disk = disk = self._run.disk
+            self._disk = disk = Disk(link, transaction)
         self._snapshots = snapshots = Snapshots(link, table, disk, discard)
         staging = Staging(link, disk)
-        #: Whether any path has ever been pending, or has a leftover.
-        self.has_pending = disk.has_leftovers
+        self.has_pending = False  #: Whether any path has ever been pending.
         self._history = history = History(link, table, disk, hints := Hints(sites))
-        past, written = Past(link, table, disk, history, sites), Written()
+        past, written = Past(link, table, disk, history), Written()
         self._publisher = publisher = Publisher(
             link, table, names, snapshots, disk, staging, past, history, fail
         )
@@ -127,44 +120,34 @@ class Files:
         self.link_names = describer.link_names
         self.whereabouts = Whereabouts(self._lock, table, describer, disk, hints)
         self._repeats = Repeats(table, names, snapshots, describer, self._expect_calm)
-        self._guards = guards = Guards(self._lock, link, disk.originals, table, scratch, publisher)
-        with unwatched:
-            reruns = Reruns(link, disk.originals, snapshots, cluster)
-        self._reruns = reruns
-        parts = table, names, snapshots, scratch, disk, publisher, describer, looks, guards, reruns
+        self._ahead = ahead = Ahead(link, disk, self._is_behind, self._await_files)
+        self.before_call, self.saw_last_line = ahead.before_call, ahead.saw_last_line
+        parts = table, names, snapshots, scratch, disk, publisher, describer, looks, ahead
         self._watcher = Watcher(self._lock, *parts)
         self._closing = looks.handlers()
         hooks.listen(self._closing)
         self._handlers = self._watcher.handlers()
         hooks.listen(self._handlers)
-        hooks.has_stashes_in_sight = disk.has_stashes_in_sight
         self._doubting: dict[str, hooks.Handler]
         self._doubting = dict.fromkeys((*hooks.SPAWNS, "os.link"), self._doubt_watches)
         hooks.listen(self._doubting)
 
-    def describe(
-        self, task: str, paths: Paths, args: Any, kwargs: Any
-    ) -> tuple[bytes, list[int], int]:
+    def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         """Return a call's description, its file inputs and its number of file outputs."""
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
-            self._describer.task = task
             return self._describer.describe(paths, args, kwargs)
 
-    def describer(self, paths: Paths, task: str) -> Describe:
+    def describer(self, paths: Paths) -> Describe:
         """Return a function that does as `describe`, for a site whose paths may recur."""
-        return self._repeats.describer(paths, partial(self.describe, task))
+        return self._repeats.describer(paths, self.describe)
 
-    def commit(self, task: str, ticket: int, end: int) -> None:
+    def commit(self, ticket: int, end: int) -> None:
         """Enter the writes of the call that was described last, whose versions stop at `end`."""
         describer, table, drop = self._describer, self._table, self._link.drop
         with self._lock:
             for back, name, mode in describer.writes:
-                if self._disk.usage.firsts.updated and mode & (tree.READ | tree.DIRECTORY):
-                    self._note_update(task, name)
-                if _SCRATCH not in name.real:
-                    self._guards.saw_output(ticket, name.real, is_update=bool(mode & tree.READ))
                 if mode & tree.DIRECTORY and _SCRATCH in name.real:
                     self._unlisted[end - back] = name.real
                 path = name.real
@@ -227,9 +210,7 @@ class Files:
         paths = paths if explicit else with_quoted(paths)
         with unwatched:
             if self.has_pending:
-                self._watcher.sync(paths, explicit=explicit)
-            else:
-                self._watcher.see_passed(paths)
+                self._watcher.sync(paths)
             if for_library and self._link.settled < self._link.next_ticket:
                 self._watcher.pass_on(paths)
 
@@ -250,6 +231,7 @@ class Files:
 
     def caught(self, ticket: int) -> None:
         """The script has seen this task's exception, so its files are as it left them."""
+        self._ahead.saw_raise(ticket)
         self._publisher.caught.add(ticket)
         self.retirer.caught(ticket)
         if held := self._held_back.pop(ticket, None):  # A handler may write to such a file at once.
@@ -265,6 +247,7 @@ class Files:
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
         self._history.progress(settled, failed)
+        self._ahead.release(self._history.safe_until())
         for ticket, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "named":
@@ -360,7 +343,12 @@ class Files:
                     "the failure had been replaced, and were not made again",
                     file=sys.stderr,
                 )
+            self._disk.put_all_back()
+            if failure and has_raised:
+                self._ahead.go_back(failure)
             self._disk.flush()
+            if not paths:
+                self._ahead.saw_all_published()
 
     def layers_of(self, path: str) -> list[Layer]:
         """Say what a pending path holds. Any thread may ask, so this only takes a copy."""
@@ -387,16 +375,7 @@ class Files:
         with self._lock, unwatched:
             return list(grounds.left(self._snapshots, self._disk))
 
-    def prepare_to_finish(self) -> None:
-        with self._lock, unwatched:
-            self._guards.finish()
-            self._run.prepare_to_finish()
-
-    def let_changes_stand(self) -> None:
-        with self._lock, unwatched:
-            self._run.let_changes_stand()
-
-    def close(self, finished: bool) -> None:
+    def close(self) -> None:
         """Stop watching, and put back the old content of paths that were never published."""
         hooks.stop_listening(self._closing)
         hooks.stop_listening(self._handlers)
@@ -404,8 +383,18 @@ class Files:
         self.active = False
         with unwatched:
             self.temporaries.close()
-            self._reruns.close()
-            self._run.close(finished)
+            self._disk.put_all_back()
+
+    def _is_behind(self) -> bool:
+        root, link = self._scratch.root, self._link
+        is_running = link.settled < link.next_ticket
+        return is_running or any(not path.startswith(root) for path in list(self._table.entries))
+
+    def _await_files(self) -> None:
+        self._link.wait()
+        with self._lock:
+            root = self._scratch.root
+            self._publisher.publish([p for p in self._table.entries if not p.startswith(root)])
 
     def _doubt_watches(self, _: tuple[Any, ...]) -> None:
         self._disk.programs.saw_start()
@@ -419,18 +408,6 @@ class Files:
         guard.expect_attribute(self._disk, "umask", self._disk.umask)
         guard.expect_empty(self._publisher.caught)
         guard.expect_empty(self._scratch.ended)
-
-    def _note_update(self, task: str, name: Name) -> None:
-        disk, path = self._disk, name.real
-        if path in disk.usage.firsts.updated or not disk.usage.firsts.updated.isdisjoint(
-            name.parents
-        ):
-            disk.usage.saw_update(path, task)
-        # What an earlier run published is being made again, and some of it may then be removed.
-        entry = self._table.entries.get(path) if path in disk.awaited else None
-        if entry and disk.reach(path, entry.ticket):  # noqa: SIM102
-            if not isinstance(value := self._link.fetch([entry.version])[0], Report):
-                disk.usage.saw_version(path, tree.Tree(value))
 
     def _publish_linked(self, ticket: int) -> None:
         """The script may use a file's other names or handles at any time, so the call waits."""
