@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.files.test_stopped_runs import kill_with_watcher
 from tests.support.commands import TESSEL
 from tests.support.scripts import SCRIPT, read_files, write_files
+from tests.support.stores import await_seals, kill_with_watcher, stores_of
 
 PRELUDE = """
 import glob, os, shutil, subprocess, time
@@ -71,6 +71,7 @@ class Study:
     def run(self, lines, *options, status=0, **where):
         with self.start(lines, *options, **where) as running:
             outcome = running.finish()
+        await_seals(folder or self.work)
         assert outcome.status == status, str(outcome)
         return outcome
 
@@ -86,6 +87,9 @@ class Study:
     def files(self):
         found = read_files(self.work).items()
         return {n: data.decode() for n, (_, data) in found if data is not None and n != SCRIPT}
+
+    def is_tidy(self):
+        return not stores_of(self.work) and not os.listxattr(self.work)
 
     def saved(self):
         files = (path for path in self.home.glob("rolled-back/**/*") if path.is_file())

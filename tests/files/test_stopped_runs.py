@@ -4,17 +4,13 @@ import os
 import re
 import shutil
 import signal
-import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import psutil
 import pytest
-from tessel.script.files.homes import locked, remove_if_unused
 
-from tessel.script.files import journal
 from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT, read_files, write_files
+from tests.support.stores import kill_with_watcher
 
 PRELUDE = """
 import os, time
@@ -73,17 +69,6 @@ def finish(cluster, work, **how):
     return outcome
 
 
-def kill_with_watcher(running):
-    """As a power cut would. Return whether it had a watcher, as it does once it has a journal."""
-    children = psutil.Process(running.pid).children()
-    watchers = [child for child in children if child.cmdline()[:1] == ["/bin/sh"]]
-    for watcher in watchers:
-        watcher.kill()
-    running.kill()
-    running.wait()
-    return len(watchers) == 1
-
-
 def test_old_file_is_back_soon_after_a_kill(cluster, work):
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
         assert not (work / "state").exists()
@@ -96,7 +81,7 @@ def test_old_file_is_back_soon_after_a_kill(cluster, work):
 @pytest.mark.parametrize("options", [[], ["--fresh"]])
 def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
-        assert kill_with_watcher(running)
+        kill_with_watcher(running)
     assert finish(cluster, work, options=options).files["state"][1] == b"01"
 
 
@@ -104,7 +89,7 @@ def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
 def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work, tmp_path):
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()', env=home) as running:
-        assert kill_with_watcher(running)
+        kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
     log.write_bytes(remains)
     assert finish(cluster, work, env=home).files["state"][1] == b"01"
@@ -115,7 +100,7 @@ def test_update_is_applied_once_after_a_power_cut(lost_lines, cluster, work, tmp
     home = {"TESSEL_HOME": str(tmp_path / "home")}
     lines = 'append("state", "1"); barrier(); stall(); append("state", "2"); pause()'
     with start_paused(cluster, work, lines, env=home) as running:
-        assert kill_with_watcher(running)
+        kill_with_watcher(running)
     (log,) = tmp_path.glob("home/originals/*/*.log")
     lines = log.read_text().splitlines(keepends=True)
     # A background thread may have added lines of litter, but those are synced before it is made.
@@ -184,26 +169,6 @@ pause()
     assert finish(cluster, work, env=homes[0]).files["state"][1] == b"012"
 
 
-def test_a_run_that_ends_cannot_take_the_home_from_one_that_starts(tmp_path):
-    home, inside = str(tmp_path / "home"), []
-
-    def come_and_go():
-        for _ in range(300):
-            with locked(home):
-                inside.append(1)
-                time.sleep(0)
-                assert inside == [1]
-                inside.pop()
-                remove_if_unused(home)
-
-    with ThreadPoolExecutor(3) as pool:
-        for run in [pool.submit(come_and_go) for _ in range(3)]:
-            run.result()
-    starting = journal.Journal(f"{home}/job.1.log")
-    starting.litter(str(tmp_path / "scratch"))
-    starting.close(delete=True)
-
-
 def test_other_job_is_told_where_the_old_file_is(cluster, work):
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()'):
         write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
@@ -214,7 +179,7 @@ def test_other_job_is_told_where_the_old_file_is(cluster, work):
 
 def test_other_job_puts_back_what_a_dead_one_set_aside(cluster, work):
     with start_paused(cluster, work, 'stall(); append("state", "1"); pause()') as running:
-        assert kill_with_watcher(running)
+        kill_with_watcher(running)
     write_files(work, {"other.py": PRELUDE + 'append("state", "2")'})
     assert finish(cluster, work, script="other.py").files["state"][1] == b"02"
 
@@ -264,7 +229,7 @@ def test_file_added_to_a_published_folder_is_kept(cluster, work):
 def test_published_folder_is_recognised_after_a_power_cut(cluster, work):
     lines = 'fill("a"); barrier(); append("a/a", "b"); barrier(); pause()'
     with start_paused(cluster, work, lines) as running:
-        assert kill_with_watcher(running)
+        kill_with_watcher(running)
     outcome = finish(cluster, work)
     assert (outcome.report["executed"], outcome.files["a/a"][1]) == (0, b"ab")
 

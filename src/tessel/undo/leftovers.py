@@ -6,6 +6,7 @@ random names. Each step can be repeated, so after a kill the rest is done in the
 """
 
 import os
+import re
 import stat
 import tempfile
 from collections.abc import Iterator
@@ -20,6 +21,7 @@ from tessel.undo.plans import Plan, Rewrite
 from tessel.undo.records import Kind
 from tessel.undo.saving import Saver
 
+_DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
 _RETURNING = ".returning"  # Ends the name of bytes that may be partly back in their file.
 
 
@@ -110,6 +112,8 @@ class _Settling:
                 self._returned.append(rewrite.then)
 
     def _settle(self, item: str, path: str) -> None:
+        if _DRAFT.fullmatch(os.path.basename(path)):
+            return
         if files.is_folder(item):
             return self._settle_folder(item, path)
         if asides.is_placeholder(item) or files.starts_with(path, item):

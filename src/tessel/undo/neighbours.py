@@ -11,7 +11,7 @@ from contextlib import suppress
 
 from tessel.undo import files, stores, survivors
 from tessel.undo.choices import Refused
-from tessel.undo.jobs import Index, LoggedRun
+from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.plans import Plan
 from tessel.undo.records import Kind
 
@@ -25,6 +25,17 @@ def check(run: LoggedRun, plan: Plan) -> None:
             raise _busy(path, f"the job {other.index.title!r}")
     for path in filter(_is_open_to_write, paths - set(files.outputs())):
         raise _busy(path, "another program")
+
+
+def stopped_runs(job: Job) -> Iterator[LoggedRun]:
+    """Yield the runs of a folder's other jobs that have died unsealed on this machine."""
+    ending = job.name[job.name.rindex("-") :]
+    for root in stores.roots_above(job.directory):
+        for name in files.names_in(root):
+            if name.endswith(ending) and name != job.name:
+                run = index.standing() if (index := Index.load(f"{root}/{name}")) else None
+                if run and not files.exists(f"{run.folder}/seal") and survivors.has_died(run):
+                    yield run
 
 
 def _busy(path: str, writer: str) -> Refused:

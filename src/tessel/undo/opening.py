@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from os import lstat
 
 from tessel.intercept import observer
@@ -12,6 +12,7 @@ from tessel.undo import (
     flags,
     leftovers,
     machines,
+    neighbours,
     resuming,
     stores,
     survivors,
@@ -41,6 +42,8 @@ def begin(
     `version` stands for the script and its arguments. `expected` is the last `Run.token` that is
     known elsewhere.
     """
+    with observer.paused():
+        _seal_neighbours(job)
     with observer.paused(), _refusing(), _opened(job, choice, expected, notify) as index:
         is_edited = False
         if choice.keep:
@@ -121,6 +124,15 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
             yield Index(folder, job.title, job.directory, job.identity)
     finally:
         tidying.remove_if_unused(folder)
+
+
+def _seal_neighbours(job: Job) -> None:
+    """Do what their watchers could not, before this run meets their placeholders or files."""
+    with suppress(OSError, Refused):
+        for run in neighbours.stopped_runs(job):
+            with locked(run.index.folder):
+                if Index.load(run.index.folder) == run.index and not run.index.is_finished:
+                    resuming.sealed(run)
 
 
 def _folder_for(job: Job) -> str:

@@ -29,6 +29,12 @@ def is_alive(run: LoggedRun) -> bool:
     return is_held(f"{run.folder}/alive") or (not _is_local(run) and _is_beating(run))
 
 
+def has_died(run: LoggedRun) -> bool:
+    """Whether a run and its watcher are known to have gone, with no need to wait."""
+    is_here = run.entry.host == machines.host()
+    return is_here and not any(is_held(f"{run.folder}/{name}") for name in ("alive", "watch"))
+
+
 def end(run: LoggedRun) -> None:
     """Return once neither a run nor its watcher can change anything."""
     alive, watch = f"{run.folder}/alive", f"{run.folder}/watch"
