@@ -71,7 +71,7 @@ class Study:
     def run(self, lines, *options, status=0, **where):
         with self.start(lines, *options, **where) as running:
             outcome = running.finish()
-        await_seals(folder or self.work)
+        await_seals(where.get("folder", self.work))
         assert outcome.status == status, str(outcome)
         return outcome
 

@@ -1,4 +1,4 @@
-"""A full disk and a loss of power, on a small file system of the test's own, and another account."""
+"""A full disk and a loss of power, on a small loop device, and another account."""
 
 import contextlib
 import os

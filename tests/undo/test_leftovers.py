@@ -70,7 +70,10 @@ def test_they_return_after_an_edit_of_an_input(project, members):
 
 
 def test_updates_that_an_edited_script_never_touches_return(project):
-    script = 'open("rows", "a").write("new"); Path("a").write_text("new"); os.remove("b"); Path("b").write_text("new")'
+    script = """
+        open("rows", "a").write("new"); Path("a").write_text("new")
+        os.remove("b"); Path("b").write_text("new")
+        """
     project.write(script, rows="old", a="old", b="old")
     project.stop()
     project.write("pass")

@@ -75,7 +75,7 @@ for mark in range(1, 9):
 for mark in sorted(chance.sample(range(2, 9), 2), reverse=True):
     run.undo_to(mark)
     now = contents()
-    assert now == states[mark], (mark, [n for n in {*now, *states[mark]} if now.get(n) != states[mark].get(n)])
+    assert not [name for name in {*now, *states[mark]} if now.get(name) != states[mark].get(name)]
 sys.stdout.flush()
 """,
     )

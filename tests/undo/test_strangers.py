@@ -106,7 +106,10 @@ def test_a_file_added_to_the_jobs_folder_comes_back(project):
 
 def test_a_kept_file_keeps_its_folder_and_nothing_else(project):
     project.write(
-        'print(sorted(map(str, Path().glob("out/*"))))\nos.makedirs("out", exist_ok=True)\nPath("out/1").touch()'
+        """
+        print(sorted(map(str, Path().glob("out/*"))))
+        os.makedirs("out", exist_ok=True); Path("out/1").touch()
+        """
     )
     project.stop()
     (project / "out/plot").write_text("mine")
@@ -187,7 +190,8 @@ def test_a_resume_ends_the_last_run_and_its_orphans(project, is_paused):
     project.write(
         ROW.format("job")
         + """if not run.is_resumed:
-    subprocess.Popen("(echo >&2; while :; do echo late >> log; sleep 0.01; done) &", shell=True, start_new_session=True)
+    loop = "(echo >&2; while :; do echo late >> log; sleep 0.01; done) &"
+    subprocess.Popen(loop, shell=True, start_new_session=True)
     input()
 """
     )
