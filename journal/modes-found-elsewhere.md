@@ -70,6 +70,8 @@ The second gives the same wrong result in every run. `--check` finds it by [tryi
 
 ## A `try` around a loop of calls
 
+This rule has been [replaced](handlers.md).
+
 Waiting at each call is right, and makes every guarded ensemble serial, though most never fail.
 Refusing every such catch would stop `except ValueError: answer = "rejected"`, which is right. So
 the run stops only when a task has failed, the loop has run on, and the handler or the code after it

@@ -110,6 +110,8 @@ so its calls wait and return plain values.
 
 ## `try` around a call
 
+This rule has been [replaced](handlers.md).
+
 Waiting at every call under any `try` is always right, but one `try` around `main()` would make a run
 serial. Never waiting turns `try: f(x) except ValueError` into an error. So a call waits only if no
 loop lies between it and the `try`, and otherwise an unseen exception ends the run and says how to

@@ -36,7 +36,6 @@ WAITS = {
     "barrier": (RESULTS, "barrier()", "sync(r[2]) + 1"),
     "list": (RESULTS, "sync(r)", "sync(r[2]) + 1"),
     "reversed": (RESULTS, "sync(r[::-1])", "sync(r[2]) + 1"),
-    "library": (RESULTS, "np.mean(r)", "sync(r[2]) + 1"),
     "reader": (RESULTS, "sync(run(combine(r)))", "sync(r[2]) + 1"),
     "objects": (STATES, "sync(states)", "int(states[2][0])"),
     "objects-at-barrier": (STATES, "barrier()", "int(states[2][0] * states[0][0])"),
@@ -64,6 +63,22 @@ def test_failure_does_not_wait_for_later_tasks(name, cluster, tmp_path):
     """
     outcome = run(cluster.runner, tmp_path, PRELUDE + textwrap.dedent(script))
     assert (outcome.status, outcome.stdout) == (0, "bad namelist 3\n"), str(outcome)
+    assert not (tmp_path / "gate-missed").exists()
+
+
+def test_failure_in_a_librarys_argument_is_prompt_and_passes_its_handler(cluster, tmp_path):
+    script = f"""
+        {RESULTS}
+        try:
+            np.mean(r)
+        except ValueError:
+            print("caught")
+        finally:
+            Path(GATE).touch()
+    """
+    outcome = run(cluster.runner, tmp_path, PRELUDE + textwrap.dedent(script))
+    assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
+    assert "bad namelist" in outcome.stderr and "use tessel.sync there" in outcome.stderr
     assert not (tmp_path / "gate-missed").exists()
 
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from tessel.ambient.compiled import LIBRARIES
 from tessel.ambient.generators import untouched
-from tessel.script import native, overruns
+from tessel.script import native
 from tessel.script._calling import place_of
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.containers import Search
@@ -232,7 +232,7 @@ class Caller:
                 ticket, written, must_wait = submit(args, kwargs)
             except CannotTravel as error:
                 if not is_helper:
-                    self._stop_if_caught(error, site)
+                    self._stop_if_caught(error, site, caller)
                 raise
             if line.is_usual:
                 result = make_future(ticket + 1)
@@ -242,9 +242,11 @@ class Caller:
             if self._open_files.paths and not is_helper:
                 self._open_files.after_call(site, ticket, (*args, *kwargs.values()))
             self.last_call = perf_counter()
-            if not (must_wait or (site.may_wait and self._sites.must_wait(site, caller))):
+            if not (must_wait or self._sites.must_wait(site, caller)):
                 path = line.path and line.path.of(args, kwargs)
                 return result if path is None else path
+        if not (must_wait or site.is_direct) and self._waiter.inherits_failure(result, ticket):
+            return result
         value = self._waiter.wait_for_call(result, ticket, list(written))
         if line.operands is not None and native.real_type(value) is np.ndarray:
             self._trusted.add(site)
@@ -293,8 +295,8 @@ class Caller:
         is_suspect |= not self._suspects.isdisjoint(map(pending_version, values.values()))
         return False if is_suspect and not hooks.is_older_job() else None
 
-    def _stop_if_caught(self, error: CannotTravel, site: Site) -> None:
-        if (stop := overruns.in_place_of(error, site)) is not error:
+    def _stop_if_caught(self, error: CannotTravel, site: Site, caller: FrameType) -> None:
+        if (stop := self._sites.catchers.for_unsent(error, caller)) is not error:
             self._output.object_to(stop, site.number)  # For a bare `except`.
             raise stop
 
@@ -332,7 +334,7 @@ class Caller:
             return False
         with self._lock:
             site = self._sites.find(caller, "assign")
-            if site.may_wait and self._sites.must_wait(site, caller):
+            if self._sites.must_wait(site, caller):
                 return False
             part = array[(*parts, ...)]
             ticket, _, must_wait = self._way(self._assign, site)((part, value), {})
@@ -417,10 +419,10 @@ class Caller:
         site.function = task.function
         if loader.is_ungated(caller):
             if loader.has_script or ipython():
-                site.is_direct = site.may_wait = True
+                site.is_direct = True
                 advice = "its calls wait. Import tessel at the script's top, or use `tessel run`."
             elif loader.is_lone_line(caller):
-                site.is_direct = site.may_wait = True
+                site.is_direct = True
                 return site
             else:
                 advice = "call tessel.sync on a result before `is`, `type` or a library sees it."

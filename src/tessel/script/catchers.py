@@ -1,169 +1,169 @@
-"""Which statements of the user's could catch a task's exception."""
+"""What on the stack could catch a task's exception.
+
+A call waits if anything could, so that its exception comes out where it does line by line. Any
+other call's would have ended the script, and `failures` lets only a sync that asks for it catch it.
+"""
 
 import ast
-import inspect
-import re
+import contextlib
+import threading
+from collections.abc import Iterator
 from types import CodeType, FrameType
+from typing import Any
 
+from tessel.script import blocks
 from tessel.script._calling import nearest, place_of
-from tessel.script.gating import sources
-from tessel.script.gating.syntax import statements
+from tessel.script._stack import exit_at
+from tessel.script.blocks import Clause, With
+from tessel.script.gating import loader, sources
+from tessel.values.errors import CannotTravel
+from tessel.values.modules import is_tessel_file
 
 _NEVER_FROM_TASKS = {"KeyboardInterrupt", "GeneratorExit"}
-#: What libraries call their context managers and decorators that act on an exception.
-_CATCHER = re.compile(r"suppress|raises|retry|^backoff\.|\bon_exception$|\.catch$", re.IGNORECASE)
+_RUNNERS = "tessel.script.start.runner", "tessel.script.start.takeover"
+_BY_GENERATOR = contextlib._GeneratorContextManager.__exit__.__code__
+_OF_STACK = contextlib.ExitStack.__exit__.__code__
+_DEEPEST_WRAPPING = 8
 
 
-def catching_line(file: str, line: int, *, managers: bool = True) -> int:
-    """Return where the innermost such statement around a line begins, or 0.
-
-    `managers` is whether the user's own context managers count.
-    """
-    around = (
-        start
-        for start, first, last, is_manager in _guarded(file)
-        if first <= line <= last and (managers or not is_manager)
-    )
-    return max(around, default=0)
+class TooLateToCatch(BaseException):
+    """It takes the place of an exception, and passes the handlers that line by line miss that."""
 
 
-@sources.of_recent_text
-def _guarded(file: str) -> list[tuple[int, int, int, bool]]:
-    return [
-        (node.lineno, node.body[0].lineno, node.body[-1].end_lineno or 0, _is_manager(node, file))
-        for node in ast.walk(sources.tree_of(file))
-        if isinstance(node, ast.With | ast.Try | ast.TryStar) and catches(node, file)
-    ]
-
-
-def catches(node: ast.AST, file: str) -> bool:
-    """Say whether a script acts on an exception in this statement's body."""
-    if any(map(_CATCHER.search, _entered(node, file))):
-        return True
-    return _is_manager(node, file) or _has_handler(node)
-
-
-def _entered(node: ast.AST, file: str) -> list[str]:
-    """Return the names of what made a statement's context managers or decorators."""
-    if isinstance(node, ast.With):
-        parts = [item.context_expr for item in node.items]
-    else:
-        parts = node.decorator_list if isinstance(node, ast.FunctionDef) else []
-    names = [ast.unparse(part.func if isinstance(part, ast.Call) else part) for part in parts]
-    return [*names, *(maker for name in names for maker in _makers(file).get(name, ()))]
-
-
-@sources.of_recent_text
-def _makers(file: str) -> dict[str, list[str]]:
-    """Return, for each variable, the functions whose results it is set to."""
-    makers: dict[str, list[str]] = {}
-    for node in statements(sources.tree_of(file)):
-        match node:
-            case ast.Assign([ast.Name(name)], ast.Call(maker)) | ast.For(
-                ast.Name(name), ast.Call(maker)
-            ):
-                makers.setdefault(name, []).append(ast.unparse(maker))
-    return makers
-
-
-def _is_manager(node: ast.AST, file: str) -> bool:
-    return any(name.rpartition(".")[2] in _managers_for(file) for name in _entered(node, file))
-
-
-def _managers_for(file: str) -> set[str]:
-    """Return a file's own such managers, and those of the user's other files that it may import."""
-    others = {name for other in [*sources.texts] for name in _exported_managers(other)}
-    return _catching_managers(file) | (others and others - _defined_in(file))
-
-
-@sources.of_text
-def _exported_managers(file: str) -> set[str]:
-    """Leave out methods, whose names say too little, and those that only report an exception."""
-    names = _catching_managers(file)
-    return {
-        node.name
-        for node in (sources.tree_of(file).body if names else ())
-        if isinstance(node, ast.FunctionDef | ast.ClassDef) and node.name in names
-        if isinstance(node, ast.ClassDef) or any(map(_may_go_on, ast.walk(node)))
-    }
-
-
-def _may_go_on(node: ast.AST) -> bool:
-    if not isinstance(node, ast.ExceptHandler):
-        return False
-    returns = any(isinstance(part, ast.Return) for part in ast.walk(node))
-    return returns or not isinstance(node.body[-1], ast.Raise)
-
-
-def _defined_in(file: str) -> set[str]:
-    nodes = statements(sources.tree_of(file))
-    return {node.name for node in nodes if isinstance(node, ast.FunctionDef | ast.ClassDef)}
-
-
-def _has_handler(node: ast.AST) -> bool:
-    return isinstance(node, ast.Try | ast.TryStar) and any(
-        getattr(handler.type, "id", None) not in _NEVER_FROM_TASKS
-        and not (isinstance(first := handler.body[0], ast.Raise) and first.exc is None)
-        for handler in node.handlers
-    )
-
-
-@sources.of_text
-def _catching_managers(file: str) -> set[str]:
-    """Return the names of a file's own context managers that may swallow an exception."""
-    names = set()
-    has_any = any(word in sources.text_of(file) for word in ("yield", "__exit__"))
-    for node in statements(sources.tree_of(file)) if has_any else ():
-        if isinstance(node, ast.FunctionDef) and node.decorator_list:
-            guarded = (each for t in ast.walk(node) if _has_handler(t) for each in ast.walk(t))
-            if any(isinstance(each, ast.Yield) for each in guarded):
-                names.add(node.name)
-        elif isinstance(node, ast.ClassDef):
-            exits = (each for each in node.body if getattr(each, "name", "") == "__exit__")
-            results = (r.value for e in exits for r in ast.walk(e) if isinstance(r, ast.Return))
-            if any(value and getattr(value, "value", True) for value in results):
-                names.add(node.name)
-    return names
-
-
-def has_reached_handler(error: BaseException) -> bool:
-    """Say whether an exception has got as far as a `try` of the user's, and no further.
-
-    One that Python or a library has swallowed has not. A context manager does not count: the call
-    may have been made before it, and one that is made under it waits.
-    """
-    last = error.__traceback__
-    if last is None or last.tb_frame.f_code.co_flags & inspect.CO_GENERATOR:  # `@contextmanager`.
-        return False
-    file, line = last.tb_frame.f_code.co_filename, last.tb_lineno
-    return sources.is_users(file) and bool(catching_line(file, line, managers=False))
-
-
-class Stacks:
+class Catchers:
     """Remembers the places that calls are made from."""
 
     def __init__(self) -> None:
-        # By `place_of`, which holds while the code is alive. None if the frames further out decide.
-        self._is_uncaught: dict[int, bool | None] = {}
+        # All are by `place_of`, which holds while the code is alive.
+        self._guards: dict[int, list[Clause | With]] = {}
+        #: Those with no guard: None if the frames further out decide, and True if there are none.
+        self._unguarded: dict[int, bool | None] = {}
+        self._is_plain: dict[int, bool | None] = {}
         self._codes: list[CodeType] = []
 
+    def find(self, frame: FrameType) -> FrameType | None:
+        """Return the innermost frame that could catch an exception in this one."""
+        if nearest(frame, self._unguarded) is True:
+            return None
+        return next((each for each, _ in self._around(frame)), None)
+
     def is_uncaught(self, frame: FrameType) -> bool:
-        """Say whether an exception here is sure to end the script."""
-        while isinstance(answer := nearest(frame, self._is_uncaught), FrameType):
+        """Say whether an exception here is sure to end the script, with no library between."""
+        while isinstance(answer := nearest(frame, self._is_plain), FrameType):
             self._codes.append(answer.f_code)
-            self._is_uncaught[place_of(answer)] = _judge(answer)
-        return bool(answer)
+            self._is_plain[place_of(answer)] = _is_plain(answer)
+        return bool(answer) and self.find(frame) is None
+
+    def for_late(self, error: BaseException, frame: FrameType) -> BaseException:
+        """Return what to raise in a frame that the script has gone on to since the failed call."""
+        for catcher, guard in self._around(frame):
+            if isinstance(guard, With) or guard.may_match(type(error)):
+                return _in_place_of(
+                    error,
+                    f"The handler around {_line(catcher)} cannot have this {type(error).__name__}:"
+                    " its call was made earlier, outside it. Move that call inside, or use"
+                    " tessel.sync there to catch what earlier calls have raised.",
+                )
+        return error
+
+    def for_unsent(self, error: BaseException, frame: FrameType) -> BaseException:
+        """Line by line nothing has to travel, so only a handler that expects this may go on."""
+        is_news = isinstance(error, CannotTravel) and loader.has_script
+        for catcher, guard in self._around(frame) if is_news else ():
+            if isinstance(guard, Clause):
+                if "CannotTravel" in guard.names or guard.names == {"TypeError"}:
+                    break
+                if guard.goes_on and guard.may_match(type(error)):
+                    return _in_place_of(
+                        error,
+                        f"The `try` around {_line(catcher)} would go on without a call that works"
+                        f" line by line: {error}",
+                    )
+        return error
+
+    def _around(self, start: FrameType) -> Iterator[tuple[FrameType, Clause | With]]:
+        frame: Any = start
+        while frame is not None and type(frame := nearest(frame, self._unguarded)) is FrameType:
+            for guard in self._guards_of(frame):
+                if self._catches(frame, guard) and not _is_hosts(frame, guard):
+                    yield frame, guard
+            frame = None if _is_outermost(frame) else frame.f_back
+
+    def _guards_of(self, frame: FrameType) -> list[Clause | With]:
+        if (place := place_of(frame)) not in self._guards:
+            code, file = frame.f_code, frame.f_code.co_filename
+            is_users = sources.is_users(file)
+            is_passed = is_tessel_file(file) or file.startswith("<frozen importlib")
+            self._guards[place] = [
+                guard
+                for guard in (() if is_passed else blocks.around(code, frame.f_lasti))
+                # A library's handler that only tidies up is as good as a `finally`.
+                if isinstance(guard, With)
+                or ((is_users or guard.goes_on) and not guard.names <= _NEVER_FROM_TASKS)
+            ]
+            self._codes.append(code)
+            if not self._guards[place]:
+                self._unguarded[place] = _is_outermost(frame) or None
+        return self._guards[place]
+
+    def _catches(self, frame: FrameType, guard: Clause | With) -> bool:
+        return isinstance(guard, Clause) or self._exit_catches(exit_at(frame, guard.depth), 0)
+
+    def _exit_catches(self, leave: Any, depth: int) -> bool:
+        """`leave` is a bound `__exit__`. Compiled ones, as of files and locks, only tidy up."""
+        code, manager = getattr(leave, "__code__", None), getattr(leave, "__self__", None)
+        if type(code) is not CodeType:
+            return False
+        if code is _BY_GENERATOR:
+            return self._generator_catches(vars(manager)["gen"])
+        if code is _OF_STACK:
+            inner = [each for _, each in vars(manager)["_exit_callbacks"]]
+        else:
+            does = blocks.exit_of(code)
+            if does.gives_true or (does.looks and sources.is_users(code.co_filename)):
+                return True
+            if not does.gives_unknown:
+                return False
+            # It may only hand the exception on to a manager that it wraps.
+            kinds = ((type(each), each) for each in getattr(manager, "__dict__", {}).values())
+            inner = [cls.__exit__.__get__(each) for cls, each in kinds if hasattr(cls, "__exit__")]
+            if not inner or "__exit__" not in code.co_names or does.looks > 1:
+                return True
+        return depth > _DEEPEST_WRAPPING or any(self._exit_catches(e, depth + 1) for e in inner)
+
+    def _generator_catches(self, generator: Any) -> bool:
+        while (frame := getattr(generator, "gi_frame", None)) is not None:
+            if any(self._catches(frame, guard) for guard in self._guards_of(frame)):
+                return True
+            generator = generator.gi_yieldfrom
+        return False
 
 
-def _judge(frame: FrameType) -> bool | None:
-    """A library's frame may catch anything, and so may code whose text is unknown."""
-    file = frame.f_code.co_filename
-    if not sources.is_users(file) or not sources.tree_of(file).body:
+def _is_outermost(frame: FrameType) -> bool:
+    """Whether this is the top of the script, or of a notebook's cell, which waits at its end."""
+    if frame.f_code.co_name != "<module>" or frame.f_globals.get("__name__") != "__main__":
+        return frame.f_globals.get("__name__") in _RUNNERS
+    if (back := frame.f_back) is None or back.f_globals.get("__name__") in _RUNNERS:
+        return True
+    return not (loader.has_script or sources.is_users(back.f_code.co_filename))
+
+
+def _is_hosts(frame: FrameType, guard: Clause | With) -> bool:
+    """Whether this belongs to a library that runs the whole script, as pytest or Click does."""
+    outer: FrameType | None = frame
+    while outer is not None and not sources.is_users(outer.f_code.co_filename):
+        outer = outer.f_back
+    if outer is None:
+        return not loader.has_script and threading.current_thread() is threading.main_thread()
+    if outer is frame or (isinstance(guard, Clause) and guard.is_for_anything):
         return False
-    if catching_line(file, frame.f_lineno) or _answers_python(frame.f_code):
+    return _is_outermost(outer) and blocks.is_last_statement(outer.f_code, outer.f_lasti)
+
+
+def _is_plain(frame: FrameType) -> bool | None:
+    if not sources.is_users(frame.f_code.co_filename) or _answers_python(frame.f_code):
         return False
-    is_top = frame.f_code.co_name == "<module>" and frame.f_globals.get("__name__") == "__main__"
-    return is_top or None
+    return _is_outermost(frame) or None
 
 
 def _answers_python(code: CodeType) -> bool:
@@ -171,3 +171,13 @@ def _answers_python(code: CodeType) -> bool:
     decorators = getattr(sources.definition_of(code), "decorator_list", [])
     is_special = code.co_name.startswith("__") and code.co_name not in ("__init__", "__call__")
     return is_special or any("property" in ast.unparse(each) for each in decorators)
+
+
+def _line(frame: FrameType) -> str:
+    return f"{frame.f_code.co_filename}:{frame.f_lineno}"
+
+
+def _in_place_of(error: BaseException, complaint: str) -> TooLateToCatch:
+    stop = TooLateToCatch(complaint)
+    stop.__cause__ = error
+    return stop

@@ -3,6 +3,9 @@
 A failure is *seen* once it has been raised in the script. The earliest one that has not comes out
 of the next barrier, or ends the run. One that is seen *stands* if the run is then cut short: the
 resume gets it too, and so takes the same branch.
+
+A handler gets a failure only from its own call, or from a sync or barrier that the script asked
+for. One that comes out of any other use is *late*: line by line it has ended the script already.
 """
 
 import sys
@@ -11,8 +14,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import NoReturn
 
-from tessel.script import overruns
-from tessel.script.catchers import has_reached_handler
+from tessel.script.catchers import TooLateToCatch
 from tessel.script.gating import loader
 from tessel.script.link import JobStopped, Link
 from tessel.script.sites import Sites, Split
@@ -22,7 +24,7 @@ from tessel.wire.script import Report
 
 _ADVICE = (
     "No sync saw this exception. To carry on after it, catch it inside the task and return it. A"
-    " `try` straight around the call, inside any loop, catches it too, but makes each call wait."
+    " `try` around the call catches it too, but makes each call wait."
 )
 
 
@@ -48,7 +50,8 @@ class Failures:
         self._unseen: dict[int, Report] = {}
         self._errors: dict[int, BaseException] = {}
         self._fatal: set[int] = set()  # These end the run, even if the script gets past them.
-        self._stray: set[int] = set()  # So do these, unless a handler of the user's got them.
+        self._stray: set[int] = set()  # So do these, which were late, and count as unseen.
+        self._catchable: dict[int, int] = {}  # By thread: the first ticket that is not late.
         self._timely: dict[int, int] = {}  # Those raised at their calls, with the next ticket then.
         self._deaf: set[int] = set()  # Threads.
         self.may_stand = True  #: False once the run is ending.
@@ -87,16 +90,34 @@ class Failures:
         finally:
             self._deaf.discard(thread)
 
-    def raise_error(self, report: Report, *, implicit: bool = False) -> NoReturn:
-        """`implicit` is whether it comes out of an ordinary use of a value."""
+    @contextmanager
+    def catchable(self, since: int = 0) -> Iterator[None]:
+        """Meanwhile, handlers may have the failures of this ticket and later ones."""
+        outer = self._catchable.get(thread := threading.get_ident())
+        self._catchable[thread] = since if outer is None else min(since, outer)
+        try:
+            yield
+        finally:
+            if outer is None:
+                del self._catchable[thread]
+            else:
+                self._catchable[thread] = outer
+
+    def is_seen(self, ticket: int) -> bool:
+        return ticket in self._errors
+
+    def raise_error(self, report: Report) -> NoReturn:
         if threading.get_ident() in self._deaf:
             raise _Unseen
         ticket, self.last_raised = report.ticket, report
         if ticket not in self._errors:
             error = self._rebuild(self._unseen.get(ticket, report))  # A fetch's may lack its data.
-            error = overruns.in_place_of(error, self._sites.by_number[report.site])
-            is_fatal = isinstance(error, TaskMisuse | overruns.TooLateToCatch)
-            if not is_fatal:
+            error = self._sites.catchers.for_unsent(error, sys._getframe())
+            is_fatal = isinstance(error, TaskMisuse | TooLateToCatch)
+            is_late = ticket < self._catchable.get(threading.get_ident(), ticket + 1)
+            if is_late and not is_fatal:
+                error = self._sites.catchers.for_late(error, sys._getframe())
+            if not isinstance(error, TaskMisuse | TooLateToCatch):
                 self._let_stand(report)
             with self._lock:
                 self._errors[ticket] = error
@@ -104,11 +125,9 @@ class Failures:
             self._on_raise(ticket)
             if split := self._sites.of_parts.get(ticket):
                 self.dismiss(later for later in split.logs if later > ticket)
-            # Python or a library may swallow it, as `hasattr` and `for` do with some kinds.
-            is_stray = implicit and loader.has_script and not self._sites.may_be_caught()
             if is_fatal:
                 self._fatal.add(ticket)
-            elif is_stray:
+            elif is_late and loader.has_script:  # Compiled code may swallow it, as `hasattr` does.
                 self._stray.add(ticket)
             else:
                 self.raised.append(ticket)
@@ -126,13 +145,6 @@ class Failures:
     def unwinding(self) -> int:
         """In a handler or clean-up, return the ticket of a failure that may end the run. Else 0."""
         return self.last_raised.ticket if self.last_raised and sys.exception() is not None else 0
-
-    def note_handled(self) -> None:
-        """Count as raised what a context manager, or a `try` on another thread, has got since."""
-        for ticket in self._stray.copy():
-            if has_reached_handler(self._errors[ticket]):
-                self._stray.discard(ticket)
-                self.raised.append(ticket)
 
     def of_result(self, version: int) -> Report | None:
         """Return the failure of the task whose first result this is, if that has been reported."""

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from types import FrameType
 from typing import TYPE_CHECKING, Any
 
-from tessel.script.catchers import Stacks
 from tessel.script.failures import Failures
 from tessel.script.gating import loader, sources
 from tessel.script.link import Link
@@ -25,7 +24,7 @@ class Mapper:
     ) -> None:
         self._link, self._waiter, self._sites = link, waiter, sites
         self._failures, self._output = failures, output
-        self.is_uncaught = Stacks().is_uncaught
+        self.is_uncaught = sites.catchers.is_uncaught
 
     def map(self, callee: Callee, calls: Iterator[tuple[Any, ...]], caller: FrameType) -> list[Any]:
         """Only a task's calls, where the script could have made them itself, give futures."""
@@ -59,7 +58,8 @@ class Mapper:
     def wait(self, results: list[Any], tickets: list[int]) -> list[Any]:
         """Return the values, or raise as if the calls had stopped at the first that fails."""
         try:
-            values: list[Any] = self._waiter.sync(results, paths=False, explicit=True)
+            with self._failures.catchable(since=min(tickets, default=0)):
+                values: list[Any] = self._waiter.sync(results, paths=False, explicit=True)
         except BaseException as error:
             if (failed := self._failures.ticket_of(error)) is not None:
                 later = [ticket for ticket in tickets if ticket > failed]

@@ -128,6 +128,10 @@ class Session(engine.Engine):
 
     def sync(self, value: Any) -> Any:
         self._note_survival()
+        with self._failures.catchable():
+            return self._sync(value)
+
+    def _sync(self, value: Any) -> Any:
         if type(value) is Future:  # Any other look at it would count as a use, and not as a sync.
             value = self._open().sync(value, paths=True, explicit=True)
             if not issubclass(type(value), str | os.PathLike):
@@ -138,6 +142,10 @@ class Session(engine.Engine):
 
     def barrier(self) -> None:
         self._note_survival()
+        with self._failures.catchable():
+            self._barrier()
+
+    def _barrier(self) -> None:
         with self._lock:
             self._open().submitter.replays.submit()
             self._files.retirer.before_waiting(0, True)
@@ -164,7 +172,8 @@ class Session(engine.Engine):
         unseen = []
         while report := self._failures.earliest_unseen():
             try:
-                self._failures.raise_error(report)
+                with self._failures.catchable():
+                    self._failures.raise_error(report)
             except BaseException as error:
                 unseen.append(error)
         self._failures.raised.clear()
@@ -305,7 +314,6 @@ class Session(engine.Engine):
 
     def _note_survival(self, but: int | None = None) -> None:
         """The script is still running, so it caught what was raised: show what it printed since."""
-        self._failures.note_handled()
         while self._failures.raised:
             if (ticket := self._failures.raised.pop()) != but:
                 self._output.release(ticket)

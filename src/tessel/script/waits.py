@@ -147,7 +147,7 @@ class Waiter:
         self.ambient.check()
         self.aliases.after_sync()
         if failed:
-            self._failures.raise_error(min(failed, key=_ticket), implicit=not partial)
+            self._failures.raise_error(min(failed, key=_ticket))
         return unfinished
 
     def update_everything(self, failure: Report | None = None) -> None:
@@ -208,12 +208,20 @@ class Waiter:
             self.objects.update(sound)
         return failed
 
+    def inherits_failure(self, result: Any, ticket: int) -> bool:
+        """Wait for a call, and say whether it never ran, for an earlier failure that is unseen."""
+        failed: list[Report] = []
+        self._fetch_futures(list(result) if type(result) is tuple else [result], failed)
+        first = min(map(_ticket, failed), default=ticket)
+        return first < ticket and not self._failures.is_seen(first)
+
     def wait_for_call(self, result: Any, ticket: int, written: list[Any]) -> Any:
         """Finish a call as plain Python would: return its value, or raise with its writes made."""
         futures = list(result) if type(result) is tuple else [result]
         objects = [item for item in written if type(item) is not Future]
         try:
-            self.update(futures, objects, partial=True)
+            with self._failures.catchable(since=ticket):
+                self.update(futures, objects, partial=True)
         except BaseException as error:
             if self._failures.ticket_of(error) == ticket:
                 self._output.release(ticket)  # No line has run since the call.

@@ -211,6 +211,11 @@ def finish(handle: Handle, shared: Iterable[int] = ()) -> Log:
     return _fields(handle)[0].finish(shared)
 
 
+def cut_short(handle: Handle) -> None:
+    """Its task has raised, perhaps between `total.append` and the call. That was no look."""
+    _fields(handle)[0]._unused.clear()
+
+
 def offered(handle: Handle) -> dict[int, Any]:
     return _fields(handle)[0].offered
 

@@ -42,11 +42,9 @@ class Follower:
             self._leftovers.expect(site, sight.changes)
         if sight.changes:
             site.after_call = functools.partial(self._leftovers.after_call, site, function)
-            site.may_wait = True
         if name := changing_variable(site.file):
             first = site.after_call if sight.changes else None
             site.after_call = functools.partial(self._wait_for_log, site, name, first)
-            site.may_wait = True
         if sight.seeds:
             self._output.watch_prints()
         if sight.times:
@@ -54,7 +52,9 @@ class Follower:
         if sight.exits:  # Ahead of the handlers that the script has registered so far.
             atexit.register(self._exit_in_turn)
         paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))
-        return Homebound(site, sight, has_writes=bool(shape.objects or list(paths)))
+        has_writes = bool(shape.objects or list(paths))
+        site.writes |= has_writes
+        return Homebound(site, sight, has_writes=has_writes)
 
     def way(self, submit: Submit, site: Site) -> Submit:
         """Return the function that submits a site's calls with the state that they go on from."""

@@ -36,7 +36,7 @@ class Widening:
         """`given` has the arguments of the line's first call."""
         self._shape, self._site, self._sites = shape, site, sites
         #: If a task raises, the script may go on with what it has made of their old items.
-        self._blanks = [use for use in shape.objects if use.mode is Mode.WRITE and site.may_wait]
+        self._blanks = [use for use in shape.objects if use.mode is Mode.WRITE]
         self._tables: list[tuple[Use, list[side_writes.Key]]] = []
         self._sums: list[tuple[Use, list[tuple[str, set[str]]]]] = []
         code: CodeType | None = getattr(shape.function, "__code__", None)
@@ -85,8 +85,9 @@ class Widening:
 
     def uses(self, args: tuple[Any, ...], kwargs: dict[str, Any], caller: FrameType) -> list[Use]:
         """Return those that must be `ReadWrite` in this call."""
-        is_guarded = self._blanks and (self._site.is_direct or self._sites.is_in_try(caller))
-        found = self._blanks[:] if is_guarded and caller not in self._sites.mapping else []
+        is_direct = self._site.is_direct and caller not in self._sites.mapping
+        is_guarded = self._blanks and (is_direct or self._sites.catchers.find(caller))
+        found = self._blanks[:] if is_guarded else []
         found += self._kept
         given = dict(enumerate(args)) | kwargs if self._tables or self._sums else {}
         for use, sums in self._sums:

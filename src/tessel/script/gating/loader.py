@@ -92,11 +92,8 @@ def compile_text(text: str | bytes, file: str, mode: str, flags: int) -> CodeTyp
     tree: Any = ast.parse(text, file, mode)
     with warnings.catch_warnings(action="ignore"):
         plain = compile(tree, file, mode, flags & FUTURE_FLAGS, dont_inherit=True)
-    may_catch = any(isinstance(n, ast.Try | ast.TryStar | ast.With) for n in ast.walk(tree))
     gated = compile_gated(tree, file, flags, mode=mode)
     originals.remember(gated, plain)
-    if may_catch:  # Without the text, a call cannot tell whether it is inside the `try`.
-        _ungated.update(sources.nested_code(gated))
     return gated
 
 

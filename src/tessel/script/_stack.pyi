@@ -1,0 +1,5 @@
+from types import FrameType
+from typing import Any
+
+def exit_at(frame: FrameType, depth: int, /) -> Any:
+    """Return the bound `__exit__` of a `with`. The frame must be inside one of this depth."""
