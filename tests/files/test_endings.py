@@ -11,6 +11,7 @@ import pytest
 from tests.support.clusters import running_cluster
 from tests.support.commands import tessel, wait_until
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+from tests.support.stores import stores_of
 
 SOURCE = """
 import ctypes, os, signal, sys, time
@@ -76,12 +77,13 @@ def test_an_interrupt_at_the_end_is_too_late(moment, runner, work):
 def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, work, tmp_path):
     env = {"TESSEL_HOME": str(tmp_path / "home")}
     assert runner.run(work, stdin=f"{moment} {signal.SIGKILL:d}", env=env).status != 0
-    for _ in range(1 if moment == "before" else 2):
+    is_committed = moment in ("exit", "last-handler")
+    for _ in range(1 + is_committed):
         outcome = runner.run(work, env=env)
         assert outcome.files["balance"][1] == b"0++"
-        assert (outcome.status == 0) if moment == "before" else "has finished" in outcome.stderr
+        assert "has finished" in outcome.stderr if is_committed else outcome.status == 0
     assert runner.run(work, options=["--fresh"], env=env).files["balance"][1] == b"0++++"
-    assert not os.listdir(tmp_path / "home/originals")
+    assert not stores_of(work)
 
 
 @pytest.mark.parametrize("disk", ["empty", "old"])
@@ -140,7 +142,7 @@ def test_the_folder_of_a_killed_master_is_cleared_by_the_next(cluster, work, tmp
     assert not os.listdir(env["TMPDIR"])
 
 
-def test_rows_of_a_lost_job_are_not_followed_by_other_rows_for_the_same_calls(tmp_path):
+def test_rows_of_a_lost_job_give_way_to_those_of_its_next_run(tmp_path):
     script = """
         import os
         from tessel import sync, task
@@ -148,7 +150,7 @@ def test_rows_of_a_lost_job_are_not_followed_by_other_rows_for_the_same_calls(tm
         def add():
             print(sync(draw()), file=open("rows", "a"))
         if not os.path.exists("done"):
-            os.system("true"); add()  # A program's marker stands, and so does this row.
+            os.system("true"); add()
             open("done", "w").close()
         add()
         1 / 0
@@ -160,9 +162,6 @@ def test_rows_of_a_lost_job_are_not_followed_by_other_rows_for_the_same_calls(tm
         cluster.down()
         shutil.rmtree(records)
         cluster.up()
-        for _ in range(2):
-            refused = cluster.runner.run(work)
-            assert "script.py:5 would update" in refused.stderr, str(refused)
-            assert refused.files["rows"] == first.files["rows"]
-        fresh = cluster.runner.run(work, options=["--fresh"])
-    assert fresh.files["rows"][1].count(b"\n") == 3
+        second = cluster.runner.run(work)
+    old, new = (outcome.files["rows"][1].split() for outcome in (first, second))
+    assert len(old) == len(new) == 2 and set(old).isdisjoint(new), str(second)

@@ -30,10 +30,20 @@ def run(cluster, tmp_path):
     return run
 
 
-@pytest.mark.parametrize("options", [[], ["--job", "study"]])
-def test_a_task_leaves_another_tasks_job_alone(options, run):
+@pytest.mark.parametrize("name", ["", "study{}"])
+def test_a_task_leaves_another_tasks_job_alone(name, run):
+    def named(index):
+        return ["--job", name.format(index)] if name else []
+
+    assert run(1, "stop", options=named(1)) == (3, "+", "")
+    assert run(2, options=named(2)) == (0, "+", "+")
+    assert run(1, options=named(1)) == (0, "+", "+")
+
+
+def test_tasks_with_one_name_are_one_job(run):
+    options = ["--job", "study"]
     assert run(1, "stop", options=options) == (3, "+", "")
-    assert run(2, options=options) == (0, "+", "+")
+    assert run(2, options=options) == (0, "", "+")
     assert run(1, options=options) == (0, "+", "+")
 
 

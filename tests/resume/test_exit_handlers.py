@@ -59,19 +59,19 @@ def test_a_handler_that_needs_an_unsynced_result_empties_no_file(name, cluster, 
 
 
 @pytest.mark.parametrize(
-    ("caught", "before", "after", "saved"),
+    ("caught", "before", "after"),
     [
-        ("Exception", {}, "first missing", []),
-        ("Exception", {"report": "old"}, "first missing", []),
-        ("OSError", {}, "first ", []),
-        ("OSError", {"report": "old"}, "old", ["first "]),
+        ("Exception", {}, "first missing"),
+        ("Exception", {"report": "old"}, "first missing"),
+        ("OSError", {}, None),
+        ("OSError", {"report": "old"}, "old"),
     ],
 )
-def test_nothing_that_a_handler_writes_is_lost(caught, before, after, saved, cluster, tmp_path):
-    write_files(work := tmp_path / "work", {SCRIPT: REPORTS.format(caught=caught), **before})
-    stopped = cluster.runner.run(work, env={"TESSEL_HOME": f"{tmp_path}/home"})
-    assert (stopped.status, (work / "report").read_text()) == (130, after), str(stopped)
-    assert [file.read_text() for file in tmp_path.glob("home/rolled-back/**/report")] == saved
+def test_only_a_handler_that_fails_is_taken_back(caught, before, after, cluster, tmp_path):
+    write_files(tmp_path, {SCRIPT: REPORTS.format(caught=caught), **before})
+    stopped = cluster.runner.run(tmp_path)
+    text = (tmp_path / "report").read_text() if "report" in stopped.files else None
+    assert (stopped.status, text) == (130, after), str(stopped)
 
 
 def test_a_log_handler_ends_the_script_with_its_status(cluster, tmp_path):

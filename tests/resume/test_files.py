@@ -1,14 +1,12 @@
 """A resumed run finds files as the first one did, whatever that did to them."""
 
-import os
 from collections import Counter
-from pathlib import Path
 
 import pytest
 
 from tests.resume.jobs import Job
-from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT
+from tests.support.stores import await_seals
 
 FILE_OPERATIONS = """
     import os
@@ -95,12 +93,11 @@ def test_file_that_the_user_edits_after_the_stop_is_not_lost(cluster, tmp_path):
     script = FILE_OPERATIONS.format('append("state.txt", "a"); barrier()')
     job = Job(tmp_path, cluster.runner, {SCRIPT: script, "state.txt": "start"})
     job.stop_part_way()
-    # Until the watching shell has stamped the journal, an edit counts as made during the run.
-    journals = Path(os.environ["TESSEL_HOME"]).glob("originals/*/*.log")
-    (journal,) = (each for each in journals if os.fsencode(job.folder) in each.read_bytes())
-    wait_until(lambda: b'["died"]' in journal.read_bytes(), "the stamp")
+    await_seals(job.folder)  # Until then, an edit counts as made during the run.
     job.write({"state.txt": "corrected by hand"})
-    job.finish()
+    refused, _ = job.run()
+    assert refused.status == 1 and "--keep" in refused.stderr, str(refused)
+    job.finish(options=["--keep", "state.txt"])
 
 
 THROUGH_LINKS = {

@@ -1,6 +1,5 @@
-"""Runs that keep no job of their own, beside a stopped job: `--sequential`, `--check`, `graph`."""
+"""Runs with no cluster of the job's, beside a stopped job: `--sequential`, `--check`, `graph`."""
 
-import shutil
 import sqlite3
 from contextlib import closing
 
@@ -57,20 +56,12 @@ def count(folder):
 @pytest.mark.parametrize(
     ("inline", "update"), [(CHECK, UPDATES[0]), *((SEQUENTIAL, update) for update in UPDATES)]
 )
-def test_it_stops_before_it_repeats_an_update(inline, update, stop, cluster):
+def test_it_repeats_no_update(inline, update, stop, cluster):
     folder = stop(cluster.runner, update)
     outcome = inline.run(folder)
-    assert (outcome.status, count(folder)) == (1, 102), str(outcome)
-    assert "twice" in outcome.stderr and "no faults" not in outcome.stderr
-    assert (cluster.runner.run(folder).status, count(folder)) == (0, 104)
-    assert (inline.run(folder).status, count(folder)) == (0, 108)
-
-
-def test_it_goes_on_once_the_original_is_back(stop, cluster):
-    folder = stop(cluster.runner)
-    original = SEQUENTIAL.run(folder).stderr.partition("back from ")[2].partition(". ")[0]
-    shutil.copy(original, folder / "run/count")
-    assert (SEQUENTIAL.run(folder).status, count(folder)) == (0, 104)
+    assert (outcome.status, count(folder)) == (0, 104), str(outcome)
+    assert (cluster.runner.run(folder).status, count(folder)) == (0, 108)
+    assert (inline.run(folder).status, count(folder)) == (0, 112)
 
 
 def test_it_goes_on_from_a_replaced_file_or_when_fresh(stop, cluster):
@@ -80,10 +71,22 @@ def test_it_goes_on_from_a_replaced_file_or_when_fresh(stop, cluster):
     assert (SEQUENTIAL.run(folder).status, count(folder)) == (0, 11)
 
 
-def test_it_may_read_what_the_job_left(stop, cluster):
+def test_it_may_read_what_the_job_left_under_keep(stop, cluster):
     folder = stop(cluster.runner)
     write_files(folder, {SCRIPT: COUNTER.replace("UPDATE", "print(open('run/count').read())")})
-    assert SEQUENTIAL.run(folder).stdout == "102\n" * 4
+    refused = SEQUENTIAL.run(folder)
+    assert (refused.status, count(folder)) == (1, 102) and "--keep" in refused.stderr, str(refused)
+    assert SEQUENTIAL.run(folder, options=["--keep"]).stdout == "102\n" * 4
+
+
+def test_it_leaves_a_running_job_alone(cluster, tmp_path):
+    source = "import os, time, tessel\nopen('began', 'a').write('+')\ngo = tessel.untracked('go')\n"
+    write_files(tmp_path, {SCRIPT: source + "while not os.path.exists(go): time.sleep(0.02)"})
+    with cluster.runner.start(tmp_path) as running:
+        running.wait_for((tmp_path / "began").exists, "its start")
+        assert "is running" in SEQUENTIAL.run(tmp_path).stderr
+        (tmp_path / "go").touch()
+        assert running.finish().files["began"][1] == b"+"
 
 
 def test_a_graph_that_stops_leaves_its_updates_to_be_undone(stop):
@@ -111,15 +114,14 @@ def test_it_may_write_anew_what_the_job_left(cluster, tmp_path):
 
 
 @pytest.mark.parametrize("option", ["--sequential", "--check"])
-def test_it_stops_before_it_adds_to_a_database_again(option, cluster, tmp_path):
+def test_it_adds_to_a_database_once(option, cluster, tmp_path):
     study = Study(cluster.runner, tmp_path)
     with closing(sqlite3.connect(study.work / "base")) as base:
         base.execute("create table t (n)")
     connect = 'import sqlite3; base = sqlite3.connect("base")\n'
     add = connect + 'base.execute("insert into t values (1)"); base.commit(); base.close()'
     study.fail(add)
-    refusal = study.run(add, option, status=1).stderr
-    assert "twice" in refusal and "Traceback" not in refusal
+    study.run(add, option)
     show = connect + 'print(base.execute("select * from t").fetchall())'
     assert study.run(show, option).stdout == "[(1,)]\n"
 

@@ -1,8 +1,9 @@
-"""They are one job, and the run that finishes it does not forget what the others have changed."""
+"""They are one job, so each undoes the last, and no update is applied twice."""
 
 import pytest
 
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+from tests.support.stores import stores_of
 
 SOURCE = """
     import os, sys, tessel
@@ -34,7 +35,7 @@ STAGES = """
         with open("rows", "a") as rows:
             rows.write(str(year))
     if not years:
-        {report}
+        print(open("state").read())
     tessel.barrier()
     assert not sys.stdin.read()
 """
@@ -60,12 +61,12 @@ def run(request, cluster, tmp_path):
 def test_a_stopped_member_is_updated_once_after_others_have_finished(run, tmp_path):
     assert run(2, stop=True) == ("+", "0")
     assert run(3) == run(1) == run(2) == ("++", "01")
-    assert not list(tmp_path.glob("home/originals/*/*"))
+    assert not stores_of(tmp_path / "work")
 
 
 def test_the_member_that_finished_goes_on_from_its_results(run, tmp_path):
     run(2)
-    assert (tmp_path / "work/state1").read_text() == "+"
+    assert [each.read_text() for each in tmp_path.glob("home/rolled-back/**/state1")] == ["+"]
     (tmp_path / "work/out2").rmdir()
     assert run(2) == ("++++", "0101")
 
@@ -77,12 +78,14 @@ def test_a_stopped_members_file_that_has_changed_since_stops_no_other(run, tmp_p
     assert (tmp_path / "work/state1").read_text() == "+ and more"
 
 
-@pytest.mark.parametrize(("report", "later"), [("pass", [2, 3]), ('open("state").read()', [3])])
-def test_a_later_stage_goes_on_from_a_stopped_one(report, later, cluster, tmp_path):
-    write_files(work := tmp_path / "work", {SCRIPT: STAGES.format(report=report), "state": ""})
-    for years, stdin in (3, "stop"), (0, ""), *((years, "") for years in later):
-        env = {"YEARS": str(years), "TESSEL_HOME": f"{tmp_path}/home"}
-        outcome = cluster.runner.run(work, env=env, stdin=stdin)
-        assert outcome.status == bool(stdin), str(outcome)
-    assert (work / "state").read_text() == "+" * (3 + sum(later))
-    assert (work / "rows").read_text() == "012" + "".join("012"[:years] for years in later)
+def test_a_stage_that_only_reads_a_stopped_ones_files_needs_keep(cluster, tmp_path):
+    def run(years, *options, stdin=""):
+        return cluster.runner.run(work, env={"YEARS": str(years)}, stdin=stdin, options=options)
+
+    write_files(work := tmp_path / "work", {SCRIPT: STAGES, "state": ""})
+    assert run(3, stdin="stop").status == 1
+    refused = run(0)
+    assert refused.status == 1 and "--keep" in refused.stderr, str(refused)
+    assert run(0, "--keep").stdout == "+++\n"
+    assert run(2).status == 0
+    assert [(work / name).read_text() for name in ("state", "rows")] == ["+++++", "01201"]

@@ -25,7 +25,7 @@ from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
-from tessel.script.start import exits
+from tessel.script.start import exits, half_written
 from tessel.script.start.options import RunOptions
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -412,7 +412,9 @@ class Session(engine.Engine):
         """From here on tasks run inline, and nothing pending can be had."""
 
         def refuse(*_: object, **__: object) -> Any:
-            raise RuntimeError(f"a task's result or write was never synced, and {reason}")
+            error = RuntimeError(f"a task's result or write was never synced, and {reason}")
+            half_written.note_refusal(error)
+            raise error
 
         self._link.fetch = refuse  # type: ignore[method-assign]
         self._failures.may_stand = False

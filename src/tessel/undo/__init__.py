@@ -56,6 +56,7 @@ from tessel.intercept.observer import paused
 from tessel.undo.asides import PLACEHOLDER, is_placeholder
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
+from tessel.undo.neighbours import updated_by
 from tessel.undo.opening import adopt, begin, discard, is_open, is_running
 from tessel.undo.running import Run
 
@@ -72,4 +73,5 @@ __all__ = [
     "is_placeholder",
     "is_running",
     "paused",
+    "updated_by",
 ]

@@ -6,9 +6,10 @@ Rows that it appends at that moment would be lost, and the offsets in its own lo
 import fcntl
 import os
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+from tessel.intercept import observer
 from tessel.undo import files, stores, survivors
 from tessel.undo.choices import Refused
 from tessel.undo.jobs import Index, Job, LoggedRun
@@ -29,13 +30,34 @@ def check(run: LoggedRun, plan: Plan) -> None:
 
 def stopped_runs(job: Job) -> Iterator[LoggedRun]:
     """Yield the runs of a folder's other jobs that have died unsealed on this machine."""
+    for run in _standing_beside(job):
+        if not files.exists(f"{run.folder}/seal") and survivors.has_died(run):
+            yield run
+
+
+def updated_by(job: Job, is_wanted: Callable[[str], bool]) -> dict[str, str]:
+    """Return the files that a folder's other jobs have read and replaced, with their titles."""
+    found = {}
+    with observer.paused(), suppress(OSError):
+        for run in (run for run in _standing_beside(job) if is_wanted(run.index.title)):
+            records = run.records()
+            read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
+            images = {each.other for each in records if each.kind == Kind.BLOCK}
+            for each in records:
+                is_rewritten = each.kind == Kind.SIZE and each.other in images
+                is_replaced = is_rewritten or each.kind in (Kind.OLD, Kind.MOVED)
+                if is_replaced and files.is_within(each.path, read):
+                    found[each.path] = run.index.title
+    return found
+
+
+def _standing_beside(job: Job) -> Iterator[LoggedRun]:
     ending = job.name[job.name.rindex("-") :]
     for root in stores.roots_above(job.directory):
         for name in files.names_in(root):
             if name.endswith(ending) and name != job.name:
-                run = index.standing() if (index := Index.load(f"{root}/{name}")) else None
-                if run and not files.exists(f"{run.folder}/seal") and survivors.has_died(run):
-                    yield run
+                index = Index.load(f"{root}/{name}")
+                yield from filter(None, [index.standing() if index else None])
 
 
 def _busy(path: str, writer: str) -> Refused:

@@ -15,6 +15,7 @@ dates      modification times in program order
 disk       every change made to the user's files
 transaction  the job's undo log, and the ledger's note of it
 ahead      the script's own changes, which run ahead of its tasks
+siblings   the unfinished jobs of a batch array's other tasks
 opened     the files that it has open
 databases  the files beside an SQLite database
 placing    a version's files, built and made durable

@@ -58,6 +58,8 @@ class Ahead:
         if path.startswith(("/dev/", "/proc/")) or is_untracked(path):
             return
         self._disk.before_change()
+        if os.path.isfile(path):
+            self._disk.siblings.before_update(path)
         if self._run.keeps and self._is_behind():
             self._catch_up()
         if not self._has_run_ahead and self._is_behind():

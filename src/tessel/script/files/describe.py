@@ -453,6 +453,8 @@ class Describer:
                     How.DECLARE, path, may_wait=may_wait
                 )
                 self._disk.run.saw(path, listed=bool(mode & DIRECTORY))
+                if mode & _UPDATE == _UPDATE:
+                    self._disk.siblings.before_update(path)
         if not mode & WRITE and top != path and has_magic(spelling) and not exists(path):
             with unwatched:
                 self._matched += matches(spelling, self.name, table)

@@ -26,6 +26,7 @@ from tessel.script.files.names import is_within, parents
 from tessel.script.files.opened import Opened
 from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, prepare_update
 from tessel.script.files.programs import Programs
+from tessel.script.files.siblings import Siblings
 from tessel.script.files.stashes import exists
 from tessel.script.files.transaction import Transaction
 from tessel.script.files.updates import Base
@@ -50,7 +51,7 @@ class Disk:
     def __init__(self, link: Link, transaction: Transaction) -> None:
         self._link, self._transaction, self.run = link, transaction, transaction.run
         self.lock = threading.RLock()  #: Held while files change, and never in a wait for a task.
-        self.opened, self.loans = Opened(), Loans(link)
+        self.opened, self.loans, self.siblings = Opened(), Loans(link), Siblings(transaction)
         self.umask = os.umask(0o077)
         os.umask(self.umask)
         #: Folders of paths that are only shown. Calls must not know of them, or they would depend

@@ -105,7 +105,9 @@ def run_to_the_end(execute: Callable[[], None]) -> NoReturn:
     from tessel.script.start import teardown
 
     if os.getpid() == process and isinstance(error, KeyboardInterrupt):
-        with suppress(KeyboardInterrupt):
+        from tessel.script.start import half_written
+
+        with suppress(KeyboardInterrupt), half_written.put_back():
             _run_exit_handlers()
     teardown.arrange()
     sys.exit(status)
