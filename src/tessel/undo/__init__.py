@@ -30,8 +30,8 @@ Invariants
         phases. Any part of a phase can be repeated, and it is durable before the next begins.
     9.  An undo destroys nothing, so it can be reversed. The same plan does that.
     10. A stranger's change is never undone unasked. A stranger's rows stay.
-    11. A leftover is deleted only at the commit, and only if its path holds all that it does.
-        Otherwise it returns to its path, or is saved.
+    11. A leftover is deleted only at the commit, and only if its path holds all that it does, or
+        the script has since removed that path. Otherwise it returns to its path, or is saved.
     12. Once the index says that a job is finished, no run of it is undone.
 
 The states of a run, in the index
@@ -53,7 +53,7 @@ comes down and its stores go. If that is cut off, the next run completes it, and
 """
 
 from tessel.intercept.observer import paused
-from tessel.undo.asides import PLACEHOLDER
+from tessel.undo.asides import PLACEHOLDER, is_placeholder
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
 from tessel.undo.opening import adopt, begin, discard, is_open, is_running
@@ -69,6 +69,7 @@ __all__ = [
     "begin",
     "discard",
     "is_open",
+    "is_placeholder",
     "is_running",
     "paused",
 ]

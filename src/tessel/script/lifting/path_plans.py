@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 
 from tessel.ambient import variables
 from tessel.script.files import hooks
-from tessel.script.files.names import parents
+from tessel.script.files.names import is_within, parents
 from tessel.script.files.operands import (
     BY_SCRIPT,
     FILE,
@@ -18,7 +18,6 @@ from tessel.script.files.operands import (
     Operand,
 )
 from tessel.script.files.scratch import ScratchPath, unwrap
-from tessel.script.files.uses import is_within
 from tessel.script.files.whereabouts import Place, Whereabouts
 from tessel.script.lifting.path_table import Deed, Row
 from tessel.values.tree import READ, WRITE
