@@ -74,7 +74,10 @@ def discard(names: list[str], directory: Path | None, every: bool, any_user: boo
         else:
             ask_any_head(Cluster(directory), CancelJob(job.id, job.epoch, discard=True))
         if job.folder:
-            undo.discard(job_of(job.folder, job.name), print_notice)
+            try:
+                undo.discard(job_of(job.folder, job.name), print_notice)
+            except undo.Refused as refusal:
+                print_notice(f"the undo log of {job.id[:SHORT_ID]} stays: {refusal}")
         size = format_size(job.stored_bytes)
         print(f"Discarded {job.id[:SHORT_ID]} ({size}): {job.short_name}")
     if not chosen and not doubtful:

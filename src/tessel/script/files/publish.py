@@ -352,6 +352,8 @@ class Publisher:
             layers.append(Layer(each.path[len(top) :], content, span, each.ticket, spare))
             if not isinstance(content, StagedTree):
                 self.fetched_bytes += sum(size for _, _, size in content.items)
+            elif content.is_lent:  # A stopped run's output is taken back, and needs no more room.
+                content.must_copy = content.path not in self._disk.run.leftovers(each.path)
         return layers
 
     def _put_group(self, group: Group, layers: list[Layer], *, is_ahead: bool) -> None:

@@ -34,6 +34,7 @@ class StagedTree(tree.Tree):
         super().__init__(staged.tail)
         self.path, self.checksum = os.fsdecode(staged.path), staged.checksum
         self.is_lent = staged.is_lent
+        self.must_copy = staged.is_lent
         self.is_dropped = False
 
     @property
@@ -53,7 +54,7 @@ class StagedTree(tree.Tree):
         time_ns: int | None = None,
         relink: Callable[[str, str], str] | None = None,
     ) -> None:
-        if self.is_lent:
+        if self.must_copy:
             shutil.copy(self.path, path)
         else:
             try:
