@@ -123,7 +123,7 @@ def test_a_model_can_be_turned_off_and_on_again(project):
 
 def test_a_script_that_would_only_repeat_itself_names_the_flag(project):
     project.write(STEP)
-    project.run(status=99)
+    assert "--keep" in project.run(status=99).stderr
     assert "--keep" in project.run(status=REFUSED).stderr
     project.run("--keep", status=99)
     project.run("--keep")

@@ -236,3 +236,10 @@ def test_a_run_that_cannot_be_ended_stops_the_next(project):
         assert "still alive" in project.refusal("--setup", elsewhere)
         assert "Read-only" in first.communicate("\n")[1]
     assert project.read("rows") == "job\n"
+
+
+def test_another_job_is_told_that_it_has_used_a_half_done_update(project):
+    project.write(REPLACE, tas="300")
+    project.stop()
+    assert "the unfinished job 'job'" in project.run("--title", "other").stderr
+    assert "so has someone else" in project.refusal()

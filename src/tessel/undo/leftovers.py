@@ -18,10 +18,11 @@ from tessel.undo.choices import Notify, named
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
-from tessel.undo.records import Kind
+from tessel.undo.records import Kind, changed_paths
 from tessel.undo.saving import Saver
 
 _DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
+_LEAST_TOKEN = 6  # Characters.
 _RETURNING = ".returning"  # Ends the name of bytes that may be partly back in their file.
 
 
@@ -53,6 +54,9 @@ def save_originals(index: Index, notify: Notify) -> None:
         for each in records:
             if each.kind == Kind.OLD and files.exists(each.other):
                 saver.save(each.other, set_aside.get(each.path, each.path))
+            is_aside = each.kind == Kind.MOVED and each.other in set_aside and not each.a
+            if is_aside and files.exists(each.other):
+                saver.save(each.other, each.path)
         blocks = [each for each in records if each.kind == Kind.BLOCK]
         for each in records:
             if each.kind == Kind.SIZE and files.exists(each.other):
@@ -66,6 +70,11 @@ def save_originals(index: Index, notify: Notify) -> None:
 def _counts(run: LoggedRun) -> bool:
     """Whether its changes are part of the job's result."""
     return run.entry.state in (State.STANDS, State.KEPT)
+
+
+def _differ_by_chance(one: str, other: str) -> bool:
+    """Whether two names are alike but for a long token. Members' numbers differ by less."""
+    return len(one) == len(other) and sum(map(str.__ne__, one, other)) >= _LEAST_TOKEN
 
 
 def _fill(image: str, source: str, spans: list[rows.Span]) -> None:
@@ -90,9 +99,9 @@ class _Settling:
         self._plan, self._saver, self._returned, self._is_edited = plan, saver, returned, is_edited
         self._directory, self._foreign = index.directory, set(plan.foreign)
         records = [each for run in later for each in run.records()]
-        self._touched = looks.touched_by(records)
+        self._gone = {path for run in later for path in looks.removed_by(run)}
+        self._touched = changed_paths(records) | self._gone
         self._read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
-        self._gone = {each.path for each in records if each.kind == Kind.GONE}
         self._new = {each.path for each in records if each.kind == Kind.NEW}
         self._left = {path for path, _ in looks.left_files(plan)}
         self._restored = {move.then for move in plan.moves if move.then}
@@ -159,7 +168,7 @@ class _Settling:
         return files.is_within(path, tops)
 
     def _has_twin(self, item: str, path: str) -> bool:
-        """Whether a later run has made the same bytes beside it, under a name of its own."""
+        """Whether a later run has made the same bytes beside it, under another random name."""
         if (folder := os.path.dirname(path)) not in self._newcomers:
             self._newcomers[folder] = {}
             for each in (f"{folder}/{name}" for name in files.names_in(folder)):
@@ -167,7 +176,7 @@ class _Settling:
                     self._newcomers[folder].setdefault(lstat(each).st_size, []).append(each)
         size = lstat(item).st_size
         alike = self._newcomers[folder].get(size, ()) if size and path not in self._foreign else ()
-        return any(files.are_equal(each, item) for each in alike)
+        return any(_differ_by_chance(each, path) and files.are_equal(each, item) for each in alike)
 
     def _settle_bytes(self, rewrite: Rewrite) -> None:
         path, later = rewrite.then, rewrite.later

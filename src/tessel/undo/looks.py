@@ -9,6 +9,8 @@ from tessel.undo.jobs import LoggedRun, State
 from tessel.undo.records import Kind, Look, Record, changed_paths
 from tessel.undo.seals import Seal
 
+REMOVED = "removed"  #: In a run's folder: the leftovers' paths that its tasks have removed.
+
 
 def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
     """Whether a stranger has changed something that a run saw. Ask before that run is undone."""
@@ -50,9 +52,10 @@ def has_seen_own_paths(run: LoggedRun) -> bool:
     )
 
 
-def touched_by(records: Sequence[Record]) -> set[str]:
-    """Return the paths that a run made, changed or removed. New folders stand for their files."""
-    return changed_paths(records) | {each.path for each in records if each.kind == Kind.GONE}
+def removed_by(run: LoggedRun) -> set[str]:
+    """Return the paths that a run or its tasks made, and then removed."""
+    by_tasks = map(run.relocate, files.load(f"{run.folder}/{REMOVED}") or ())
+    return {*by_tasks, *(each.path for each in run.records() if each.kind == Kind.GONE)}
 
 
 def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]] | None:
@@ -66,7 +69,7 @@ def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]
     seen = {each.path for each in looks if each.a != Look.LISTED}
     listed = {each.path for each in looks if each.a == Look.LISTED}
     new = {each.path for each in records if each.kind == Kind.NEW}
-    touched = touched_by(records)
+    touched = changed_paths(records) | removed_by(run)
     for earlier in reversed(run.index.logged()[: run.entry.number]):
         if earlier.entry.state == State.KEPT:
             break

@@ -1,7 +1,4 @@
-"""Keeping an undo away from a file that another job is writing.
-
-Rows that it appends at that moment would be lost, and the offsets in its own log would be wrong.
-"""
+"""Other jobs that use the same files."""
 
 import fcntl
 import os
@@ -10,13 +7,17 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from tessel.undo import files, stores, survivors
-from tessel.undo.choices import Refused
-from tessel.undo.jobs import Index, Job, LoggedRun
+from tessel.undo.choices import Notify, Refused, named
+from tessel.undo.jobs import Index, LoggedRun
 from tessel.undo.plans import Plan
-from tessel.undo.records import Kind
+from tessel.undo.records import CHANGES, DESTRUCTIVE, Kind, changed_paths
 
 
 def check(run: LoggedRun, plan: Plan) -> None:
+    """Refuse to cut a file that another is writing.
+
+    Rows that it appends at that moment would be lost, and the offsets in its log would be wrong.
+    """
     if not (paths := {each.now for each in plan.rewrites}):
         return
     for other in _live_runs(run):
@@ -27,15 +28,30 @@ def check(run: LoggedRun, plan: Plan) -> None:
         raise _busy(path, "another program")
 
 
-def stopped_runs(job: Job) -> Iterator[LoggedRun]:
-    """Yield the runs of a folder's other jobs that have died unsealed on this machine."""
-    ending = job.name[job.name.rindex("-") :]
-    for root in stores.roots_above(job.directory):
+def warn(run: LoggedRun, notify: Notify) -> None:
+    """Say if a run has used files that another unfinished job of its folder has updated."""
+    for other in beside(run.index.directory, run.index.folder):
+        theirs = other.records()
+        appended = {each.path for each in theirs if each.kind == Kind.ROWS and each.a >= 0}
+        updated = changed_paths(each for each in theirs if each.kind in DESTRUCTIVE) - appended
+        used = {each.path for each in run.records() if each.kind in CHANGES | {Kind.LOOK}}
+        if shared := [path for path in updated & used if not stores.is_inside(path)]:
+            notify(
+                f"this run has used {named(shared)} as the unfinished job {other.index.title!r}"
+                " had changed it. Only that job's own command, or its name with --job, undoes that"
+            )
+
+
+def beside(directory: str, own: str) -> Iterator[LoggedRun]:
+    """Yield the standing runs of a folder's jobs, but for the one whose store has that name."""
+    own = os.path.basename(own)
+    for root in stores.roots_above(directory):
         for name in files.names_in(root):
-            if name.endswith(ending) and name != job.name:
-                run = index.standing() if (index := Index.load(f"{root}/{name}")) else None
-                if run and not files.exists(f"{run.folder}/seal") and survivors.has_died(run):
-                    yield run
+            if name.endswith(own[own.rindex("-") :]) and name != own:
+                with suppress(Refused):
+                    index = Index.load(f"{root}/{name}")
+                    if index and not index.is_finished and (run := index.standing()):
+                        yield run
 
 
 def _busy(path: str, writer: str) -> Refused:

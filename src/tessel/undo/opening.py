@@ -129,10 +129,11 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
 def _seal_neighbours(job: Job) -> None:
     """Do what their watchers could not, before this run meets their placeholders or files."""
     with suppress(OSError, Refused):
-        for run in neighbours.stopped_runs(job):
-            with locked(run.index.folder):
-                if Index.load(run.index.folder) == run.index and not run.index.is_finished:
-                    resuming.sealed(run)
+        for run in neighbours.beside(job.directory, job.name):
+            if not files.exists(f"{run.folder}/seal") and survivors.has_died(run):
+                with locked(run.index.folder):
+                    if Index.load(run.index.folder) == run.index:
+                        resuming.sealed(run)
 
 
 def _folder_for(job: Job) -> str:

@@ -75,6 +75,7 @@ def _unexplained(
     used = changed | {e.path for e in records if e.kind == Kind.LOOK and e.a != Look.MISSED}
     beside = {os.path.dirname(path) for path in used if not stores.is_inside(path)}
     beside = {each for each in beside if not files.is_within(each, {run.index.directory})}
+    beside -= set(files.upwards(run.index.directory)) - set(map(os.path.dirname, changed))
     beside = {each for each in beside if os.access(each, os.W_OK) and not stores.is_shared(each)}
     near = (f"{folder}/{name}" for folder in beside for name in files.names_in(folder))
     for path in *_under(run.index.directory, spared), *filter(files.is_file, near):

@@ -6,7 +6,7 @@ import os
 import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from functools import cached_property, wraps
+from functools import wraps
 from importlib.machinery import FileFinder
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from tessel.undo import (
     flags,
     leftovers,
     looks,
+    neighbours,
     resuming,
     room,
     stores,
@@ -31,6 +32,7 @@ from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
 from tessel.undo.steps import Steps
 
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
+_AGAIN = 99  # The status by which a script asks a batch system to submit it again.
 
 
 class Run:
@@ -44,7 +46,9 @@ class Run:
         with open(logged.log.file, "r+b") as log:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
         self._steps, self._numbers = Steps(logged, notify), itertools.count()
-        self._lock = threading.Lock()
+        self._lock, self._removed = threading.Lock(), set[str]()
+        plans = (plan for _, plan in leftovers.undone_plans(logged.index))
+        self._slots = [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
         self._process, self._is_over = os.getpid(), False
         _hide_import_listings()
 
@@ -88,6 +92,11 @@ class Run:
     def saw(self, path: str, *, listed: bool = False) -> None:
         """Note that a task has read, missed or listed a path."""
         observer.look(path, "l" if listed else "r")
+
+    def saw_removed(self, path: str) -> None:
+        """Note that a task has removed a path, which may never have been on disk in this run."""
+        if any(files.is_within(path, slots) for slots in self._slots):
+            self._removed.add(path)
 
     def leftover(self, path: str) -> str | None:
         """Return where the latest file lies that an undone run had left at a path."""
@@ -155,6 +164,7 @@ class Run:
         """
         with observer.paused():
             self._require_current()
+            self._sum_up()
             if self._insists or room.explain(self._logged):
                 return
             if not (missed := looks.missed_work(self._logged, is_whole=True)):
@@ -207,6 +217,7 @@ class Run:
             if not self._is_current():
                 return
             observer.sync()
+            self._sum_up()
             if reason := room.explain(self._logged):
                 self._notify(f"{reason}. It can only be resumed with --keep")
                 return
@@ -218,24 +229,26 @@ class Run:
             if status is not None:
                 self._note_exit(status, has_progressed)
 
+    def _sum_up(self) -> None:
+        if self._removed:
+            files.store(f"{self.log_folder}/{looks.REMOVED}", sorted(self._removed))
+        neighbours.warn(self._logged, self._notify)
+
     def _note_exit(self, status: int, has_progressed: bool) -> None:
         self._logged.entry.status = status
         with self._lock:
             self._index.save()
-        if has_progressed or not self.is_resumed:
+        if self.keeps or not looks.has_seen_own_paths(self._logged):
             return
-        last = self._index.logged()[-2]
-        if last.entry.status != status or last.entry.state != State.UNDONE or self.is_edited:
-            return
-        if not looks.has_seen_own_paths(self._logged):
-            return
-        text = (
-            f"this run exited with {status} as the last one did, whose files it had undone, and no"
-            " new task was done. If the script goes on from its own files, run it with --keep"
-        )
-        if status != 1:
-            raise Refused(text)  # Or whatever submits it again would do so for ever.
-        self._notify(text)
+        last = self._index.runs[-2] if self.is_resumed and not self.is_edited else None
+        advice = "If the script is to go on from its own files, run it with --keep"
+        if last and (last.status, last.state) == (status, State.UNDONE) and not has_progressed:
+            text = f"this run exited with {status} as the last one did, whose files it had undone"
+            if status == _AGAIN:  # Or whatever submits it again would do so for ever.
+                raise Refused(f"{text}, and no new task was done. {advice}")
+            self._notify(f"{text}. {advice}")
+        elif status == _AGAIN:
+            self._notify(f"the next run will undo this one's changes of files first. {advice}")
 
     def _is_current(self) -> bool:
         return not self._head[Head.FENCED] and not self._is_over
@@ -248,11 +261,6 @@ class Run:
         with observer.paused(), self._lock:
             stores.make(folder := f"{self._logged.store_near(path)}/{name}")
         return folder
-
-    @cached_property
-    def _slots(self) -> list[dict[str, str]]:
-        plans = (plan for _, plan in leftovers.undone_plans(self._index))
-        return [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
 
 
 _acting = threading.local()
