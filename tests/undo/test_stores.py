@@ -145,3 +145,12 @@ def test_originals_stay_on_their_own_file_system(project):
         )
         assert project.stop().stdout == project.run().stdout == f"{inode} ['tas']\n"
         assert [path.name for path in Path(other).iterdir()] == ["data"]
+
+
+def test_a_folder_may_be_renamed_before_its_run_is_sealed(project):
+    project.write(CONVERT, tas="300")
+    project.stop()
+    (project.runs()[0] / "seal").unlink()
+    project.work = project.work.rename(project.top / "renamed")
+    project.run()
+    assert project.read("tas") == "27"

@@ -62,6 +62,7 @@ class Entry:
     began_ns: int  #: By the file system's clock.
     outputs: list[str]  #: Its standard output and error, which are not tracked.
     is_edited: bool = False  #: Its inputs differ from those of the run before.
+    has_other_variables: bool = False  #: That may be an edit, or another member's run.
     status: int | None = None  #: What the script itself exited with, if it did.
     state: str = State.STANDS
     phase: int = 0  #: Of an undo or its reverse: how many are done.

@@ -73,7 +73,7 @@ def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]
     for earlier in reversed(run.index.logged()[: run.entry.number]):
         if earlier.entry.state == State.KEPT:
             break
-        if not is_edited_since(earlier):
+        if not may_differ_from(earlier):
             continue
         plan = plans.load(earlier)
         undone = {path for path, _ in left_files(plan)} | {each.now for each in plan.rewrites}
@@ -105,6 +105,12 @@ def is_edited_since(run: LoggedRun) -> bool:
     return bool(later) and (
         later[-1].version != run.entry.version or any(each.is_edited for each in later)
     )
+
+
+def may_differ_from(run: LoggedRun) -> bool:
+    """The same, or other variables."""
+    later = run.index.runs[run.entry.number + 1 :]
+    return is_edited_since(run) or any(each.has_other_variables for each in later)
 
 
 def left_files(plan: plans.Plan) -> Iterable[tuple[str, str]]:

@@ -50,8 +50,13 @@ def beside(directory: str, own: str) -> Iterator[LoggedRun]:
             if name.endswith(own[own.rindex("-") :]) and name != own:
                 with suppress(Refused):
                     index = Index.load(f"{root}/{name}")
-                    if index and not index.is_finished and (run := index.standing()):
+                    if index and _is_open_in(index, directory) and (run := index.standing()):
                         yield run
+
+
+def _is_open_in(index: Index, directory: str) -> bool:
+    """One whose folder was renamed has the old paths, until its own next run."""
+    return index.directory == directory and not index.is_finished
 
 
 def _busy(path: str, writer: str) -> Refused:

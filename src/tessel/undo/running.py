@@ -54,7 +54,7 @@ class Run:
 
     @property
     def is_edited(self) -> bool:
-        return self.is_resumed and looks.is_edited_since(self._index.logged()[-2])
+        return self.is_resumed and looks.may_differ_from(self._index.logged()[-2])
 
     @property
     def has_changes(self) -> bool:
@@ -70,11 +70,14 @@ class Run:
             raise finding.stale(self._index)
 
     def note_edit(self) -> None:
-        """Something else differs from the last run, such as a variable or a task's input."""
-        if self.is_resumed and not self._logged.entry.is_edited and self._is_current():
-            with observer.paused(), self._lock:
-                self._logged.entry.is_edited = True
-                self._index.save()
+        """An input that the observer has not seen differs from the last run's."""
+        self._logged.entry.is_edited = True
+        self._save_entry()
+
+    def note_other_variables(self) -> None:
+        """This run may miss the last one's work, as after an edit. But no leftovers return."""
+        self._logged.entry.has_other_variables = True
+        self._save_entry()
 
     def exempt(self, path: str) -> None:
         """Stop tracking a path, and all below it."""
@@ -236,8 +239,7 @@ class Run:
 
     def _note_exit(self, status: int, has_progressed: bool) -> None:
         self._logged.entry.status = status
-        with self._lock:
-            self._index.save()
+        self._save_entry()
         if self.keeps or not looks.has_seen_own_paths(self._logged):
             return
         last = self._index.runs[-2] if self.is_resumed and not self.is_edited else None
@@ -249,6 +251,11 @@ class Run:
             self._notify(f"{text}. {advice}")
         elif status == _AGAIN:
             self._notify(f"the next run will undo this one's changes of files first. {advice}")
+
+    def _save_entry(self) -> None:
+        with observer.paused(), self._lock:
+            if self._is_current():
+                self._index.save()
 
     def _is_current(self) -> bool:
         return not self._head[Head.FENCED] and not self._is_over
