@@ -187,7 +187,9 @@ def make_plan(seed):
 def _stops(draw, way, steps):
     hows = ["kill"] * 3 + ["raise", "interrupt"] * (way != "notebook")  # A kernel outlives those.
     thens = (
-        ["nothing"] * 5 + ["home", "home", "script", "input"] + ["argument"] * (way != "notebook")
+        ["nothing"] * 5
+        + ["home", "home", "script", "input"]
+        + ["argument" if way in ("cluster", "embedded") else "input"]
     )
 
     def stop(how):

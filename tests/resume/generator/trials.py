@@ -9,7 +9,7 @@ import sys
 import time
 import zlib
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.support.commands import TIMEOUT_SECONDS
 from tests.support.scripts import EMBEDDED, ORACLE, PYTHON, Runner, read_files, write_files
@@ -38,8 +38,6 @@ class Trial:
         self.script, self.argument, self.forcing = "# %%\n".join(plan.cells), 0, 1
         self.env = {"TESSEL_HOME": str(root / "home"), "TESSEL_SLOTS": "1"}
         self.env |= {"IPYTHONDIR": str(root / "home/ipython")}
-        if any(stop.then == "argument" for stop in plan.stops):  # Or else it is another job.
-            self.env["TESSEL_JOB"] = f"study-{zlib.crc32(bytes(root))}"
         self.oracle, self.history, self.left = ORACLE, [], []
         if plan.way == "notebook":
             words = (sys.executable, "-c", KERNEL)
@@ -49,6 +47,9 @@ class Trial:
             self.runner = {"cluster": cluster.runner, "embedded": EMBEDDED, "python": PYTHON}[
                 plan.way
             ]
+        if any(stop.then == "argument" for stop in plan.stops):  # Or else it is another job.
+            name = f"--job=study-{zlib.crc32(bytes(root))}"
+            self.runner = replace(self.runner, words=(*self.runner.words, name))
 
     def run(self):
         self._set_up()
