@@ -304,6 +304,7 @@ int before_write(Call *call, const FileCall *kind, const long with[6]) {
     call->holds_lock = call->is_tracked = true;
     if (head->fenced)
         return fail(EROFS);
+    note_write(call->at);
     call->inode = inode;
     long start = offset_of_call(kind, with), size = size_of_call(kind, with);
     if (kind->action == MAPS)

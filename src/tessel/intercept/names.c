@@ -96,10 +96,26 @@ static void vacate(Call *call, const Site *site) {
         await_result(call, add_record(LOG, GONE, site->path, (Facts){site->self.stx_ino}));
 }
 
+static bool is_spared(const Site *site) {
+    const Inode *inode = S_ISREG(site->self.stx_mode) ? find_inode(&site->self) : NULL;
+    return inode && inode->is_spared && site->self.stx_nlink == 1 && is_new(&site->self, LOG);
+}
+
+/* If this fails, the call that made the file only has to run again. */
+static void spare(const Site *site) {
+    char item[PATH_MAX + 80];
+    const struct statx *self = &site->self;
+    sprintf(item, "%s/../calls/%llu-%llu-%ld", run_folder(), (unsigned long long)self->stx_ino,
+            (unsigned long long)self->stx_size, nanoseconds_of(self->stx_mtime));
+    RAW(linkat, AT_FDCWD, site->path, AT_FDCWD, item, 0);
+}
+
 /* The call is going to put something at a site, or with `is_removal` to take it away. */
 static void keep_name(Call *call, const Site *site, bool is_removal) {
     check_name(site);
     check_for_stranger(site);
+    if (is_spared(site))
+        spare(site);
     EACH_UNDO_LOG(log)
         (exists(site) ? keep_holder : keep_absence)(call, log, site);
     if (exists(site) && (is_folder(site) || site->self.stx_nlink == 1))
@@ -282,7 +298,7 @@ static void keep_tail(Call *call, Site *site, long size) {
     check_name(site);
     check_for_stranger(site);
     bool is_needed = !is_new(&site->self, LOG) || (stamp_of(STEPS) && !is_new(&site->self, STEPS));
-    if (!size && is_needed && can_give_way(site)) {
+    if (!size && (is_needed || is_spared(site)) && can_give_way(site)) {
         give_way(site);
         if (describe(AT_FDCWD, site->path, 0, &site->self))
             return;

@@ -105,6 +105,14 @@ void note_use(const Site *site, How how, bool only_appends) {
         add_record(CALLS, WROTE, site->path, (Facts){.a = only_appends, .c = !site->is_tracked});
 }
 
+/* A write through a descriptor may be to a file that another call is using. */
+void note_write(int file) {
+    struct statx status;
+    if (head->open_calls && !describe(file, "", AT_STATX_DONT_SYNC, &status) &&
+        is_first(WROTE, "", mix(mix(status.stx_ino, own_call), head->open_calls)))
+        add_record(CALLS, WROTE, "", (Facts){status.stx_ino});
+}
+
 /* For LOG. */
 
 static void note_found(const Site *site, How how) {
@@ -128,12 +136,17 @@ static bool is_plainly_exempt(const char *path) {
 void note_look(int at, const char *path, How how) {
     Site site;
     bool only_asks = how == ASKS || how == ASKS_LINK;
-    if (!path || !*path || is_kernels(path) || (only_asks && !own_call) || !take_log_lock())
+    if (!path || !*path || is_kernels(path) || (only_asks && !own_call && !(head && head->open_calls)) ||
+        !take_log_lock())
         return;
     int following = how == ASKS_LINK ? NO_FOLLOW : FOLLOW;
     bool is_found = (own_call || !is_plainly_exempt(path)) && !find_site(&site, at, path, following);
     if (is_found && !only_asks)
         note_found(&site, how);
+    if (!own_call && is_found && head->open_calls && is_first(LOOK, site.path, -head->open_calls))
+        add_record(CALLS, LOOK, site.path, (Facts){0, how});
+    if (own_call && how != UPDATES && is_found) /* The way to it may be the call's own link. */
+        note_sight(site.path, how);
     if (own_call && how != UPDATES && !(is_found && (is_calls_own(site.path) || is_kernels(site.path))) &&
         spell_out(site.path, at, path))
         note_sight(site.path, how);
@@ -256,6 +269,8 @@ void note_connection(int socket, const struct sockaddr *given, socklen_t size) {
     Facts facts = {0, !is_script, RAW(gettid) != RAW(getpid), 0, program};
     if (own_call && !(its_call && *its_call == own_call) && is_first(CONNECTED, text, own_call))
         add_record(CALLS, CONNECTED, text, facts);
+    if (its_call && *its_call && *its_call != own_call) /* That call serves another process. */
+        add_record(CALLS, CONNECTED, text, facts)->mark = *its_call;
     long *misses = SLOT(long, COUNTER, hash_text(text), facts.a, facts.b);
     if (!its_call && *misses <= shared->misses) {
         add_record(LOG, CONNECTED, text, facts);

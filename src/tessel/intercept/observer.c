@@ -291,6 +291,14 @@ int tessel_log_sync(void) {
     return error;
 }
 
+void tessel_log_spare(const char *path) {
+    struct statx status;
+    if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
+        return;
+    inode_of(&status)->is_spared = true;
+    give_log_lock();
+}
+
 void tessel_log_look(const char *path, int how) {
     note_look(AT_FDCWD, path, how);
     if (how == ASKS || RAW(faccessat, AT_FDCWD, path, F_OK) == -ENOENT)

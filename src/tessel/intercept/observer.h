@@ -38,7 +38,7 @@ typedef struct {
     int64_t finished;
     int64_t format;
     int64_t notes_gone; /* Whether GONE is wanted. */
-    int64_t open_calls; /* While there are any, CALLS also gets the changes of call 0. */
+    int64_t open_calls; /* The latest, while any runs. CALLS then also gets the uses of call 0. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 
@@ -93,6 +93,7 @@ typedef struct {
     bool is_tracked;
     bool is_output;   /* The script's standard output or error. */
     bool is_known, is_dirty;
+    bool is_spared;   /* It is a recorded call's output, and is kept if it loses its name. */
     bool is_blind;    /* The job may write it with no call that is seen. */
 } Inode;
 
@@ -275,6 +276,7 @@ bool is_kernels(const char *path);
 void note_look(int at, const char *path, How how);
 void note_miss(int at, const char *path);
 void note_use(const Site *site, How how, bool only_appends);
+void note_write(int file);
 void note_program(const char *path);
 void note_unseen(const char *path, const char *reason);
 void note_listener(int socket);

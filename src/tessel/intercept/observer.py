@@ -107,6 +107,11 @@ def set_call(number: int) -> None:
     _library.tessel_log_set_call(ctypes.c_long(number))
 
 
+def spare(path: str) -> None:
+    """Keep a new file in the job's `calls` folder, if it is removed, replaced or emptied."""
+    _library.tessel_log_spare(os.fsencode(path))
+
+
 def look(path: str, how: How) -> None:
     """Note a look that the observer has not seen, such as a task's."""
     _library.tessel_log_look(os.fsencode(path), ord(how))

@@ -10,38 +10,16 @@ Installed packages and programs count as variables too. One that is missing on e
 side makes no difference, so installing something new spoils nothing.
 """
 
-import fnmatch
 import hashlib
 import os
-import re
 from collections.abc import Mapping
 from typing import NamedTuple
 
 import xxhash
 from msgspec.msgpack import decode, encode
 
-from tessel.wire.environment import NODES_OWN
+from tessel.wire.variables import MORE_IGNORED, ignored_variables
 
-#: docs/resuming.md has this list. Those that tasks take from their node are ignored too.
-IGNORED = """
-    _ SHLVL PWD OLDPWD SHELL PS[0-4] PROMPT_* HISTCONTROL HISTFILE* HISTIGNORE HISTSIZE
-    HISTTIMEFORMAT MAIL MOTD_SHOWN EDITOR VISUAL PAGER LESS LESSOPEN LESSCLOSE LESS_TERMCAP_*
-    LS_COLORS MANPATH INFOPATH BASH_* ZSH_* CONDA_SHLVL CONDA_PREFIX_* *_PROMPT *_PROMPT_MODIFIER
-    TERM TERM_PROGRAM* TERM_SESSION_ID TERMCAP TERMINFO* TERMINAL_EMULATOR TERMINATOR_* COLORTERM
-    COLORFGBG COLUMNS LINES DISPLAY WAYLAND_DISPLAY XAUTHORITY WINDOW WINDOWID WINDOWPATH STY TMUX*
-    VSCODE_* GIT_ASKPASS BROWSER VTE_* GNOME_* KONSOLE_* KITTY_* ITERM_* LC_TERMINAL* WT_*
-    WSL_INTEROP JPY_* PYTEST_CURRENT_TEST
-    DBUS_* SESSION_MANAGER KRB5CCNAME GPG_* SELINUX_* SUDO_* REMOTEHOST INVOCATION_ID
-    JOURNAL_STREAM SYSTEMD_*
-    LOADEDMODULES _LMFILES_* _ModuleTable* __LMOD_* __MODULES_* *_modshare
-    ENVIRONMENT SLURM*_JOB_ID SLURM_ARRAY_TASK_[CMS]* SLURM_SUBMIT_DIR SLURMD_* SRUN_* SBATCH_*
-    SALLOC_* *HYDRA_BOOTSTRAP* HYDRA_LAUNCHER_EXTRA_ARGS PRTE_MCA_plm_* GPU_DEVICE_ORDINAL
-    ZE_AFFINITY_MASK SLINGSHOT_* PALS_* PBS_O_WORKDIR PBS_ARRAY_ID NCPUS LSF_* LS_*
-    LSB_JOBINDEX_* JOB_ID JOB_NAME JOB_SCRIPT NSLOTS NHOSTS NQUEUES QUEUE REQUEST REQNAME RESTARTED
-    PE PE_HOSTFILE SGE_[!T]* _CONDOR_* SLURM_JOB_NAME PBS_JOBNAME LSB_JOBNAME
-    PYTHONHASHSEED PYTHONUNBUFFERED PYTHONDONTWRITEBYTECODE PYTHONFAULTHANDLER
-""".split()  # noqa: SIM905
-_MORE_IGNORED = "TESSEL_IGNORE_ENV"
 _NOTE = "environment.1."
 _SOFTWARE = b"package:", b"program:"
 _NAMED = b"named:"
@@ -58,12 +36,9 @@ class Verdict(NamedTuple):
 
 def compare(environment: Mapping[bytes, bytes], job_id: str, notes: Mapping[str, bytes]) -> Verdict:
     """Find this run's environment among those of the job's earlier runs, or add it."""
-    more = os.fsdecode(environment.get(_MORE_IGNORED.encode(), b"")).replace(",", " ").split()
     named = {name for name in environment if name.startswith(_NAMED)}
     environment = {name: value for name, value in environment.items() if name not in named}
-    words = "|".join(re.escape(os.fsdecode(name.removeprefix(_NAMED))) for name in named)
-    usual = f"(?!(?:{words})\\Z)(?:{'|'.join(map(fnmatch.translate, IGNORED))})"
-    ignored = re.compile("|".join([NODES_OWN.pattern, usual, *map(fnmatch.translate, more)]))
+    ignored = ignored_variables(environment, (os.fsdecode(n.removeprefix(_NAMED)) for n in named))
     ours = {name: _digest(name, value, job_id) for name, value in environment.items()}
     counted = sorted(own for name, own in ours.items() if not ignored.fullmatch(os.fsdecode(name)))
     digest = xxhash.xxh3_64_intdigest(b"".join(counted))
@@ -97,5 +72,5 @@ def _describe(names: list[str]) -> str:
     return (
         f"the environment differs from that of the job's earlier runs in {', '.join(shown)}{rest}."
         " Any program may read a variable, so done tasks run again. To keep them, stop this run,"
-        f" and restore the environment or set {_MORE_IGNORED}={','.join(shown)}"
+        f" and restore the environment or set {MORE_IGNORED}={','.join(shown)}"
     )

@@ -40,7 +40,7 @@ class Run:
         self.log_folder = logged.folder
         self.token = flags.token_of(logged.index)  #: Names this run, for `check`.
         self.keeps, self._insists = choice.keep, choice.undo or choice.keep
-        self.is_resumed = logged.entry.number > 0
+        self.is_resumed, self.began_ns = logged.entry.number > 0, logged.entry.began_ns
         with open(logged.log.file, "r+b") as log:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
         self._steps, self._numbers = Steps(logged, notify), itertools.count()
@@ -56,6 +56,11 @@ class Run:
     def has_changes(self) -> bool:
         with observer.paused():
             return any(each.kind in CHANGES for each in self._logged.log.records())
+
+    @property
+    def is_live(self) -> bool:
+        """Whether this is the script's own process, and its changes are still being logged."""
+        return self._is_current() and os.getpid() == self._process and not self._head[Head.GAVE_UP]
 
     def check(self, token: str) -> None:
         """Refuse if an earlier run's token, which was kept elsewhere, shows the log to be stale."""
@@ -102,6 +107,14 @@ class Run:
                 if top in slots
             )
             return [item for item in found if files.exists(item)]
+
+    def all_leftovers(self) -> list[str]:
+        """Return where the files and folders lie that undone runs had left."""
+        return [slot for slots in self._slots for slot in slots.values()]
+
+    def note_call(self, number: int) -> None:
+        """Name the latest recorded call, or 0 if none is running. See `programs`."""
+        self._head[Head.OPEN_CALLS] = number
 
     def mark(self, mark: int) -> None:
         """Name the call that the script's next changes follow. Marks rise, and 0 is none."""

@@ -1,0 +1,88 @@
+"""What makes two commands equal: their words, directory, environment and the like."""
+
+import ctypes
+import hashlib
+import itertools
+import os
+import re
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple
+
+import xxhash
+
+from tessel.undo import files
+from tessel.wire.variables import ignored_variables
+
+INHERITED = -1
+_VARIABLE = re.compile(rb"\b[A-Z][A-Z0-9_]{2,}\b")
+_SEARCHED_BYTES = 4 * 2**20
+
+
+class Sink(NamedTuple):
+    descriptor: int = INHERITED
+    is_scripts: bool = False  #: A pipe that only the script reads.
+
+
+class Command(NamedTuple):
+    words: list[bytes]
+    environment: dict[bytes, bytes]
+    settings: tuple[Any, ...] = ()  #: All else that it is started with, as text and numbers.
+    stdin: int | None = 0  #: None if the settings have all of its input.
+    sinks: tuple[Sink, Sink] = Sink(), Sink()
+    keeps_descriptors: bool = False
+    is_awaited: bool = True  #: The thread that starts it does nothing until it has ended.
+
+
+class Names:
+    """Variables that only describe a login or an allocation are left out, as they are for tasks."""
+
+    def __init__(self) -> None:
+        self._first = _own_environment()
+        self._ignored = ignored_variables(self._first, ())
+        self._counts: Counter[str] = Counter()
+
+    def next_for(self, command: Command, surroundings: object) -> str:
+        """Return a name that is the same for the nth equal command of any run."""
+        variables = sorted(
+            (name, value)
+            for name, value in command.environment.items()
+            if value != self._first.get(name) or not self._ignored.fullmatch(os.fsdecode(name))
+        )
+        parts = command.words, os.getcwd(), variables, _umask(), command.settings, surroundings
+        digest = xxhash.xxh3_128_hexdigest(ascii(parts).encode())
+        self._counts[digest] += 1
+        return f"{digest}.{self._counts[digest]}"
+
+    def mentioned(self, command: Command, read: Iterable[str]) -> list[bytes]:
+        """Return those left out that count after all, since a shell script, say, has their names."""
+        names, room = set(_VARIABLE.findall(b" ".join(command.words))), _SEARCHED_BYTES
+        for size, path in sorted((os.lstat(path).st_size, path) for path in read):
+            if (room := room - size) < 0:
+                break
+            names.update(_VARIABLE.findall(b"".join(files.read(path, 0, size))))
+        return sorted(name for name in names if self._ignored.fullmatch(name.decode()))
+
+
+def environment_of(given: Mapping[Any, Any] | None) -> dict[bytes, bytes]:
+    if given is None:
+        return _own_environment()
+    return {os.fsencode(name): os.fsencode(value) for name, value in given.items()}
+
+
+def digest_of(names: list[bytes], command: Command) -> str:
+    """No value is stored, since it may be a secret."""
+    return hashlib.sha256(ascii(list(map(command.environment.get, names))).encode()).hexdigest()
+
+
+def _own_environment() -> dict[bytes, bytes]:
+    """`os.environ` lacks what `putenv` and compiled code have set."""
+    pairs = ctypes.POINTER(ctypes.c_char_p).in_dll(ctypes.CDLL(None), "environ")
+    lines = itertools.takewhile(bool, map(pairs.__getitem__, itertools.count())) if pairs else ()
+    return {name: value for name, _, value in (line.partition(b"=") for line in lines)}
+
+
+def _umask() -> list[bytes]:
+    """The system call would have to change it, under other threads."""
+    with open("/proc/self/status", "rb") as status:
+        return re.findall(rb"Umask:\s*(\d+)", status.read())

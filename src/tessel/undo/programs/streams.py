@@ -1,0 +1,129 @@
+"""A program's standard output and error. They reach their sinks as it runs, and are copied."""
+
+import fcntl
+import os
+import socket
+import stat
+import subprocess
+import sys
+import termios
+import threading
+import tty
+from typing import Protocol
+
+from tessel.intercept import observer
+from tessel.undo import files
+from tessel.undo.programs import relay
+
+_MOST_BYTES = 2**28
+
+
+class Stream(Protocol):
+    descriptor: int  #: What the program is to write to.
+
+    def started(self) -> None: ...
+
+    def finish(self) -> bool:
+        """The program has ended. Return whether the copy has all that it wrote."""
+
+
+class Relay:
+    """The script's line to `relay`."""
+
+    def __init__(self) -> None:
+        self._line, far = socket.socketpair()
+        # The script's hooks do not take a thread of Tessel's for a reason to wait for tasks.
+        thread = threading.Thread(target=_start_relay, args=[far], name="tessel-relay")
+        thread.start()
+        thread.join()
+
+    def add(self, source: int, sink: int, copy: str) -> socket.socket:
+        control, far = socket.socketpair()
+        with far, open(copy, "wb") as file:
+            socket.send_fds(self._line, [b"."], [source, sink, file.fileno(), far.fileno()])
+        control.settimeout(None)  # Whatever default the script has set.
+        return control
+
+
+def _start_relay(line: socket.socket) -> None:
+    words = [sys.executable, "-I", "-S", relay.__file__]
+    libraries = {name: os.environ[name] for name in os.environ.keys() & {"LD_LIBRARY_PATH"}}
+    line.setblocking(True)
+    with observer.paused(), line:
+        subprocess.call(
+            words,
+            stdin=line,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+            cwd="/",
+            env=libraries,
+            start_new_session=True,
+        )
+
+
+class Relayed:
+    """The script's own output, or a pipe. The program gets another pipe, or terminal."""
+
+    def __init__(self, relay: Relay, sink: int, copy: str, *, is_scripts: bool) -> None:
+        """If the script itself reads the sink, the program finds its pipe under that number."""
+        source, self.descriptor = _terminal_like(sink) if os.isatty(sink) else os.pipe()
+        try:
+            self._control = relay.add(source, sink, copy)
+        except OSError:
+            os.close(self.descriptor)
+            raise
+        finally:
+            os.close(source)
+        if is_scripts:
+            os.set_blocking(sink, False)
+            os.dup2(self.descriptor, sink, inheritable=False)
+            os.close(self.descriptor)
+            self.descriptor = sink
+        self._is_own = not is_scripts
+
+    def started(self) -> None:
+        if self._is_own:
+            self._is_own = False
+            os.close(self.descriptor)
+
+    def finish(self) -> bool:
+        self.started()
+        with self._control:
+            self._control.send(b".", socket.MSG_NOSIGNAL)
+            return self._control.recv(1) == relay.WHOLE
+
+
+def _terminal_like(sink: int) -> tuple[int, int]:
+    source, terminal = os.openpty()
+    modes = termios.tcgetattr(sink)
+    modes[tty.OFLAG] &= ~termios.OPOST  # The real one does that.
+    termios.tcsetattr(terminal, termios.TCSANOW, modes)
+    termios.tcsetwinsize(terminal, termios.tcgetwinsize(sink))
+    return source, terminal
+
+
+class Ranged:
+    """A file that the script has opened. The program adds to it, and that is read back."""
+
+    def __init__(self, sink: int, copy: str) -> None:
+        self.descriptor, self._copy = sink, copy
+        self.status = os.fstat(sink)
+        is_appending = fcntl.fcntl(sink, fcntl.F_GETFL) & os.O_APPEND
+        self._is_at_end = is_appending or os.lseek(sink, 0, os.SEEK_CUR) == self.status.st_size
+        self._held = open(os.open(f"/proc/self/fd/{sink}", os.O_PATH), "rb", buffering=0)  # noqa: SIM115
+
+    def started(self) -> None:
+        pass
+
+    def finish(self) -> bool:
+        with self._held, open(self._copy, "wb") as copy:
+            start, end = self.status.st_size, os.fstat(self._held.fileno()).st_size
+            if is_whole := bool(self._is_at_end) and 0 <= end - start <= _MOST_BYTES:
+                files.copy_range(
+                    f"/proc/self/fd/{self._held.fileno()}", copy.fileno(), start, end, 0
+                )
+        return is_whole
+
+
+def is_null(status: os.stat_result) -> bool:
+    return stat.S_ISCHR(status.st_mode) and status.st_rdev == os.makedev(1, 3)
