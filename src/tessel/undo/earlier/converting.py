@@ -1,0 +1,228 @@
+"""Turning an earlier release's journal into a stopped run's log. A resume then undoes it as any.
+
+All reasons to refuse are sought first, and the journal goes only once the log is durable. Until
+then, the job can still be finished on its own release.
+"""
+
+import os
+import shutil
+import time
+from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from typing import NamedTuple
+
+from tessel.undo import asides, files, machines, opening
+from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.earlier import journals
+from tessel.undo.earlier.doubts import Doubts
+from tessel.undo.earlier.journals import ABSENT, Flag, Journal
+from tessel.undo.jobs import Job, LoggedRun
+from tessel.undo.records import Kind, Record
+from tessel.wire.removal import remove
+
+_AS_THEY_ARE = "go on from the files as they are now with --keep"
+
+
+class Ledger(NamedTuple):
+    """That of a job which an earlier release began."""
+
+    job_id: str
+    notes: Mapping[str, bytes]
+    cluster: str  #: A folder that was made as the job began, if there is one.
+
+
+def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify: Notify) -> Doubts:
+    """Call it before a run begins, with the job's whole title. Return what cannot be undone."""
+    with opening.refusing():
+        every, flag = list(journals.in_home()), Flag(job.directory, title)
+        own = [each for each in every if _is_of(each, job.directory, title, ledger)]
+        if any(each.is_running() for each in own):
+            raise Refused("an earlier release is still running this job. Stop that run first")
+        if choice.keep or choice.fresh or opening.is_open(job):
+            for journal in own:
+                _retire(journal, notify)
+            flag.take_down()
+            return Doubts()
+        copy = journals.in_ledger(ledger.notes) if ledger else None
+        if not own:
+            _check_reach(flag, ledger, copy)
+        if not (own or ledger):
+            return Doubts(paths=list(_changed_by_strangers(every, job.directory)))
+        marks = [*(each.file for each in own), *([ledger.cluster] if ledger else [])]
+        began = min(filter(None, map(machines.birth_of, marks)), default=0)
+        doubts = Doubts(began, time.time_ns() if began else 0)
+        if own:
+            own[-1].directory = own[-1].directory or (copy.directory if copy else "")
+            conversion = _Conversion(own[-1], job.directory, choice, began)
+            conversion.check(is_alone=len(own) == 1)
+            opening.adopt(job, conversion.records)
+            _remove(own[-1])
+        flag.take_down()
+        notify(
+            "an earlier release began this job, and noted only some of its changes of files. The"
+            " others, such as its programs', are not undone"
+        )
+        return doubts
+
+
+def _is_of(journal: Journal, directory: str, title: str, ledger: Ledger | None) -> bool:
+    """That of a job which the heads have lost counts too."""
+    if ledger and os.path.basename(journal.file).startswith(f"{ledger.job_id}."):
+        return True
+    return (journal.directory, journal.title) == (directory, title)
+
+
+def _check_reach(flag: Flag, ledger: Ledger | None, copy: Journal | None) -> None:
+    """There is no journal here. One that its run deleted, in this home, had nothing to undo."""
+    folder = os.path.dirname(copy.file) if copy else flag.home()
+    if folder or (ledger and journals.has_receipts(ledger.notes)):
+        where = f" ({os.path.dirname(os.path.dirname(folder))})" if folder else ""
+        raise Refused(
+            "an earlier release has changed files for this job, and its journal is out of reach, so"
+            f" this run could update them twice. Resume with that run's TESSEL_HOME{where}, or"
+            f" {_AS_THEY_ARE}"
+        )
+
+
+def _changed_by_strangers(every: list[Journal], directory: str) -> Iterator[str]:
+    """Yield what unfinished jobs here have updated, whose journals do not say their command."""
+    for journal in every:
+        for path in () if journal.directory else journal.originals:
+            is_here = files.is_within(path, {directory})
+            if is_here and journals.state_of(path) in journal.states[path]:
+                yield path
+
+
+class _Conversion:
+    def __init__(self, journal: Journal, directory: str, choice: Choice, began_ns: int) -> None:
+        self._journal, self._directory, self._choice = journal, directory, choice
+        self._began_ns = began_ns or os.lstat(journal.file).st_mtime_ns
+        originals = journal.aside | journal.originals
+        self._originals = {
+            path: item if files.exists(item) else self._now(item)
+            for path, item in originals.items()
+            if path in journal.originals or asides.is_placeholder(self._now(path))
+        }
+
+    def check(self, *, is_alone: bool) -> None:
+        if obstacle := self._obstacle(is_alone):
+            raise Refused(
+                f"an earlier release left this job unfinished, and this one cannot undo its files:"
+                f" {obstacle}. Nothing has been changed. Finish it on that release, or {_AS_THEY_ARE}"
+            )
+        kept = self._choice.kept_paths
+        changed = [p for p in map(self._now, self._changed()) if not files.is_within(p, kept)]
+        if changed and not self._choice.undo:
+            raise Refused(
+                f"an earlier release changed {named(changed)} for this job, and someone else may"
+                f" have since. To start from it as it is now, add --keep {min(changed)}. To start"
+                " from what the job began with, add --undo, which saves what is there now"
+            )
+
+    def records(self, run: LoggedRun) -> Iterator[Record]:
+        """Yield them oldest first, and bring the originals into the run's stores."""
+        journal, time_ns = self._journal, self._began_ns - 10**9
+        absent = (path for path, (size, _) in journal.ends.items() if size == ABSENT)
+        for path in sorted(journal.new.union(absent).difference(self._originals)):
+            yield Record(Kind.NEW, self._now(path))
+        for path, (size, _) in journal.ends.items():
+            if size != ABSENT and files.is_file(self._with_rows(path)):
+                yield Record(Kind.SIZE, self._now(path), a=size, b=time_ns)
+        for number, (path, original) in enumerate(self._originals.items()):
+            if not original or journal.ends.get(path, [0])[0] == ABSENT:
+                yield Record(Kind.NEW, self._now(path))
+            elif files.exists(original):
+                item = f"{run.store_near(self._now(path))}/items/{number}"
+                _copy(original, item)
+                yield Record(Kind.OLD, self._now(path), c=1, other=item)
+
+    def _obstacle(self, is_alone: bool) -> str:
+        journal, kept = self._journal, self._choice.kept_paths
+        if journal.has_markers:
+            return "its done-markers stand, and the work that they mark was not noted"
+        if journal.has_spent_inputs:
+            return "one of its programs has used up its inputs"
+        if not is_alone:
+            return "its last run was cut off as it resumed"
+        if paths := journal.unfinished + list(filter(journal.is_shared, journal.ends)):
+            return f"it cannot tell how the job found {named(paths)}"
+        for path, item in self._originals.items():
+            if item and not files.exists(item) and not files.is_within(self._now(path), kept):
+                return f"the original of {self._now(path)} is missing from {item}"
+        for path, end in journal.ends.items():
+            is_kept = files.is_within(self._now(path), kept)
+            if not (is_kept or journals.begins_as_found(self._with_rows(path), *end)):
+                return f"{self._now(path)} no longer begins with what the job found there"
+        return ""
+
+    def _changed(self) -> Iterator[str]:
+        """Yield the paths that are not known to be as the last run left them."""
+        journal = self._journal
+        whole = {*journal.originals, *journal.new}
+        for path in whole:
+            now, item = self._now(path), self._originals.get(path)
+            is_inside = files.is_within(os.path.dirname(path), whole)
+            if not (is_inside or asides.is_placeholder(now) or not (item or files.exists(now))):
+                known = [*journal.states[path], journals.state_of(item or "")]
+                if journals.state_of(now) not in known:
+                    yield path
+        for path in journal.ends:
+            status = files.status_of(self._now(path))
+            is_same = not status or status.st_size in (journal.sizes.get(path), journal.ends[path][0])
+            if not (is_same or files.is_within(path, whole)):
+                yield path
+
+    def _with_rows(self, path: str) -> str:
+        """Return where the file is that the script had added to."""
+        for top in files.upwards(path):
+            if item := self._originals.get(top):
+                return item + path[len(top) :]
+        return self._now(path)
+
+    def _now(self, path: str) -> str:
+        """The job's folder may have moved."""
+        old = self._journal.directory
+        return self._directory + path[len(old) :] if old and files.is_within(path, {old}) else path
+
+
+def _copy(original: str, item: str) -> None:
+    os.makedirs(os.path.dirname(item), 0o700, exist_ok=True)
+    if files.is_folder(original):
+        shutil.copytree(original, item, symlinks=True, copy_function=_link_or_copy)
+    else:
+        _link_or_copy(original, item)
+    files.sync([os.path.dirname(item), *(path for path, _ in files.walk(item))])
+
+
+def _link_or_copy(source: str, target: str) -> None:
+    try:
+        os.link(source, target, follow_symlinks=False)
+    except OSError:  # It lay on another file system.
+        shutil.copy2(source, target, follow_symlinks=False)
+
+
+def _remove(journal: Journal) -> None:
+    """Whatever else a stash holds is not ours to delete."""
+    known = [*journal.originals.values(), *journal.litter]
+    known += [item for path, item in journal.aside.items() if asides.is_placeholder(path)]
+    fixtures = "journal", "placeholder", "next", "lease"
+    known += [f"{stash}/{name}" for stash in journal.stashes for name in fixtures]
+    os.unlink(journal.file)
+    home = os.path.dirname(journal.file)
+    for path in filter(None, [*known, f"{home}/lock"]):
+        with suppress(OSError):
+            remove(path)
+    for folder in *journal.stashes, home:
+        with suppress(OSError):
+            os.rmdir(folder)
+
+
+def _retire(journal: Journal, notify: Notify) -> None:
+    """Leave the job's files as they are, and its originals too."""
+    for path, item in journal.aside.items():
+        if asides.is_placeholder(path) and files.exists(item):
+            os.unlink(path)
+            shutil.move(item, path)
+    os.rename(journal.file, f"{journal.file}.kept")
+    if items := list(filter(files.exists, filter(None, journal.originals.values()))):
+        notify(f"the originals that an earlier release kept stay in {os.path.dirname(items[0])}")
