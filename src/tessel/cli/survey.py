@@ -71,7 +71,6 @@ class JobState(msgspec.Struct):
     insight: Insight | None = None
     address: Address | None = None  #: Its master's.
     folder: str = ""  #: Where its latest run began, if that is known.
-    stored_name: str = ""  #: With the tag that tells it from its namesakes in other folders.
 
     @property
     def short_name(self) -> str:
@@ -185,10 +184,10 @@ def _add_embedded(whole: ClusterState, cluster: Cluster) -> None:
             whole.nodes.append(node)
         whole.jobs += state.jobs
     else:
-        job_id, name, opened, size, title, is_kept = embedded.describe(path)
+        job_id, _, opened, size, title, is_kept = embedded.describe(path)
         user, condition = user_name(), "kept" if is_kept else "stopped"
         job = JobState(job_id, title, user, condition, 0, opened, str(path), size)
-        job.folder, job.stored_name = _shown(embedded.working_folder(path)), name
+        job.folder = _shown(embedded.working_folder(path))
         whole.jobs.append(job)
 
 
@@ -243,7 +242,7 @@ def _jobs(cluster: Cluster, overviews: list[wire.Overview], stored: Counter[str]
         state = "kept" if job.kept else state
         figures = msgspec.structs.asdict(view.status) if view.status else {}
         known = job.id, job.title or title_of(job.name), job.user, state, job.epoch, job.opened
-        figures |= {"folder": _shown(job.folder), "stored_name": job.name}
+        figures |= {"folder": _shown(job.folder)}
         jobs[job.id] = JobState(*known, where, stored[job.id], **figures)
     for stray in sorted({job_id for overview in overviews for job_id in overview.strays}):
         jobs.setdefault(stray, JobState(stray, "", "", "unknown", 0, 0, where, stored[stray]))

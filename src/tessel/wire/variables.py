@@ -7,7 +7,7 @@ from collections.abc import Iterable, Mapping
 
 from tessel.wire.environment import NODES_OWN
 
-#: docs/resuming.md has this list. Those that tasks take from their node are ignored too.
+#: docs/jobs.md has this list. Those that tasks take from their node are ignored too.
 IGNORED = """
     _ SHLVL PWD OLDPWD SHELL PS[0-4] PROMPT_* HISTCONTROL HISTFILE* HISTIGNORE HISTSIZE
     HISTTIMEFORMAT MAIL MOTD_SHOWN EDITOR VISUAL PAGER LESS LESSOPEN LESSCLOSE LESS_TERMCAP_*
