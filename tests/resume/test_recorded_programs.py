@@ -191,7 +191,8 @@ NOT_RECORDED = {
     """,
     "shares its log": """
         with open("log", "w", buffering=1) as log:
-            program = Popen(sh("it", "until [ -e ../go ]; do :; done; rm ../go; echo 2"), stdout=log)
+            line = "until [ -e ../go ]; do :; done; rm ../go; echo 2"
+            program = Popen(sh("it", line), stdout=log)
             log.write("1\\n")
             open(tessel.untracked("../go"), "w").close()
             program.wait()
@@ -250,7 +251,8 @@ def test_large_outputs_are_never_copied(study):
             run("model", f"yes {step} | head -c 20000000 > restart; cp restart history")
             os.rename("history", f"history{step}")
         run("reader", "cksum restart history0; rm history0")
-        print([os.stat(name).st_ino for name in ("restart", "history1")], file=open("../inodes", "w"))
+        with open("../inodes", "w") as file:
+            print([os.stat(name).st_ino for name in ("restart", "history1")], file=file)
     """)
     inodes = (study.folder / "../inodes").read_text()
     assert study.stop_again() == []
@@ -278,8 +280,9 @@ def test_nothing_is_replayed_under_keep(study):
 
 
 def test_output_streams_to_a_terminal(study):
-    line = "test -t 1 && echo terminal; until [ -e ../seen ]; do sleep 0.01; done"
-    write_files(study.folder, {SCRIPT: f"{START}run('it', '{line}')\n{END}", "../stop": ""})
+    line = "test -t 1 && echo terminal; until [ -e ../seen ]; do sleep 0.01; done; rm ../seen"
+    script = f"{START}tessel.untracked('../seen')\nrun('it', '{line}')\n{END}"
+    write_files(study.folder, {SCRIPT: script, "../stop": ""})
     for _ in range(2):
         screen, terminal = pty.openpty()
         words = ["sh", "-c", f'exec "$@" > {os.ttyname(terminal)}', "sh", *study.runner.words]

@@ -92,7 +92,8 @@ class Session(engine.Engine):
         )
         raise_error = self._failures.raise_error
         try:
-            begun = transaction.begin(options, job.title, None if is_new else link)
+            home = str(embedded.path) if embedded else ""
+            begun = transaction.begin(options, job.title, None if is_new else link, home)
         except JobStopped:
             self._leave_untouched()
             raise

@@ -1,7 +1,7 @@
 """Beginning a run, and the other things that can be done to a job that is not running."""
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from os import lstat
 
@@ -41,7 +41,7 @@ def begin(
     `version` stands for the script and its arguments. `expected` is the last `Run.token` that is
     known elsewhere.
     """
-    with observer.paused(), _refusing(), _opened(job, choice, expected, notify) as index:
+    with observer.paused(), refusing(), _opened(job, choice, expected, notify) as index:
         is_edited = False
         if choice.keep:
             resuming.keep(index, choice, notify)
@@ -78,20 +78,20 @@ def is_running(job: Job) -> bool:
 
 def discard(job: Job, notify: Notify) -> None:
     """Give a job up. Its files stay as they are, and its originals and leftovers are saved."""
-    with observer.paused(), _refusing():
+    with observer.paused(), refusing():
         if finding.find(job):
             with _opened(job, Choice(fresh=True), None, notify):
                 pass
         flags.take_down(job)
 
 
-def adopt(job: Job, changes: Iterable[Record]) -> None:
+def adopt(job: Job, changes: Callable[[LoggedRun], Iterable[Record]]) -> None:
     """Make these the log of a job's stopped run, which has been ended and sealed just now."""
-    with observer.paused(), _refusing(), _opened(job, Choice(keep=True), None, print) as index:
+    with observer.paused(), refusing(), _opened(job, Choice(keep=True), None, print) as index:
         assert not index.runs
         run = _add_run(index, "", "")
         run.log.create()
-        run.log.append(changes)
+        run.log.append(changes(run))
         files.store(f"{run.folder}/ended", None)
         index.save()
         flags.put_up(job, index)
@@ -176,7 +176,7 @@ def _add_run(index: Index, version: str, script: str) -> LoggedRun:
 
 
 @contextmanager
-def _refusing() -> Iterator[None]:
+def refusing() -> Iterator[None]:
     try:
         yield
     except OSError as error:

@@ -78,11 +78,12 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
     run.entry.state = State.KEPT
 
 
-def withdraw(run: LoggedRun, earlier: LoggedRun, notify: Notify) -> None:
-    """Undo a run that missed an earlier one's work, and put that work back."""
+def withdraw(run: LoggedRun, earlier: LoggedRun | None, notify: Notify) -> None:
+    """Undo a run. If it missed an earlier one's work, put that work back."""
     plan = conflicts.plan_undo(run, sealed(run), Choice(undo=True), notify)
     applying.start_undo(run, plan)
-    applying.start_redo(earlier)
+    if earlier:
+        applying.start_redo(earlier)
     run.index.save()
     complete_steps(run.index, notify)
 

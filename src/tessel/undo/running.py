@@ -26,6 +26,7 @@ from tessel.undo import (
     tidying,
 )
 from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.earlier import doubts
 from tessel.undo.jobs import LoggedRun, State, locked
 from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
 from tessel.undo.steps import Steps
@@ -170,13 +171,20 @@ class Run:
             self._require_current()
             if self._insists or room.explain(self._logged):
                 return
-            if not (missed := looks.missed_work(self._logged, is_whole=True)):
+            repeated = doubts.repeated(self._logged)
+            if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
                 return
             with locked(self.folder):
                 self._is_over = True
                 observer.detach()
                 survivors.end(self._logged)
-                resuming.withdraw(self._logged, missed[0], self._notify)
+                resuming.withdraw(self._logged, missed and missed[0], self._notify)
+        if not missed:
+            raise Refused(
+                f"this run may have updated {named(repeated)} twice, so it is undone. An earlier"
+                " release changed that too, and kept no original. Put back what the job began"
+                " with, and give the same command again. If the update is right, add --undo"
+            )
         raise Refused(
             f"the edited script looked for {named(missed[1])}, which the stopped run had made or"
             " changed, and did not do that again. This run is undone, and the files are as the"

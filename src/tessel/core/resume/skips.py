@@ -26,6 +26,7 @@ from tessel.core.resume.records import VOID, Records, Results
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE
 from tessel.wire.ground import Ground
+from tessel.wire.job_names import EARLIER_RELEASE
 from tessel.wire.script import FILES_NOTE
 
 _LEFT_NOTE = "left.1."
@@ -55,6 +56,8 @@ class Resume:
                 self._left.update(array("Q", value))
             elif batch.epoch >= self._since or not key.startswith(FILES_NOTE):
                 self.notes[key] = value
+        if not batch.level and batch.epoch >= self._since:
+            self.notes[EARLIER_RELEASE] = b""
         self._levels.load(batch)
 
     def begin(self, old_results: str) -> None:

@@ -12,11 +12,13 @@ from tessel.script.files import transaction
 from tessel.script.link import JobStopped
 from tessel.script.start.naming import wanted_by
 from tessel.script.start.options import RunOptions
+from tessel.undo.earlier import converting
 
 
 def join_unfinished(options: RunOptions) -> None:
     title = wanted_by(options).title
-    if not undo.is_open(job := transaction.job_of(os.getcwd(), title)):
+    job = transaction.job_of(os.getcwd(), title)
+    if not (undo.is_open(job) or converting.may_concern(job, title)):
         return
     if undo.is_running(job):
         raise JobStopped(

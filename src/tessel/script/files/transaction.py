@@ -21,9 +21,12 @@ from tessel.launch import embedded
 from tessel.script.files.hooks import unwatched
 from tessel.script.link import JobStopped, Link, print_notice
 from tessel.script.start.options import RunOptions
+from tessel.undo import programs
+from tessel.undo.earlier import converting
 from tessel.values import untracked
 from tessel.values.finalizers import flush_open_files
 from tessel.values.software import cache_folders, installed_folders
+from tessel.wire.job_names import EARLIER_RELEASE
 from tessel.wire.wording import as_text
 
 _NOTE = "undo.%d"  # Each time that a kept job is taken up, it has another.
@@ -39,18 +42,29 @@ def job_of(directory: str, title: str) -> undo.Job:
     return undo.Job(directory, title.replace(as_text(directory.rstrip("/") or "//") + "/", ""))
 
 
-def begin(options: RunOptions, title: str, link: Link | None = None) -> "Transaction":
-    """Undo the job's last run, and observe this one. `link` is given if it may have a note."""
+def begin(
+    options: RunOptions, title: str, link: Link | None = None, home: str = ""
+) -> "Transaction":
+    """Undo the job's last run, and observe this one. `link` is given if it may have a note.
+
+    `home` is the folder of an embedded cluster.
+    """
     global current
     job, token = job_of(os.getcwd(), title), None
     if link and (note := _note_in(link)):
         job = undo.Job(job.directory, note[0])
         token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
+    earlier = None
+    if link and not note and EARLIER_RELEASE in (ready := link.ready()).notes:
+        earlier = converting.Ledger(ready.job_id, ready.notes, home if ready.since == 1 else "")
     if current and current.job.title != job.title:  # A cell has named the job since the import.
         current.prepare_commit()
         current.commit(leaves_job=True, at_exit=False)
     if not current:
-        current = Transaction(options, job, token)
+        current = Transaction(options, job, token, title, earlier)
+    elif earlier and not (current.run.is_resumed or current.run.keeps or options.fresh):
+        with current.refusing():
+            converting.convert_late(job, title, earlier, print_notice).save(current.run.folder)
     elif token and not current.run.keeps:
         with current.refusing():
             current.run.check(token)
@@ -69,7 +83,14 @@ def _ended_elsewhere(job: undo.Job) -> Path:
 
 
 class Transaction:
-    def __init__(self, options: RunOptions, job: undo.Job, token: str | None) -> None:
+    def __init__(
+        self,
+        options: RunOptions,
+        job: undo.Job,
+        token: str | None,
+        title: str,
+        earlier: converting.Ledger | None,
+    ) -> None:
         self.job, self._has_flags = job, options.has_flags
         self._link: Link | None = None
         self._is_noted, self._noting = False, threading.Lock()
@@ -82,6 +103,7 @@ class Transaction:
         )
         tempfile.gettempdir()  # It tries each candidate by writing a file there.
         with self.refusing():
+            doubts = converting.convert(job, title, earlier, choice, print_notice)
             self.run = undo.begin(
                 job,
                 version=_version_of(options),
@@ -92,6 +114,8 @@ class Transaction:
                 expected=token,
                 is_resumable=options.is_resumable,
             )
+            doubts.save(self.run.folder)
+            programs.install(self.run)
         untracked.listeners.append(self.run.exempt)
 
     @contextmanager

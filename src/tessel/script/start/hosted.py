@@ -63,11 +63,15 @@ def begin_hosted() -> None:
     from tessel.script.files import transaction
     from tessel.script.link import JobStopped
     from tessel.script.start import naming
+    from tessel.undo.earlier import converting
 
     wanted, process = naming.wanted_by(options), os.getpid()
     if options.cluster is None:
         naming.refuse_if_running(wanted)
     try:
+        if converting.may_concern(transaction.job_of(os.getcwd(), wanted.title), wanted.title):
+            engine.get()  # Its ledger has a say, before any file is undone.
+            return
         begun = transaction.begin(options, wanted.title)
     except JobStopped as stop:
         raise RuntimeError(f"tessel: {stop}") from None

@@ -9,6 +9,7 @@ import shutil
 import time
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from tessel.undo import asides, files, machines, opening
@@ -38,7 +39,7 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
         own = [each for each in every if _is_of(each, job.directory, title, ledger)]
         if any(each.is_running() for each in own):
             raise Refused("an earlier release is still running this job. Stop that run first")
-        if choice.keep or choice.fresh or opening.is_open(job):
+        if choice.keep or choice.fresh or opening.is_open(job):  # Or a conversion was cut off.
             for journal in own:
                 _retire(journal, notify)
             flag.take_down()
@@ -49,20 +50,41 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
         if not (own or ledger):
             return Doubts(paths=list(_changed_by_strangers(every, job.directory)))
         marks = [*(each.file for each in own), *([ledger.cluster] if ledger else [])]
-        began = min(filter(None, map(machines.birth_of, marks)), default=0)
-        doubts = Doubts(began, time.time_ns() if began else 0)
-        if own:
-            own[-1].directory = own[-1].directory or (copy.directory if copy else "")
-            conversion = _Conversion(own[-1], job.directory, choice, began)
-            conversion.check(is_alone=len(own) == 1)
-            opening.adopt(job, conversion.records)
-            _remove(own[-1])
+        if not own:
+            return _doubt(marks, notify)
+        own[-1].directory = own[-1].directory or (copy.directory if copy else "")
+        conversion = _Conversion(own[-1], job.directory, choice)
+        conversion.check(is_alone=len(own) == 1)
+        doubts = _doubt(marks, notify)
+        opening.adopt(job, partial(conversion.records, doubts.since_ns or time.time_ns()))
+        _remove(own[-1])
         flag.take_down()
-        notify(
-            "an earlier release began this job, and noted only some of its changes of files. The"
-            " others, such as its programs', are not undone"
-        )
         return doubts
+
+
+def convert_late(job: Job, title: str, ledger: Ledger, notify: Notify) -> Doubts:
+    """The same once a first run has begun, with no journal in sight."""
+    _check_reach(Flag(job.directory, title), ledger, journals.in_ledger(ledger.notes))
+    return _doubt([ledger.cluster], notify)
+
+
+def may_concern(job: Job, title: str) -> bool:
+    """Whether a journal may be this job's. Only its ledger can say so of the oldest."""
+    return any(
+        _is_of(each, job.directory, title, None)
+        or any(files.is_within(path, {job.directory}) for path in each.originals if not each.title)
+        for each in journals.in_home()
+    )
+
+
+def _doubt(marks: list[str], notify: Notify) -> Doubts:
+    """The marks are paths that were made while the job ran."""
+    notify(
+        "an earlier release began this job, and noted only some of its changes of files. The"
+        " others, such as its programs', are not undone"
+    )
+    began = min(filter(None, map(machines.birth_of, marks)), default=0)
+    return Doubts(began, time.time_ns() if began else 0)
 
 
 def _is_of(journal: Journal, directory: str, title: str, ledger: Ledger | None) -> bool:
@@ -73,7 +95,7 @@ def _is_of(journal: Journal, directory: str, title: str, ledger: Ledger | None) 
 
 
 def _check_reach(flag: Flag, ledger: Ledger | None, copy: Journal | None) -> None:
-    """There is no journal here. One that its run deleted, in this home, had nothing to undo."""
+    """There is no journal here. Refuse if there should be one."""
     folder = os.path.dirname(copy.file) if copy else flag.home()
     if folder or (ledger and journals.has_receipts(ledger.notes)):
         where = f" ({os.path.dirname(os.path.dirname(folder))})" if folder else ""
@@ -94,9 +116,8 @@ def _changed_by_strangers(every: list[Journal], directory: str) -> Iterator[str]
 
 
 class _Conversion:
-    def __init__(self, journal: Journal, directory: str, choice: Choice, began_ns: int) -> None:
+    def __init__(self, journal: Journal, directory: str, choice: Choice) -> None:
         self._journal, self._directory, self._choice = journal, directory, choice
-        self._began_ns = began_ns or os.lstat(journal.file).st_mtime_ns
         originals = journal.aside | journal.originals
         self._originals = {
             path: item if files.exists(item) else self._now(item)
@@ -108,7 +129,8 @@ class _Conversion:
         if obstacle := self._obstacle(is_alone):
             raise Refused(
                 f"an earlier release left this job unfinished, and this one cannot undo its files:"
-                f" {obstacle}. Nothing has been changed. Finish it on that release, or {_AS_THEY_ARE}"
+                f" {obstacle}. Nothing has been changed. Finish it on that release, or"
+ f" {_AS_THEY_ARE}"
             )
         kept = self._choice.kept_paths
         changed = [p for p in map(self._now, self._changed()) if not files.is_within(p, kept)]
@@ -119,9 +141,9 @@ class _Conversion:
                 " from what the job began with, add --undo, which saves what is there now"
             )
 
-    def records(self, run: LoggedRun) -> Iterator[Record]:
+    def records(self, began_ns: int, run: LoggedRun) -> Iterator[Record]:
         """Yield them oldest first, and bring the originals into the run's stores."""
-        journal, time_ns = self._journal, self._began_ns - 10**9
+        journal, time_ns = self._journal, began_ns - 10**9  # Their own times were not noted.
         absent = (path for path, (size, _) in journal.ends.items() if size == ABSENT)
         for path in sorted(journal.new.union(absent).difference(self._originals)):
             yield Record(Kind.NEW, self._now(path))
@@ -168,7 +190,10 @@ class _Conversion:
                     yield path
         for path in journal.ends:
             status = files.status_of(self._now(path))
-            is_same = not status or status.st_size in (journal.sizes.get(path), journal.ends[path][0])
+            is_same = not status or status.st_size in (
+                journal.sizes.get(path),
+                journal.ends[path][0],
+            )
             if not (is_same or files.is_within(path, whole)):
                 yield path
 

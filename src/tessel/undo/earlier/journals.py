@@ -154,7 +154,9 @@ class Flag:
     def home(self) -> str:
         """Return the folder of its job's journals, or "" if it is down."""
         with suppress(OSError, msgspec.DecodeError):
-            _, directory, home, *_ = msgspec.msgpack.decode(os.getxattr(self._directory, self._name))
+            _, directory, home, *_ = msgspec.msgpack.decode(
+                os.getxattr(self._directory, self._name)
+            )
             if os.fsdecode(directory).rstrip("/") == self._directory:  # It is no copy's.
                 return str(os.fsdecode(home))
         return ""

@@ -55,7 +55,7 @@ class Names:
         return f"{digest}.{self._counts[digest]}"
 
     def mentioned(self, command: Command, read: Iterable[str]) -> list[bytes]:
-        """Return those left out that count after all, since a shell script, say, has their names."""
+        """Return those left out that count after all, since a file such as a script names them."""
         names, room = set(_VARIABLE.findall(b" ".join(command.words))), _SEARCHED_BYTES
         for size, path in sorted((os.lstat(path).st_size, path) for path in read):
             if (room := room - size) < 0:

@@ -10,7 +10,7 @@ import os
 import subprocess
 import sys
 import weakref
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from types import FrameType
 from typing import Any
@@ -37,7 +37,7 @@ def install(run: Run) -> None:
         popen._execute_child = _starting(popen._execute_child)
         popen.wait, popen.poll = _waiting(popen.wait), _waiting(popen.poll)
         popen.send_signal = _signalling(popen.send_signal)
-        os.system = _System(os.system)  # type: ignore[assignment]
+        os.system = _System(os.system)
 
 
 def _recorder_for(caller: FrameType | None) -> Recorder | None:
@@ -156,7 +156,7 @@ def _command(process: Process, given: dict[str, Any], waiter: FrameType | None) 
         if (text := waiter.f_locals.get("input") if waiter else None) is None:
             return None
         stdin = None
-        settings += [text if isinstance(text, str) else bytes(text), process.encoding]
+        settings += [text if isinstance(text, str) else bytes(text), vars(process)["encoding"]]
     sinks = (
         Sink(given["c2pwrite"], is_scripts=given["c2pread"] != INHERITED),
         Sink(given["errwrite"], is_scripts=given["errread"] != INHERITED),

@@ -58,8 +58,8 @@ class Input:
     """One program's."""
 
     def __init__(self, descriptor: int, reads: Reads) -> None:
-        self._reads, self._count = reads, reads.count()
         self._content, self._is_inherited = describe(descriptor), descriptor == 0
+        self._reads, self._count = reads, reads.count()
         self._file = None
         if stat.S_ISREG(os.fstat(descriptor).st_mode):
             self._file = open(os.dup(descriptor), "rb", buffering=0)  # noqa: SIM115

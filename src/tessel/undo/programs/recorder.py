@@ -6,7 +6,6 @@ import pickle
 import shlex
 import stat
 import threading
-from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property

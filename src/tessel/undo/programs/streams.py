@@ -52,7 +52,7 @@ def _start_relay(line: socket.socket) -> None:
     with observer.paused(), line:
         subprocess.call(
             words,
-            stdin=line,
+            stdin=line.fileno(),
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             cwd="/",

@@ -84,7 +84,7 @@ class Sights:
         return self._firsts.get(sight, sight)
 
     def note_replayed(self, path: str, first: int) -> None:
-        self._firsts[observer.sight(path, _READS)] = first
+        self._firsts[observer.sight(path, "r")] = first
 
     def settle(self, looks: list[Look], written: Collection[str]) -> list[Look] | None:
         """Return the looks of a program that has just ended, or None if they cannot be trusted."""
