@@ -151,10 +151,19 @@ int before_making(Call *call, int at, const char *path, bool is_link) {
         return 0;
     keep_name(call, &site, false);
     call->at = at, call->path = path, call->is_birth = !is_link, call->is_link = is_link;
-    if (is_link)
-        await_result(call, add_record(LOG, HARD_LINK, site.path, (Facts){0}));
-    if (is_link && own_call)
-        add_record(CALLS, UNSEEN, site.path, (Facts){.other = "it is a hard link"});
+    return 0;
+}
+
+int before_link(Call *call, int at, const char *path, int following, int to_at, const char *to_path) {
+    Site from, to;
+    int result = before_making(call, to_at, to_path, true);
+    if (result || !call->is_link || find_site(&to, to_at, to_path, NO_FOLLOW))
+        return result;
+    const char *source = path && !find_site(&from, at, path, following) ? from.path : "";
+    EACH_UNDO_LOG(log)
+        await_result(call, add_record(log, HARD_LINK, to.path, (Facts){.other = source}));
+    if (own_call)
+        add_record(CALLS, UNSEEN, to.path, (Facts){.other = "it is a hard link"});
     return 0;
 }
 

@@ -250,7 +250,7 @@ static bool only_sends(int socket) {
 }
 
 /* LOG gets an address again only if a path has been missed since. */
-void note_connection(int socket, const struct sockaddr *given, socklen_t size) {
+void note_connection(Call *call, int socket, const struct sockaddr *given, socklen_t size) {
     Address address = {0};
     char text[ADDRESS_BYTES], link[64] = "/proc/self/exe", program[PATH_MAX] = "";
     if (!given || only_sends(socket))
@@ -267,15 +267,32 @@ void note_connection(int socket, const struct sockaddr *given, socklen_t size) {
         sprintf(link, "/proc/%d/exe", subject);
     RAW(readlinkat, AT_FDCWD, link, program, sizeof program - 1);
     Facts facts = {0, !is_script, RAW(gettid) != RAW(getpid), 0, program};
-    if (own_call && !(its_call && *its_call == own_call) && is_first(CONNECTED, text, own_call))
-        add_record(CALLS, CONNECTED, text, facts);
+    long *is_noted = SLOT(long, NOTE, CONNECTED, hash_text(text), own_call);
+    if (own_call && !(its_call && *its_call == own_call) && !*is_noted) {
+        call->records[CALLS] = add_record(CALLS, CONNECTED, text, facts);
+        *(call->counters[1] = is_noted) = true;
+    }
     if (its_call && *its_call && *its_call != own_call) /* That call serves another process. */
         add_record(CALLS, CONNECTED, text, facts)->mark = *its_call;
     long *misses = SLOT(long, COUNTER, hash_text(text), facts.a, facts.b);
     if (!its_call && *misses <= shared->misses) {
-        add_record(LOG, CONNECTED, text, facts);
-        *misses = shared->misses + 1;
+        call->records[LOG] = add_record(LOG, CONNECTED, text, facts);
+        *(call->counters[0] = misses) = shared->misses + 1;
         sync_log();
     }
+    call->ending = ENDS_CONNECTION;
+    give_log_lock();
+}
+
+/* One that nothing listened to has done nothing. MPI's launchers try every X display so. */
+void after_connection(Call *call, bool is_refused) {
+    if (!is_refused || !take_log_lock())
+        return;
+    for (Log log = LOG; log < LOGS; log++)
+        if (call->records[log])
+            call->records[log]->state = REFUSED;
+    for (int at = 0; at < 2; at++)
+        if (call->counters[at])
+            *call->counters[at] = 0;
     give_log_lock();
 }

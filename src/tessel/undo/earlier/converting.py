@@ -130,7 +130,7 @@ class _Conversion:
             raise Refused(
                 f"an earlier release left this job unfinished, and this one cannot undo its files:"
                 f" {obstacle}. Nothing has been changed. Finish it on that release, or"
- f" {_AS_THEY_ARE}"
+                f" {_AS_THEY_ARE}"
             )
         kept = self._choice.kept_paths
         changed = [p for p in map(self._now, self._changed()) if not files.is_within(p, kept)]

@@ -20,7 +20,7 @@ from tessel.undo.programs.commands import INHERITED, Command, Names, Sink, diges
 from tessel.undo.programs.inputs import Input, Reads, Taken
 from tessel.undo.programs.outputs import Output, Shelf
 from tessel.undo.programs.streams import Ranged, Relay, Relayed, Stream, is_null
-from tessel.undo.records import Log
+from tessel.undo.records import FAILED, Log
 from tessel.undo.running import Run
 
 _FORMAT = 1
@@ -166,12 +166,17 @@ class Recorder:
         return call
 
     def _record(self, call: Call, taken: Taken) -> None:
-        records = (record for record, _ in self._log.scan(call.start))
+        records = (record for record, _ in self._log.scan(call.start) if record.state != FAILED)
         if not (used := uses.gather(records, call.number, is_awaited=call.command.is_awaited)):
             return
         left = {_inode(status) for status in map(files.status_of, used.written) if status}
         if left & call.sinks or used.others_inodes & {inode for _, inode in left | call.sinks}:
             return
+        # Each allocation has its own TMPDIR. Programs ask whether it is there, and do no more.
+        way = set(
+            files.upwards(os.fsdecode(call.command.environment.get(b"TMPDIR", b"")).rstrip("/"))
+        )
+        used.looks = [look for look in used.looks if look.how in "rl" or look.path not in way]
         if (looks := self._sights.settle(used.looks, used.written)) is None:
             return
         changed = used.written - self._only_opened(call, looks, used.written)
