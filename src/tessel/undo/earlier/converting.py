@@ -44,15 +44,14 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
                 _retire(journal, notify)
             flag.take_down()
             return Doubts()
-        copy = journals.in_ledger(ledger.notes) if ledger else None
         if not own:
-            _check_reach(flag, ledger, copy)
+            _check_reach(flag, ledger)
         if not (own or ledger):
             return Doubts(paths=list(_changed_by_strangers(every, job.directory)))
         marks = [*(each.file for each in own), *([ledger.cluster] if ledger else [])]
         if not own:
             return _doubt(marks, notify)
-        own[-1].directory = own[-1].directory or (copy.directory if copy else "")
+        own[-1].directory = journals.directory_of(own[-1], ledger.notes if ledger else {})
         conversion = _Conversion(own[-1], job.directory, choice)
         conversion.check(is_alone=len(own) == 1)
         doubts = _doubt(marks, notify)
@@ -64,7 +63,7 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
 
 def convert_late(job: Job, title: str, ledger: Ledger, notify: Notify) -> Doubts:
     """The same once a first run has begun, with no journal in sight."""
-    _check_reach(Flag(job.directory, title), ledger, journals.in_ledger(ledger.notes))
+    _check_reach(Flag(job.directory, title), ledger)
     return _doubt([ledger.cluster], notify)
 
 
@@ -94,8 +93,9 @@ def _is_of(journal: Journal, directory: str, title: str, ledger: Ledger | None) 
     return (journal.directory, journal.title) == (directory, title)
 
 
-def _check_reach(flag: Flag, ledger: Ledger | None, copy: Journal | None) -> None:
+def _check_reach(flag: Flag, ledger: Ledger | None) -> None:
     """There is no journal here. Refuse if there should be one."""
+    copy = journals.in_ledger(ledger.notes) if ledger else None
     folder = os.path.dirname(copy.file) if copy else flag.home()
     if folder or (ledger and journals.has_receipts(ledger.notes)):
         where = f" ({os.path.dirname(os.path.dirname(folder))})" if folder else ""

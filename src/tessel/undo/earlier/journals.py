@@ -6,6 +6,7 @@ lie in *stashes*. A resume took over all that the journal before it said, and de
 
 import fcntl
 import json
+import marshal
 import os
 import stat
 from collections import defaultdict
@@ -142,6 +143,18 @@ def in_ledger(notes: Mapping[str, bytes]) -> Journal | None:
 def has_receipts(notes: Mapping[str, bytes]) -> bool:
     """Whether the job has overwritten an input. That is all that 0.1.0 told its ledger."""
     return any(value for key, value in notes.items() if key.startswith(_RECEIPTS))
+
+
+def directory_of(journal: Journal, notes: Mapping[str, bytes]) -> str:
+    """Return where its run began. A receipt names an original's path from there."""
+    if known := journal.directory or getattr(in_ledger(notes), "directory", ""):
+        return known
+    paths = {item: path for path, item in journal.originals.items() if item}
+    for key, value in notes.items():
+        for name, _, item, _ in marshal.loads(value) if value and key.startswith(_RECEIPTS) else ():
+            if paths.get(item, "").endswith(f"/{name}"):
+                return paths[item].removesuffix(f"/{name}")
+    return ""
 
 
 class Flag:

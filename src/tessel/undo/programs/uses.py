@@ -49,7 +49,12 @@ def gather(records: Iterable[Record], number: int, *, is_awaited: bool) -> Uses 
             uses.looks.append(Look(path, chr(record.a), record.b))
             uses.read |= {path} if chr(record.a) == _READS and not record.c else set()
             absent |= set() if record.b else {path}
-    uses.looks = [look for look in uses.looks if look.path not in uses.untracked]
+    names = set(map(os.path.basename, uses.untracked))
+    uses.looks = [
+        look
+        for look in uses.looks
+        if os.path.basename(look.path) not in names or _real(look.path) not in uses.untracked
+    ]
     seen = {look.path for look in uses.looks}
     for record in others:
         if record.kind == _WROTE:
@@ -59,6 +64,11 @@ def gather(records: Iterable[Record], number: int, *, is_awaited: bool) -> Uses 
         elif record.path in uses.written and not is_awaited:  # It may have waited for that path.
             return None
     return uses
+
+
+def _real(path: str) -> str:
+    folder, name = os.path.split(path)
+    return os.path.join(os.path.realpath(folder), name)
 
 
 def has_left_processes(log_folder: str, number: int) -> bool:
