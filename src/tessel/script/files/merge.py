@@ -10,6 +10,7 @@ from functools import cache
 from os import lstat, readlink  # By name, because the ones in `os` get wrapped.
 from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG
 
+from tessel.intercept.observer import paused
 from tessel.script.files.stashes import exists
 from tessel.values import tree
 from tessel.wire import reading
@@ -41,7 +42,7 @@ def _is_writable(descriptor: int) -> bool:
 
 def is_held(path: str) -> bool:
     """Whether a process on this machine has a file open for writing, as far as can be told."""
-    with suppress(OSError), reading.opened(path, os.O_NONBLOCK) as descriptor:
+    with paused(), suppress(OSError), reading.opened(path, os.O_NONBLOCK) as descriptor:
         try:
             # Whoever opens it during the lease causes a signal, and this one is ignored.
             fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
