@@ -17,6 +17,8 @@ def reach(moment):
 def bump(name="balance"):
     Path(name).write_text(Path(name).read_text() + "+")
 
+untracked("../programs")
+
 def program(number):
     os.system(f"echo {number} >> ../programs")
 
@@ -71,7 +73,7 @@ for n in range(4):
     model(run); sync(run); reach(f"in {n}")
     shutil.move(run / "restart", f"archive/all/{n}"); shutil.rmtree(run); reach(f"after {n}")""",
 }
-#: These start a program for each member, which only the one that was cut off may start again.
+#: These start a program for each member, and no resume may start one again.
 WITH_PROGRAMS = {
     "update-above": "bump()\n" + SKIP + "program(n)" + DONE,
     "update-under": SKIP + "program(n); bump()" + DONE,
@@ -118,7 +120,7 @@ def check_resume(study, lines, tmp_path):
     resumed = study.run(HELPERS + lines)
     assert resumed.stdout == unbroken.run(HELPERS + lines, "--sequential").stdout
     assert study.files() == unbroken.files()
-    assert not list(study.home.glob("originals/*"))
+    assert study.is_tidy()
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
@@ -140,27 +142,32 @@ def test_programs_that_have_finished_do_not_run_again(name, study, tmp_path):
     stop(study, WITH_PROGRAMS[name], "after 1")
     stop(study, WITH_PROGRAMS[name], "in 2")
     check_resume(study, WITH_PROGRAMS[name], tmp_path)
-    assert (tmp_path / "programs").read_text().replace("2\n2", "2").split() == list("0123")
+    assert (tmp_path / "programs").read_text().split() == list("0123")
 
 
-def test_a_cache_is_not_made_again(study):
-    lines = """os.makedirs("cache", exist_ok=True)
+@pytest.mark.parametrize(
+    ("cache", "printed"), [('untracked("cache")', ""), ('"cache"', "making it\n")]
+)
+def test_a_cache_is_made_again_unless_it_is_untracked(cache, printed, study):
+    lines = (
+        f"os.makedirs({cache}, exist_ok=True)"
+        + """
 if not os.path.exists("cache/grid"):
     print("making it")
     Path("cache/grid").write_text("3")
 for n in range(int(open("cache/grid").read())):
     write(f"out{n}"); deposit("balance")
 """
+    )
     study.fail(lines)
-    assert study.run(lines).stdout == ""
+    assert study.run(lines).stdout == printed
+    assert study.files()["balance"] == "0+++"
 
 
-def test_an_update_that_can_be_neither_undone_nor_skipped_stops_the_run(study):
+def test_updates_above_and_under_markers_of_programs_are_made_once(study):
     lines = "bump()\n" + SKIP + "program(n); bump()" + DONE
     stop(study, lines, "after 1")
-    for _ in range(2):
-        assert "balance twice" in study.run(HELPERS + lines, status=1).stderr
-    study.run(HELPERS + lines.replace("bump()\n", "# bump()\n", 1))
+    study.run(HELPERS + lines)
     assert study.files()["balance"] == "0+++++"
 
 
@@ -174,19 +181,22 @@ def test_an_analysis_reads_what_is_in_a_folder_that_the_script_made(study):
     lines = 'os.mkdir("run"); write("run/out"); Path("run/note").write_text("!")'
     study.fail(lines)
     (study.work / "run/mine").write_text("mine")
-    assert study.run('print(open("run/out").read())' + "\nraise NameError", status=1).stdout
-    study.run(lines)
+    analysis = 'print(open("run/out").read())\nraise NameError'
+    assert "--keep" in study.run(analysis, status=1).stderr
+    assert study.run(analysis, "--keep", status=1).stdout == "written\n"
+    study.run(lines.replace('os.mkdir("run")', 'os.makedirs("run", exist_ok=True)'))
     found = {name: text for name, text in study.files().items() if name.startswith("run/")}
     assert found == {"run/out": "written", "run/note": "!", "run/mine": "mine"}
 
 
 @pytest.mark.parametrize("is_edited", [False, True])
 def test_what_is_made_again_in_such_a_folder_is_saved_only_if_edited(is_edited, study):
-    lines = 'os.mkdir("run"); Path("run/note").write_text(str(time.time()))'
+    lines = 'os.mkdir("run"); Path("run/note").write_text("the same")'
     study.fail(lines)
     if is_edited:
         (study.work / "run/note").write_text("mine")
-    study.run(lines)
+        assert "--undo" in study.run(lines, status=1).stderr
+    study.run(lines, *["--undo"] * is_edited)
     assert study.saved() == ["note=mine"] * is_edited
 
 

@@ -1,4 +1,4 @@
-"""A done-marker lets an update stand while that is still pending."""
+"""A done-marker may come before its update, and a program between them."""
 
 from tests.files.test_second_runs import Study
 
@@ -17,7 +17,7 @@ def test_the_file_is_not_deleted_with_its_original(cluster, tmp_path):
     assert study.files()["balance"] == "0++++"
 
 
-def test_a_resume_skips_those_updates(cluster, tmp_path):
+def test_a_resume_makes_those_updates_once(cluster, tmp_path):
     study = Study(cluster.runner, tmp_path)
     study.fail(LINES)
     study.run(LINES)

@@ -1,4 +1,4 @@
-"""A resume cannot undo all that a program did, so it must not undo the program's record of it."""
+"""A program's updates are made once, however the script decides whether to start it."""
 
 import pytest
 
@@ -12,7 +12,7 @@ SKIPS = {
 
 
 @pytest.mark.parametrize("reader", SKIPS)
-def test_the_progress_that_a_program_notes_stands_with_its_work(reader, cluster, tmp_path):
+def test_the_progress_that_a_program_notes_goes_back_with_its_work(reader, cluster, tmp_path):
     study = Study(cluster.runner, tmp_path)
     study.fail(SKIPS[reader])
     study.run(SKIPS[reader])
@@ -39,7 +39,7 @@ def test_a_text_tools_change_to_a_tasks_input_goes_back(edit, cluster, tmp_path)
 @pytest.mark.parametrize(
     "guard", ['if not os.path.exists("done")', 'if sync(read("balance")) == "0"']
 )
-def test_but_it_stands_if_a_resume_may_skip_its_line(guard, cluster, tmp_path):
+def test_so_it_does_if_a_resume_could_skip_its_line(guard, cluster, tmp_path):
     study = Study(cluster.runner, tmp_path)
     lines = f'{guard}:\n    sync(read("balance"))\n    {EDITS[0]}\n    Path("done").touch()'
     study.fail(lines)

@@ -1,4 +1,4 @@
-"""A resume runs a program of the user's again, though the job has used up what that was given."""
+"""What a program was given comes back for a resume, though the job has used it up."""
 
 import pytest
 
@@ -67,30 +67,30 @@ def test_an_archive_keeps_the_folder_that_tar_removed(study):
     assert listing.split() == ["m/", "m/new", "m/restart"]
 
 
-@pytest.mark.parametrize("edit", ['write("part3")\n', 'os.environ["UNIT"] = "K"\n'])
-def test_a_merge_that_would_be_another_is_refused_and_undone(edit, study):
+@pytest.mark.parametrize(
+    ("edit", "more"), [('write("part3")\n', "written"), ('os.environ["UNIT"] = "K"\n', "")]
+)
+def test_an_edited_merge_has_the_parts_that_had_gone(edit, more, study):
     study.fail(MERGE + REMOVE)
-    assert "without" in study.run(edit + MERGE + REMOVE, status=1).stderr
-    assert study.files()["merged"] == WHOLE["merged"]
-    write_files(study.work, {"part1": "1\n"})
     study.run(edit + MERGE + REMOVE)
-    assert study.files()["merged"].startswith(WHOLE["merged"])
+    assert study.files()["merged"] == WHOLE["merged"] + more
 
 
 def test_what_a_program_overwrites_with_new_work_is_saved(study):
     study.fail(MERGE + REMOVE)
     write_files(study.work, {"part0": "0\n"})
     study.run(MERGE + REMOVE)
-    assert study.saved() == ["merged=1\nwritten"]
+    assert (study.files()["merged"], study.saved()) == ("0\n1\nwritten", ["merged=1\nwritten"])
 
 
-def test_a_loop_goes_on_with_the_inputs_that_are_left(study):
+@pytest.mark.parametrize(("count", "options"), [(3, []), (2, ["--keep"])])
+def test_a_loop_uses_each_input_once(count, options, study):
     write_files(study.work, {"part2": "2\n", "part3": "3\n"})
     lines = """for part in sorted(glob.glob("part*"))[:%d]:
     os.system(f"sh ../tools/join {part} > new; cat new >> merged; rm {part}")\n"""
     study.fail(lines % 1)
-    study.run(lines % 2)
-    assert (results(study), study.saved()) == ({"merged": "1\n2\n3\n", "new": "3\n"}, [])
+    study.run(lines % count, *options)
+    assert results(study) == {"merged": "1\n2\n3\n", "new": "3\n"}
 
 
 def test_a_program_whose_input_is_still_whole_can_be_edited(study):
@@ -99,14 +99,13 @@ os.environ["UNIT"] = "%s"
 os.system("gzip -dc < part1.gz > new; echo $UNIT >> new")"""
     study.fail(lines % "C")
     study.run(lines % "K")
-    assert ((study.work / "new").read_text(), study.saved()) == ("1\nK\n", [])
+    assert ((study.work / "new").read_text(), study.saved()) == ("1\nK\n", ["new=1\nC\n"])
 
 
-def test_the_output_that_a_first_one_displaces_is_saved(study):
+def test_a_merge_that_is_repeated_leaves_nothing_to_save(study):
     study.fail(MERGE + REMOVE)
-    notices = study.run(MERGE + REMOVE).stderr
-    (saved,) = study.home.glob("rolled-back/**/merged")
-    assert saved.read_text() == "written" and str(saved) in notices
+    study.run(MERGE + REMOVE)
+    assert (results(study), study.saved()) == (WHOLE, [])
 
 
 def test_a_file_keeps_the_listed_parts_that_were_folded_into_it(study):
@@ -157,7 +156,7 @@ def test_a_program_may_set_a_tasks_input_again_and_write_a_log(study):
     lines = 'sync(read("table"))\nsubprocess.run("sh ../tools/set > log", shell=True, check=True)'
     study.fail(lines)
     study.run(lines)
-    assert study.files()["table"].startswith("K\nset\n")
+    assert study.files()["table"] == "K\nset\n"
 
 
 def test_a_new_archive_keeps_parts_that_a_program_removed(study):
@@ -181,8 +180,9 @@ def test_a_conversion_that_uses_up_files_out_of_sight_keeps_their_rows(study):
     assert study.files()["table"] == "5\n1\n"
 
 
-def test_a_program_that_failed_goes_on_from_where_it_was(study):
+@pytest.mark.parametrize(("options", "balance"), [([], "0+"), (["--keep"], "0++")])
+def test_a_program_that_failed_goes_on_from_where_it_was_only_if_kept(options, balance, study):
     lines = 'sync(read("balance")); os.system("sh ../tools/edit; grep -q ++ balance")'
     study.fail(lines)
-    study.run(lines)
-    assert study.files()["balance"] == "0++"
+    study.run(lines, *options)
+    assert study.files()["balance"] == balance

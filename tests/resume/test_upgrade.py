@@ -10,7 +10,7 @@ from collections import Counter
 
 import pytest
 
-from tests.support.releases import COMMITS, CURRENT, REDO, TAKE, Installation, build_release
+from tests.support.releases import CURRENT, REDO, TAKE, Installation, since
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, read_files, write_files
 
 VARIED = """
@@ -157,16 +157,6 @@ DONE.update(["overwrite", "lay_out", "amend", "surroundings"])
 
 def tasks_run(outcome):
     return Counter(re.findall(r"<ran (\w+)>", outcome.stderr))
-
-
-@pytest.fixture(scope="module")
-def earlier(request, tmp_path_factory):
-    return build_release(request.param, tmp_path_factory.mktemp("release"))
-
-
-def since(first):
-    releases = [release for release in COMMITS if release >= first]
-    return pytest.mark.parametrize("earlier", releases, indirect=True)
 
 
 class UpgradedJob:

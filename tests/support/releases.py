@@ -22,6 +22,12 @@ CURRENT = Path(tessel.__file__).parents[1]
 _COLLECT_ONLY_WHEN_ASKED = "import gc; gc.set_threshold(0)\n"
 
 
+def since(first):
+    """Run a test with each release from this one on as its fixture `earlier`."""
+    releases = [release for release in COMMITS if release >= first]
+    return pytest.mark.parametrize("earlier", releases, indirect=True)
+
+
 def build_release(release, folder):
     """Put a release's package into `folder`, compiled for this Python. Return what to import."""
     git, commit = ["git", "-C", Path(__file__).parents[2]], COMMITS[release]
