@@ -105,6 +105,14 @@ void note_use(const Site *site, How how, bool only_appends) {
         add_record(CALLS, WROTE, site->path, (Facts){.a = only_appends, .c = !site->is_tracked});
 }
 
+/* A write through a descriptor may be to a file that another call is using. */
+void note_write(int file) {
+    struct statx status;
+    if (head->open_calls && !describe(file, "", AT_STATX_DONT_SYNC, &status) &&
+        is_first(WROTE, "", mix(mix(status.stx_ino, own_call), head->open_calls)))
+        add_record(CALLS, WROTE, "", (Facts){status.stx_ino});
+}
+
 /* For LOG. */
 
 static void note_found(const Site *site, How how) {
@@ -128,12 +136,17 @@ static bool is_plainly_exempt(const char *path) {
 void note_look(int at, const char *path, How how) {
     Site site;
     bool only_asks = how == ASKS || how == ASKS_LINK;
-    if (!path || !*path || is_kernels(path) || (only_asks && !own_call) || !take_log_lock())
+    if (!path || !*path || is_kernels(path) || (only_asks && !own_call && !(head && head->open_calls)) ||
+        !take_log_lock())
         return;
     int following = how == ASKS_LINK ? NO_FOLLOW : FOLLOW;
     bool is_found = (own_call || !is_plainly_exempt(path)) && !find_site(&site, at, path, following);
     if (is_found && !only_asks)
         note_found(&site, how);
+    if (!own_call && is_found && head->open_calls && is_first(LOOK, site.path, -head->open_calls))
+        add_record(CALLS, LOOK, site.path, (Facts){0, how});
+    if (own_call && how != UPDATES && is_found) /* The way to it may be the call's own link. */
+        note_sight(site.path, how);
     if (own_call && how != UPDATES && !(is_found && (is_calls_own(site.path) || is_kernels(site.path))) &&
         spell_out(site.path, at, path))
         note_sight(site.path, how);
@@ -237,7 +250,7 @@ static bool only_sends(int socket) {
 }
 
 /* LOG gets an address again only if a path has been missed since. */
-void note_connection(int socket, const struct sockaddr *given, socklen_t size) {
+void note_connection(Call *call, int socket, const struct sockaddr *given, socklen_t size) {
     Address address = {0};
     char text[ADDRESS_BYTES], link[64] = "/proc/self/exe", program[PATH_MAX] = "";
     if (!given || only_sends(socket))
@@ -254,13 +267,32 @@ void note_connection(int socket, const struct sockaddr *given, socklen_t size) {
         sprintf(link, "/proc/%d/exe", subject);
     RAW(readlinkat, AT_FDCWD, link, program, sizeof program - 1);
     Facts facts = {0, !is_script, RAW(gettid) != RAW(getpid), 0, program};
-    if (own_call && !(its_call && *its_call == own_call) && is_first(CONNECTED, text, own_call))
-        add_record(CALLS, CONNECTED, text, facts);
+    long *is_noted = SLOT(long, NOTE, CONNECTED, hash_text(text), own_call);
+    if (own_call && !(its_call && *its_call == own_call) && !*is_noted) {
+        call->records[CALLS] = add_record(CALLS, CONNECTED, text, facts);
+        *(call->counters[1] = is_noted) = true;
+    }
+    if (its_call && *its_call && *its_call != own_call) /* That call serves another process. */
+        add_record(CALLS, CONNECTED, text, facts)->mark = *its_call;
     long *misses = SLOT(long, COUNTER, hash_text(text), facts.a, facts.b);
     if (!its_call && *misses <= shared->misses) {
-        add_record(LOG, CONNECTED, text, facts);
-        *misses = shared->misses + 1;
+        call->records[LOG] = add_record(LOG, CONNECTED, text, facts);
+        *(call->counters[0] = misses) = shared->misses + 1;
         sync_log();
     }
+    call->ending = ENDS_CONNECTION;
+    give_log_lock();
+}
+
+/* One that nothing listened to has done nothing. MPI's launchers try every X display so. */
+void after_connection(Call *call, bool is_refused) {
+    if (!is_refused || !take_log_lock())
+        return;
+    for (Log log = LOG; log < LOGS; log++)
+        if (call->records[log])
+            call->records[log]->state = REFUSED;
+    for (int at = 0; at < 2; at++)
+        if (call->counters[at])
+            *call->counters[at] = 0;
     give_log_lock();
 }

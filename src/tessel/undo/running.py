@@ -27,6 +27,7 @@ from tessel.undo import (
     tidying,
 )
 from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.earlier import doubts
 from tessel.undo.jobs import LoggedRun, State, locked
 from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
 from tessel.undo.steps import Steps
@@ -42,7 +43,7 @@ class Run:
         self.log_folder = logged.folder
         self.token = flags.token_of(logged.index)  #: Names this run, for `check`.
         self.keeps, self._insists = choice.keep, choice.undo or choice.keep
-        self.is_resumed = logged.entry.number > 0
+        self.is_resumed, self.began_ns = logged.entry.number > 0, logged.entry.began_ns
         with open(logged.log.file, "r+b") as log:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
         self._steps, self._numbers = Steps(logged, notify), itertools.count()
@@ -60,6 +61,11 @@ class Run:
     def has_changes(self) -> bool:
         with observer.paused():
             return any(each.kind in CHANGES for each in self._logged.log.records())
+
+    @property
+    def is_live(self) -> bool:
+        """Whether this is the script's own process, and its changes are still being logged."""
+        return self._is_current() and os.getpid() == self._process and not self._head[Head.GAVE_UP]
 
     def check(self, token: str) -> None:
         """Refuse if an earlier run's token, which was kept elsewhere, shows the log to be stale."""
@@ -114,6 +120,14 @@ class Run:
                 if top in slots
             )
             return [item for item in found if files.exists(item)]
+
+    def all_leftovers(self) -> list[str]:
+        """Return where the files and folders lie that undone runs had left."""
+        return [slot for slots in self._slots for slot in slots.values()]
+
+    def note_call(self, number: int) -> None:
+        """Name the latest recorded call, or 0 if none is running. See `programs`."""
+        self._head[Head.OPEN_CALLS] = number
 
     def mark(self, mark: int) -> None:
         """Name the call that the script's next changes follow. Marks rise, and 0 is none."""
@@ -170,13 +184,20 @@ class Run:
             self._sum_up()
             if self._insists or room.explain(self._logged):
                 return
-            if not (missed := looks.missed_work(self._logged, is_whole=True)):
+            repeated = doubts.repeated(self._logged)
+            if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
                 return
             with locked(self.folder):
                 self._is_over = True
                 observer.detach()
                 survivors.end(self._logged)
-                resuming.withdraw(self._logged, missed[0], self._notify)
+                resuming.withdraw(self._logged, missed and missed[0], self._notify)
+        if not missed:
+            raise Refused(
+                f"this run may have updated {named(repeated)} twice, so it is undone. An earlier"
+                " release changed that too, and kept no original. Put back what the job began"
+                " with, and give the same command again. If the update is right, add --undo"
+            )
         raise Refused(
             f"the edited script looked for {named(missed[1])}, which the stopped run had made or"
             " changed, and did not do that again. This run is undone, and the files are as the"
