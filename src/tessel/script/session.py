@@ -92,7 +92,8 @@ class Session(engine.Engine):
         )
         raise_error = self._failures.raise_error
         try:
-            begun = transaction.begin(options, job.title, None if is_new else link)
+            home = str(embedded.path) if embedded else ""
+            begun = transaction.begin(options, job.title, None if is_new else link, home)
         except JobStopped:
             self._leave_untouched()
             raise
@@ -235,19 +236,21 @@ class Session(engine.Engine):
             summary = self._end_job(is_success(error) or not self.is_resumable)
         except BaseException as late:
             error = _after(error, late)
-        if not self._is_finished and self.is_resumable:
+        # `tessel graph` leaves a job only if a later run has files to put back.
+        is_spare = self._is_for_graph and not self._transaction.run.has_changes
+        finished = self._is_finished or is_spare or not self.is_resumable
+        if not finished:
             try:
                 self._transaction.stop(error, has_progressed=bool(summary and summary.executed))
             except JobStopped as refusal:
                 error = refusal
         with contextlib.ExitStack() as cleanup:
-            finished = self._is_finished or not self.is_resumable
             cleanup.callback(self._progress.close, finished)
             if self._waiter is not None:
                 cleanup.callback(self._waiter.objects.close)
             keep = self._is_finished and summary is not None and summary.is_kept
             if self._embedded:
-                cleanup.callback(self._stop_embedded, self._embedded, finished, keep)
+                cleanup.callback(self._embedded.stop, discard=finished and not keep, keep=keep)
             if finished:
                 cleanup.callback(self._transaction.commit)
             if self._embedded and self._is_finished:  # A listed job must still have its log.
@@ -259,11 +262,6 @@ class Session(engine.Engine):
             except OSError as trouble:  # Another status would have a finished job run again.
                 self._link.on_notice(f"cannot write {self._report}: {trouble.strerror}")
         return error
-
-    def _stop_embedded(self, embedded: Embedded, finished: bool, keep: bool) -> None:
-        """`tessel graph` leaves a job only if a later run has files to put back."""
-        is_spare = self._is_for_graph and not self._transaction.run.has_changes
-        embedded.stop(discard=(finished and not keep) or is_spare, keep=keep)
 
     def _close_output(self, error: BaseException | None) -> None:
         """Raise if any of it could not be written. Python would find that out too late."""

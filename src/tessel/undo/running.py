@@ -6,7 +6,7 @@ import os
 import threading
 from collections.abc import Collection, Iterator
 from contextlib import contextmanager
-from functools import cached_property, wraps
+from functools import wraps
 from importlib.machinery import FileFinder
 from pathlib import Path
 
@@ -19,6 +19,7 @@ from tessel.undo import (
     flags,
     leftovers,
     looks,
+    neighbours,
     resuming,
     room,
     stores,
@@ -26,11 +27,13 @@ from tessel.undo import (
     tidying,
 )
 from tessel.undo.choices import Choice, Notify, Refused, named
+from tessel.undo.earlier import doubts
 from tessel.undo.jobs import LoggedRun, State, locked
 from tessel.undo.records import CHANGES, DESTRUCTIVE, IS_AHEAD, Head, Kind
 from tessel.undo.steps import Steps
 
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
+_AGAIN = 99  # The status by which a script asks a batch system to submit it again.
 
 
 class Run:
@@ -40,22 +43,29 @@ class Run:
         self.log_folder = logged.folder
         self.token = flags.token_of(logged.index)  #: Names this run, for `check`.
         self.keeps, self._insists = choice.keep, choice.undo or choice.keep
-        self.is_resumed = logged.entry.number > 0
+        self.is_resumed, self.began_ns = logged.entry.number > 0, logged.entry.began_ns
         with open(logged.log.file, "r+b") as log:
             self._head = memoryview(mmap.mmap(log.fileno(), HEAD_BYTES)).cast("q")
         self._steps, self._numbers = Steps(logged, notify), itertools.count()
-        self._lock = threading.Lock()
+        self._lock, self._removed = threading.Lock(), set[str]()
+        plans = (plan for _, plan in leftovers.undone_plans(logged.index))
+        self._slots = [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
         self._process, self._is_over = os.getpid(), False
         _hide_import_listings()
 
     @property
     def is_edited(self) -> bool:
-        return self.is_resumed and looks.is_edited_since(self._index.logged()[-2])
+        return self.is_resumed and looks.may_differ_from(self._index.logged()[-2])
 
     @property
     def has_changes(self) -> bool:
         with observer.paused():
             return any(each.kind in CHANGES for each in self._logged.log.records())
+
+    @property
+    def is_live(self) -> bool:
+        """Whether this is the script's own process, and its changes are still being logged."""
+        return self._is_current() and os.getpid() == self._process and not self._head[Head.GAVE_UP]
 
     def check(self, token: str) -> None:
         """Refuse if an earlier run's token, which was kept elsewhere, shows the log to be stale."""
@@ -66,11 +76,14 @@ class Run:
             raise finding.stale(self._index)
 
     def note_edit(self) -> None:
-        """Something else differs from the last run, such as a variable or a task's input."""
-        if self.is_resumed and not self._logged.entry.is_edited and self._is_current():
-            with observer.paused(), self._lock:
-                self._logged.entry.is_edited = True
-                self._index.save()
+        """An input that the observer has not seen differs from the last run's."""
+        self._logged.entry.is_edited = True
+        self._save_entry()
+
+    def note_other_variables(self) -> None:
+        """This run may miss the last one's work, as after an edit. But no leftovers return."""
+        self._logged.entry.has_other_variables = True
+        self._save_entry()
 
     def exempt(self, path: str) -> None:
         """Stop tracking a path, and all below it."""
@@ -89,6 +102,11 @@ class Run:
         """Note that a task has read, missed or listed a path."""
         observer.look(path, "l" if listed else "r")
 
+    def saw_removed(self, path: str) -> None:
+        """Note that a task has removed a path, which may never have been on disk in this run."""
+        if any(files.is_within(path, slots) for slots in self._slots):
+            self._removed.add(path)
+
     def leftover(self, path: str) -> str | None:
         """Return where the latest file lies that an undone run had left at a path."""
         return next(iter(self.leftovers(path)), None)
@@ -102,6 +120,14 @@ class Run:
                 if top in slots
             )
             return [item for item in found if files.exists(item)]
+
+    def all_leftovers(self) -> list[str]:
+        """Return where the files and folders lie that undone runs had left."""
+        return [slot for slots in self._slots for slot in slots.values()]
+
+    def note_call(self, number: int) -> None:
+        """Name the latest recorded call, or 0 if none is running. See `programs`."""
+        self._head[Head.OPEN_CALLS] = number
 
     def mark(self, mark: int) -> None:
         """Name the call that the script's next changes follow. Marks rise, and 0 is none."""
@@ -155,15 +181,23 @@ class Run:
         """
         with observer.paused():
             self._require_current()
+            self._sum_up()
             if self._insists or room.explain(self._logged):
                 return
-            if not (missed := looks.missed_work(self._logged, is_whole=True)):
+            repeated = doubts.repeated(self._logged)
+            if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
                 return
             with locked(self.folder):
                 self._is_over = True
                 observer.detach()
                 survivors.end(self._logged)
-                resuming.withdraw(self._logged, missed[0], self._notify)
+                resuming.withdraw(self._logged, missed and missed[0], self._notify)
+        if not missed:
+            raise Refused(
+                f"this run may have updated {named(repeated)} twice, so it is undone. An earlier"
+                " release changed that too, and kept no original. Put back what the job began"
+                " with, and give the same command again. If the update is right, add --undo"
+            )
         raise Refused(
             f"the edited script looked for {named(missed[1])}, which the stopped run had made or"
             " changed, and did not do that again. This run is undone, and the files are as the"
@@ -207,6 +241,7 @@ class Run:
             if not self._is_current():
                 return
             observer.sync()
+            self._sum_up()
             if reason := room.explain(self._logged):
                 self._notify(f"{reason}. It can only be resumed with --keep")
                 return
@@ -218,24 +253,30 @@ class Run:
             if status is not None:
                 self._note_exit(status, has_progressed)
 
+    def _sum_up(self) -> None:
+        if self._removed:
+            files.store(f"{self.log_folder}/{looks.REMOVED}", sorted(self._removed))
+        neighbours.warn(self._logged, self._notify)
+
     def _note_exit(self, status: int, has_progressed: bool) -> None:
         self._logged.entry.status = status
-        with self._lock:
-            self._index.save()
-        if has_progressed or not self.is_resumed:
+        self._save_entry()
+        if self.keeps or not looks.has_seen_own_paths(self._logged):
             return
-        last = self._index.logged()[-2]
-        if last.entry.status != status or last.entry.state != State.UNDONE or self.is_edited:
-            return
-        if not looks.has_seen_own_paths(self._logged):
-            return
-        text = (
-            f"this run exited with {status} as the last one did, whose files it had undone, and no"
-            " new task was done. If the script goes on from its own files, run it with --keep"
-        )
-        if status != 1:
-            raise Refused(text)  # Or whatever submits it again would do so for ever.
-        self._notify(text)
+        last = self._index.runs[-2] if self.is_resumed and not self.is_edited else None
+        advice = "If the script is to go on from its own files, run it with --keep"
+        if last and (last.status, last.state) == (status, State.UNDONE) and not has_progressed:
+            text = f"this run exited with {status} as the last one did, whose files it had undone"
+            if status == _AGAIN:  # Or whatever submits it again would do so for ever.
+                raise Refused(f"{text}, and no new task was done. {advice}")
+            self._notify(f"{text}. {advice}")
+        elif status == _AGAIN:
+            self._notify(f"the next run will undo this one's changes of files first. {advice}")
+
+    def _save_entry(self) -> None:
+        with observer.paused(), self._lock:
+            if self._is_current():
+                self._index.save()
 
     def _is_current(self) -> bool:
         return not self._head[Head.FENCED] and not self._is_over
@@ -248,11 +289,6 @@ class Run:
         with observer.paused(), self._lock:
             stores.make(folder := f"{self._logged.store_near(path)}/{name}")
         return folder
-
-    @cached_property
-    def _slots(self) -> list[dict[str, str]]:
-        plans = (plan for _, plan in leftovers.undone_plans(self._index))
-        return [{move.now: move.slot for move in plan.leftovers()} for plan in plans]
 
 
 _acting = threading.local()
