@@ -79,14 +79,15 @@ def test_a_call_larger_than_the_whole_window_is_admitted(cluster, tmp_path):
 
 
 @pytest.fixture
-def cramped(testbed):
-    """A runner for three nodes whose disks hold 48 MB each."""
+def cramped(testbed, request):
+    """A runner for three nodes whose disks hold 48 MB each, or what the test asks for."""
+    size = getattr(request, "param", "48m")
     if not can_isolate():
         pytest.skip("small disks need the right to make namespaces")
     for node in testbed.nodes:
         node.kill()
         shutil.rmtree(node.disk)
-        mount = f'mount -t tmpfs -o size=48m small {node.drive} && exec "$@"'
+        mount = f'mount -t tmpfs -o size={size} small {node.drive} && exec "$@"'
         node.prefix = ["unshare", "--mount", "sh", "-c", mount, "sh"]
         node.start()
     testbed.await_ready(testbed.nodes)

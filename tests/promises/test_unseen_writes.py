@@ -226,3 +226,47 @@ def test_a_static_program_that_met_a_full_disk_runs_again(cramped, tmp_path):  #
     (marks := tmp_path / "marks").mkdir()
     outcome = run(cramped, work, body, args=[marks])
     assert outcome.stdout == "10000\n", str(outcome)
+
+
+@pytest.mark.skipif(not shutil.which("cc"), reason="needs a C compiler")
+@pytest.mark.parametrize("cramped", ["4g"], indirect=True)
+def test_a_roomy_disk_fills_for_a_moment_under_a_static_program(cramped, tmp_path):  # noqa: F811
+    model = """
+        #include <stdio.h>
+        int main(void) {
+            puts("ready"), fflush(stdout), getchar();
+            for (int n = 0; n < 1000; n++) dprintf(2, "%9d\\n", n);
+            puts("written"), fflush(stdout), getchar();
+        }
+    """
+    body = """
+        import subprocess
+        from pathlib import Path
+
+        FILL = "mount -o remount,size=40m $PWD && cat /dev/zero > ballast 2>&-"
+        FREE = "rm ballast && mount -o remount,size=4g $PWD"
+        AS_STRANGER = "import ctypes, sys; ctypes.CDLL('libc.so.6').system(sys.argv[1].encode())"
+
+        @task
+        def simulate(out: tessel.WriteFile, folder):
+            mark = Path(folder, "tried")
+            drives = filter(os.path.ismount, Path(folder, "drives").iterdir())
+            drives = [] if mark.exists() else [tessel.untracked(drive) for drive in drives]
+            mark.touch()
+            with open(out, "w") as file:
+                model = subprocess.Popen("./model", stdin=-1, stdout=-1, stderr=file, bufsize=0)
+            for command in FILL, FREE:
+                model.stdout.readline()
+                for drive in drives:
+                    subprocess.run([sys.executable, "-c", AS_STRANGER, command], cwd=drive)
+                model.stdin.write(b"x")
+            model.wait()
+            return len(drives)
+
+        print(tessel.sync(simulate("out", tessel.untracked(sys.argv[1]))), os.path.getsize("out"))
+    """
+    write_files(work := tmp_path / "work", {"model.c": model})
+    if subprocess.run(["cc", "-w", "-static", "model.c", "-o", "model"], cwd=work).returncode:
+        pytest.skip("needs a static C library")
+    outcome = run(cramped, work, body, args=[tmp_path])
+    assert outcome.stdout == "0 10000\n", str(outcome)  # It was not the attempt that filled it.

@@ -97,6 +97,8 @@ class Scheduler:
         self._waiting["show"] = self._may_show
         shower._thread.start()
         self._retire_batch, retirer._retire = retirer._retire, self._retire
+        past = retirer._past
+        past.await_entry = lambda ticket: self.pause(until=lambda: past._history.entered >= ticket)
         self._wait_for_master, link._wait = link._wait, self._wait
         sys.addaudithook(self._hear)
         self._own.name = "script"

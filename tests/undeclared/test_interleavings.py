@@ -101,6 +101,13 @@ def fill(folder: ReadWriteDir, text):
     Path(folder, "d.txt").unlink(missing_ok=True)
 
 @task
+def patch(path: WriteFile, text):
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o666)
+    os.write(descriptor, text[: 2 if os.fstat(descriptor).st_size else 3].encode())
+    os.close(descriptor)
+
+@task
 def undeclared(path, text):
     put(path, text)
 '''

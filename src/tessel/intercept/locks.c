@@ -67,9 +67,13 @@ int check_lock_file(const Place *place) {
 int check_lock(int descriptor, bool waits) {
     char path[PATH_MAX];
     Place place;
-    if (!is_viewing() || descriptor_path(descriptor, path) < 0 || without_root(path) == path)
+    if (!is_viewing() || descriptor_path(descriptor, path) < 0)
         return 0;
-    if (resolve(&place, AT_FDCWD, without_root(path), NO_FOLLOW) < 0 || place.side != PRIVATE)
+    if (resolve(&place, AT_FDCWD, without_root(path), NO_FOLLOW) < 0 || place.side == OUTSIDE)
+        return 0;
+    if (!waits && !(place.flags & DECLARED)) /* The script may have held it at the call. */
+        count_event(TRIED_LOCK, place.name);
+    if (without_root(path) == path || place.side != PRIVATE)
         return 0;
     return waits && !(place.flags & DECLARED) ? take_lock(place.name) : check_lock_file(&place);
 }
@@ -114,8 +118,10 @@ int flock(int file, int operation) {
     Place place;
     /* HDF5 takes this to read. Kept, it would make the script, which has run ahead, fail to write
      * the file again. The read is checked later, so it is enough to know that no writer has it. */
-    if (operation == (LOCK_SH | LOCK_NB) && is_read_in_place(file, &place))
+    if (operation == (LOCK_SH | LOCK_NB) && is_read_in_place(file, &place)) {
+        check_lock(file, false);
         return KERNEL(flock, file, operation) < 0 ? -1 : KERNEL(flock, file, LOCK_UN);
+    }
     if (operation & LOCK_EX && is_lent(file)) /* Other tasks may have the same file open. */
         prepare_descriptor(file);
     /* The program `flock` only reads its file, which is on the disk once a task has retired. */

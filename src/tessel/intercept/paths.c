@@ -3,7 +3,7 @@
 
 #include <sys/mman.h>
 
-enum { MAX_LINKS = 40, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED | UNTRACKED };
+enum { MAX_LINKS = 40, POLLS = 64, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED | UNTRACKED };
 typedef enum { DONE, FAILED, AGAIN } Outcome;
 
 pid_t subject;
@@ -43,6 +43,17 @@ void note(const Place *place, unsigned use) {
     bool is_on_the_way = place->flags & ABOVE_MARK && S_ISDIR(place->status.st_mode);
     if (use & LISTED || !(is_own || is_on_the_way))
         add_flags(place->name, use, &place->status);
+}
+
+/* A thread of the script has changed a path since the call. The task was given what was there
+ * before, but if it keeps looking, it is waiting for that thread. It then gets to see the disk. */
+static unsigned flags_at_look(const char *name, const char *private) {
+    unsigned flags = flags_of(name);
+    if ((flags & (EXPIRING | OCCUPIED | WRITTEN)) != EXPIRING || count_event(POLLED, name) < POLLS)
+        return flags;
+    KERNEL(unlinkat, AT_FDCWD, private, 0);
+    add_flags(name, NOTHING | NO_FOLDER, NULL);
+    return flags & ~(ABSENT | GIVEN);
 }
 
 /* Finds out what is at `place->name`, whose flags are known. */
@@ -131,7 +142,7 @@ static Outcome walk(Place *place, char *text, int following) {
         *end++ = '/';
         end = mempcpy(end, part, length);
         *end = 0;
-        unsigned own = flags_of(name), above = place->flags & INHERITED;
+        unsigned own = flags_at_look(name, place->private), above = place->flags & INHERITED;
         place->flags = own & TRACKED ? (own | above) & ~(EXEMPT | DIRECT | UNTRACKED) : own | above;
         if (!strcmp(end - length, "__pycache__"))
             place->flags |= EXEMPT;
@@ -275,7 +286,7 @@ static int show_disks(const struct dirent64 *entry, const Merge *merge) {
          *end = stpcpy(private, folder->private);
     strcpy(stpcpy(end, folder->name[1] ? "/" : ""), entry->d_name);
     struct stat status;
-    unsigned flags = flags_of(name);
+    unsigned flags = flags_at_look(name, private);
     if (!(flags & (HIDING | WRITTEN | ABOVE_MARK)))
         return merge->visit(entry, merge->context);
     if (!status_of(private, &status))

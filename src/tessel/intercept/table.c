@@ -125,6 +125,15 @@ void note_listing(const char *folder, char *names, size_t size) {
     find_or_add(names);
 }
 
+/* Counts an event at a path, in an entry with no flags whose name starts with the event's letter. */
+long count_event(char event, const char *name) {
+    char text[PATH_MAX + 1] = {event};
+    strcpy(text + 1, name);
+    Entry *entry = find_or_add(text);
+    add_state(NOTED);
+    return entry ? __atomic_add_fetch(&entry->size, 1, __ATOMIC_ACQ_REL) : 0;
+}
+
 bool is_on_nodes_disk(const struct stat *status) { return status->st_dev == table->device; }
 
 void note_fault(int error) {

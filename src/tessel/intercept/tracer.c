@@ -20,7 +20,6 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
-#include <sys/statfs.h>
 #include <sys/uio.h>
 #include <sys/user.h>
 #include <sys/wait.h>
@@ -43,7 +42,6 @@ typedef struct user_regs_struct Registers;
 #endif
 
 enum { ROOM_BYTES = ROOT_MAX + PATH_MAX, MAX_RULES = 160, NO_CALL = -1 };
-enum { TIGHT_BYTES = 1 << 30 };
 
 /* A system call that writes through a descriptor. */
 typedef struct {
@@ -358,13 +356,6 @@ static struct sock_filter *add_stop(struct sock_filter *rule, int number) {
     return rule;
 }
 
-/* A stop makes a small write some forty times slower. */
-static bool is_disk_tight(void) {
-    struct statfs disk;
-    return is_viewing() && KERNEL(statfs, view_root(), &disk) == 0 && disk.f_blocks &&
-           disk.f_bavail * disk.f_frsize < TIGHT_BYTES;
-}
-
 bool stop_at_path_calls(void) {
     struct sock_filter rules[MAX_RULES] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, arch)),
@@ -375,9 +366,9 @@ bool stop_at_path_calls(void) {
     struct sock_filter *end = add_stop(add_stop(rules + 4, SYS_getcwd), SYS_getdents64);
     for (const PathCall *call = path_calls; call->number >= 0; call++)
         end = add_stop(end, call->number);
-    bool is_tight = is_disk_tight();
+    /* A write then takes 35 microseconds, and not 3. But any of them may find the disk full. */
     for (const WriteCall *call = write_calls; call->number >= 0; call++)
-        if (is_tight || call->number == SYS_ftruncate)
+        if (is_viewing() || call->number == SYS_ftruncate)
             end = add_stop(end, call->number);
     *end++ = (struct sock_filter)BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
     struct sock_fprog filter = {end - rules, rules};

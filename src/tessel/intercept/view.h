@@ -77,7 +77,10 @@ enum {
     FORTRANS = EXECUTED, /* Of a bait: a Fortran program was given it, */
     NOTICED = LISTED,    /* and its path has been used since. */
     FORBIDDEN = STOOD_IN, /* Without OCCUPIED: another's file, which the task may only replace. */
+    EXPIRING = CLEARED,   /* Without OCCUPIED: given, but only until the task polls it. */
 };
+
+enum { POLLED = 'p', TRIED_LOCK = 'l' }; /* Events. `table.py` has the same letters. */
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */
 
@@ -180,6 +183,7 @@ bool is_viewing(void);
 const char *view_root(void);
 char *without_root(char *path);
 unsigned flags_of(const char *name);
+long count_event(char event, const char *name);
 void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);
 

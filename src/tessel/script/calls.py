@@ -240,7 +240,7 @@ class Caller:
                 result, is_unknown = self._finish(line, ticket, args, kwargs, caller)
                 must_wait |= is_unknown
             if self._open_files.paths and not is_helper:
-                self._open_files.after_call(site, ticket, (*args, *kwargs.values()))
+                self._open_files.after_call(site, ticket)
             self.last_call = perf_counter()
             if not (must_wait or self._sites.must_wait(site, caller)):
                 path = line.path and line.path.of(args, kwargs)

@@ -131,8 +131,7 @@ class Submitter:
         submit, function = self._building_way(form, site), site.function
         if function is None or site.is_lifted:
             return submit
-        submit = self._waiter.ambient.way(submit, site)
-        return self._files.turns.taken_by(submit, function, form.shape)
+        return self._waiter.ambient.way(submit, site)
 
     def _building_way(self, form: Form, site: Site) -> Submit:
         """Put on disk those of the script's changes that a task may build on undeclared."""

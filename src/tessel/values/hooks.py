@@ -31,9 +31,6 @@ is_older_job: Callable[[], bool] = bool
 #: Says whether a release after 0.3.1 began it.
 is_latest_job: Callable[[], bool] = lambda: True  # noqa: E731
 
-#: Whether a path is, or lies in, one that the script got from `mkdtemp` or its like.
-is_own_temporary: Callable[[str], bool] = lambda path: False  # noqa: E731
-
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731
 #: Says whether the last thing printed is an event that ends with this list, which may still grow.

@@ -15,6 +15,7 @@ from typing import Any
 import msgspec
 
 from tessel.values import origin
+from tessel.values.locks import Lock
 from tessel.values.sights import Shape, Sight
 from tessel.values.tree import Buffer, Packed, Tree
 from tessel.wire import tags
@@ -52,6 +53,8 @@ class Read(msgspec.Struct, array_like=True, omit_defaults=True, gc=False):
     is_lock: bool = False  #: It took this, and then wanted an untracked path before its turn.
     #: Those that came to a listed folder, or left it, between a listing and the sight.
     moved_names: list[str] = []
+    #: If this only says that the task tried to lock the file: the script's locks that it was given.
+    locks: list[Lock] | None = None
 
     @property
     def is_listing(self) -> bool:
@@ -78,6 +81,8 @@ class Write(msgspec.Struct, array_like=True, gc=False):
     mtime_ns: int | None = None  #: If it is not just the time of the writing.
     #: Of a file that the task wrote by its name: the mode of what it found there, or 0.
     found_mode: int | None = None
+    locks: list[Lock] = []  #: Of a given file: those that the script held at the call.
+    expires: bool = False  #: Of what is given: see `flags_at_look` in `intercept/paths.c`.
 
     @property
     def path(self) -> str:

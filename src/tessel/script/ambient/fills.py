@@ -17,11 +17,6 @@ from tessel.values.errors import TaskMisuse
 _MAX_REMEMBERED = 4096
 
 
-def _matters(path: str, is_tracked: bool) -> bool:
-    """What a task does to any other file may happen more than once, in a cache or not."""
-    return is_tracked or hooks.is_own_temporary(path)
-
-
 class Fills:
     def __init__(self, output: Output) -> None:
         self._output = output
@@ -49,7 +44,8 @@ class Fills:
         entries, function = self._entries[cache], catalog.objects.get(cache)
         if digests is None or function is None:
             return
-        appended = None if appends is None else [each[0] for each in appends if _matters(*each)]
+        # What a task does to an untracked file may happen more than once, in a cache or not.
+        appended = None if appends is None else [path for path, is_tracked in appends if is_tracked]
         if appended and arguments in self._appended[cache]:
             self._refuse_rows(function.__name__, self._appended[cache][arguments], appended)
         elif arguments not in entries and appended != []:

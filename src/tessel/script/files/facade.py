@@ -35,7 +35,6 @@ from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.looks import Looks
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.retirer import Retirer
-from tessel.script.files.undeclared.turns import Turns
 from tessel.script.files.undeclared.writes import Writes
 from tessel.script.files.updates import OWN_NAMES
 from tessel.script.files.watcher import Watcher
@@ -114,8 +113,7 @@ class Files:
             link, table, disk, staging, publisher, lambda: cleared() * (not self._fault)
         )
         self.temporaries = Temporaries(link, disk)
-        self.turns = Turns(link, table, self.temporaries, self.sync_many)
-        looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries, self.turns)
+        looks = Looks(link, disk, snapshots, past, written, hints, self.temporaries)
         self.open_files = looks.open_files
         writes = Writes(disk, table, names, publisher.dates, past, looks, written, sites)
         gifts = Gifts(link, past, sites)
@@ -185,6 +183,7 @@ class Files:
                             self._shower.replaced(path, entry, old)
                 if absorbed and (entry := table.entries.get(path)):
                     entry.absorbed = {**absorbed, **entry.absorbed}
+            self._history.entered = ticket
             if self._snapshots.met_database:
                 self._snapshots.met_database = False
                 with unwatched:

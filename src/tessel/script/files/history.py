@@ -42,6 +42,9 @@ class History:
         self._link, self._table, self._disk, self._hints = link, table, disk, hints
         self.caught: set[int] = set()  #: Failed tasks whose exception the script has seen.
         self.failed: list[int] = []
+        self.entered = (
+            0  #: The last ticket whose writes are in the table. Its task may be done first.
+        )
         self.absent: dict[str, int] = {}  #: By path, the last settled version that is no file.
         #: The same, with its size, for one that is empty, or whose program would write over a file.
         self.sizes: dict[str, tuple[int, int]] = {}

@@ -1,19 +1,17 @@
 """The files and folders that the script gets from `tempfile`, which tasks may use undeclared.
 
-`TemporaryDirectory` folders lie in a folder that tasks' views follow, unlike the rest of TMPDIR.
-With `--reuse` their names recur, so that it knows its calls again. The others are used in place,
-so their uses are ordered by waiting: see `undeclared.turns`.
+They are checked like any others. But they are made to be handed to tasks, so the script is quicker
+to wait before it uses one: see `undeclared.looks`. `TemporaryDirectory` folders lie in a folder of
+the job's own. With `--reuse` their names recur, so that it knows its calls again.
 """
 
 import inspect
 import linecache
 import os
-import re
 import tempfile
 import threading
 import weakref
 from collections import Counter
-from collections.abc import Iterator
 from functools import cached_property
 from types import FrameType
 from typing import Any
@@ -24,24 +22,21 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import parents
 from tessel.script.link import Link
-from tessel.values import hooks, tree
+from tessel.values import tree
+from tessel.values.untracked import is_untracked
 from tessel.wire.script import Untrack
 from tessel.wire.work import WATCHED
-
-_USUAL = "/tmp", "/var/tmp", "/dev/shm"
-_NAME = re.compile(r"[^/\s\"';&|<>(),:]*")
-_INEXACT = re.compile(r"[*?{%]|\.\.")
 
 
 class Temporaries:
     def __init__(self, link: Link, disk: Disk) -> None:
         self._link, self._disk = link, disk
-        self._made_at: dict[str, int] = {}  # The next ticket, for what tasks use in place.
-        #: The folders that those are in: the real path by each spelling, with a final slash.
-        self.folders: dict[str, str] = {}
+        self._made_at: dict[str, int] = {}  # The next ticket.
+        self._tracked: set[str] = set()
         self._made: Counter[bytes] = Counter()  # By the text of the line.
         self._lock, self._process = threading.Lock(), os.getpid()
-        hooks.is_own_temporary = lambda path: any(self.named_in(path))
+        if named := os.environ.get("TMPDIR"):
+            self.track(os.path.realpath(named))
 
     def make_lasting(self, function: Any, args: Any, kwargs: Any) -> Any:
         """Call `mkdtemp`, `mkstemp` or `NamedTemporaryFile`, whose file may outlive the job."""
@@ -52,28 +47,10 @@ class Temporaries:
     def _note(self, made: str | bytes) -> None:
         if os.getpid() == self._process:
             with unwatched:
-                folder = os.path.dirname(path := os.path.realpath(text := os.fsdecode(made)))
-                if folder in map(os.path.realpath, (tempfile.gettempdir(), *_USUAL)):
-                    self._made_at[path] = self._link.next_ticket
-                    spellings = f"{folder}/", f"{os.path.dirname(text)}/"
-                    self.folders = self.folders | dict.fromkeys(spellings, f"{folder}/")
-
-    def steps_to(self, path: str) -> list[str]:
-        """Return a path and its folders, up to the one that the script got. Empty if none is."""
-        steps = [path, *parents(path)]
-        return next((steps[: at + 1] for at, step in enumerate(steps) if step in self._made_at), [])
-
-    def named_in(self, text: str) -> Iterator[str]:
-        """Yield the paths in a text. For a command or a pattern, all that the script got there."""
-        for spelling, folder in self.folders.items():
-            if spelling in text:
-                before, *rests = text.split(spelling)
-                is_exact = not before and len(rests) == 1 and not _INEXACT.search(rests[0])
-                if is_exact and self.steps_to(path := os.path.normpath(folder + rests[0])):
-                    yield path
-                else:
-                    tops = (folder + _NAME.findall(rest)[0] for rest in rests)
-                    yield from filter(self._made_at.__contains__, tops)
+                path = os.path.realpath(os.fsdecode(made))
+                if (folder := os.path.dirname(path)) == os.path.realpath(tempfile.gettempdir()):
+                    self.track(folder)
+                self._made_at[path] = self._link.next_ticket
 
     def is_discarded_for_good(self, path: str) -> bool:
         """Whether it is a `TemporaryDirectory`, which nothing is made in the place of."""
@@ -111,8 +88,10 @@ class Temporaries:
         return folder
 
     def track(self, folder: str) -> None:
-        """Have tasks' views follow a folder in TMPDIR."""
-        self._link.tell(Untrack(WATCHED + os.fsencode(folder)))
+        """Have tasks' views follow a folder, even if their nodes keep their own files there."""
+        if folder not in self._tracked and not is_untracked(folder):
+            self._tracked.add(folder)
+            self._link.tell(Untrack(WATCHED + os.fsencode(folder)))
 
     def close(self) -> None:
         """The job has ended. Later folders are left where Python puts them."""

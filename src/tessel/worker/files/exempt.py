@@ -13,15 +13,7 @@ _SYSTEM = """/bin /dev /etc /lib /lib32 /lib64 /proc /run /sbin /sys /usr/bin /u
     /usr/lib32 /usr/lib64 /usr/libexec /usr/local /usr/sbin /usr/share /var/cache /var/lib
     /var/run /var/spool""".split()  # noqa: SIM905  (Some sites keep users' data in /usr.)
 _IN_PREFIX = "bin", "conda-meta", "etc", "include", "lib", "lib64", "libexec", "share", "pyvenv.cfg"
-_CACHES = {
-    "TESSEL_HOME": "~/.cache/tessel",
-    "XDG_CACHE_HOME": "~/.cache",
-    "XDG_CONFIG_HOME": "~/.config",
-    "XDG_DATA_HOME": "~/.local/share",
-    "MPLCONFIGDIR": "~/.matplotlib",
-    "NUMBA_CACHE_DIR": "~/.numba",
-    "CUDA_CACHE_PATH": "~/.nv",
-}
+_TEMPORARY = "/tmp", "/var/tmp", "/dev/shm"
 
 
 @lru_cache(maxsize=1024)
@@ -31,9 +23,10 @@ def with_parents(folder: str) -> frozenset[str]:
 
 
 def temporary_folders() -> tuple[str, ...]:
-    named = (os.environ.get(name) for name in ("TMPDIR", "TMP", "TEMP"))
-    usual = "/tmp", "/var/tmp", "/dev/shm"
-    return tuple(sorted({os.path.realpath(folder) for folder in (*named, *usual) if folder})[::-1])
+    """Return those that are named for this node alone. Line by line, there is no such folder."""
+    named = filter(None, map(os.environ.get, ("TMPDIR", "TMP", "TEMP")))
+    own = set(map(os.path.realpath, named)).difference(map(_real, _TEMPORARY))
+    return tuple(sorted(own, reverse=True))
 
 
 @lru_cache(maxsize=1024)
@@ -47,7 +40,7 @@ def project_in(temporary: tuple[str, ...], folder: str) -> str | None:
 
 @lru_cache(maxsize=1024)
 def _real(folder: str) -> str:
-    """For installed software, which does not move during a job."""
+    """For what does not move during a job."""
     return os.path.realpath(folder)
 
 
@@ -57,15 +50,16 @@ def lasting_marks(start: str, chosen: dict[str, int]) -> dict[str, int]:
     installed = [f"{prefix}/{name}" for prefix in prefixes for name in _IN_PREFIX]
     installed += [folder for folder in library_folders() if folder.endswith("-packages")]
     installed += [str(Path(__file__).parents[2]), *_SYSTEM]
-    caches = [os.environ.get(name) or os.path.expanduser(usual) for name, usual in _CACHES.items()]
-    temporary = temporary_folders()
+    home = os.environ.get("TESSEL_HOME") or os.path.expanduser("~/.cache/tessel")
+    temporary, usual = temporary_folders(), [*map(_real, _TEMPORARY)]
     marks = dict.fromkeys([*installed, *map(_real, installed)], DIRECT)
-    marks |= dict.fromkeys([*map(os.path.realpath, caches), *temporary], EXEMPT)
+    marks |= dict.fromkeys(usual, TRACKED)
+    marks |= dict.fromkeys([os.path.realpath(home), *temporary], EXEMPT)
     marks[start] = marks[project_in(temporary, start) or start] = TRACKED
     marks |= chosen
     for path in frozenset().union(*map(with_parents, [start, *marks])):
         # The library need not look at a folder on the way again. Others may yet be removed.
-        is_on_the_way = path not in marks or path == start or path in temporary
+        is_on_the_way = path not in marks or path == start or path in (*temporary, *usual)
         if is_on_the_way and os.path.isdir(path) and not os.path.islink(path):
             marks[path] = marks.get(path, 0) | FOLDER
     return marks

@@ -7,7 +7,7 @@ import os
 import time
 from stat import S_IFREG
 
-from tessel.values import sights, tree
+from tessel.values import locks, sights, tree
 from tessel.values.sights import FOLDER, MISSING, Shape, Sight
 from tessel.values.tree import Packed, Tree
 from tessel.values.uses import Deed, Read, Uses
@@ -15,6 +15,7 @@ from tessel.wire.tags import to_carry
 from tessel.wire.work import Body, Call
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.stand_ins import OldFiles
+from tessel.worker.files.table import EXPIRING
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -35,6 +36,8 @@ class Given:
         self._hidden: set[str] = set()  # Where it does not see the disk.
         self._found_before: list[Read] = []  # By the running call, if it is done and runs again.
         self.old_files: OldFiles = {}  #: What it was given at its declared paths.
+        self.locks: dict[str, list[locks.Lock]] = {}  #: The script's, which it finds taken.
+        self._lockers: list[int] = []  # Descriptors.
 
     @property
     def has_any(self) -> bool:
@@ -78,7 +81,17 @@ class Given:
                 self._view.lay_folder(path)
             else:
                 self._view.lay(path, content, now + rank * _STEP_NS if when is None else when)
+        for write in (w for each in layers if each < 0 for w in self._load(each).writes):
+            if write.expires and declared.isdisjoint(with_parents(write.path)):
+                self._view.table.mark(write.path, EXPIRING)
+            if write.locks and os.path.isfile(private := self._view.root + write.path):
+                self.locks[write.path] = write.locks
+                self._lock(private, write.locks)
         self._view.return_to_directory()
+
+    def unlock(self) -> None:
+        while self._lockers:
+            os.close(self._lockers.pop())
 
     def hand_on(self, call: Call, uses: Uses | None) -> None:
         sizes = {ticket: self._loaded[ticket].size for ticket in self._tickets}
@@ -89,7 +102,7 @@ class Given:
         if carried:
             self._carried.update(dict.fromkeys(call.outputs, carried))
         self._tickets, self.sights, self._hidden, self._found_before = [], {}, set(), []
-        self.old_files = {}
+        self.old_files, self.locks = {}, {}
 
     def is_remade(self, call: Call) -> bool:
         return call.ticket in self._body.remade
@@ -101,7 +114,7 @@ class Given:
                 return read.path
         if not self._found_before or not any(map(self._is_used_unchecked, outputs)):
             return ""
-        now = {read.name: read.sight for read in uses.reads}
+        now = {read.name: read.sight for read in uses.reads if read.locks is None}
         own = {write.name for write in uses.writes}
         for read in self._found_before:
             old, new = read.sight, now.get(read.name, read.sight)
@@ -127,6 +140,12 @@ class Given:
         for path in given:
             (names.add if path in self.sights else names.discard)(os.path.basename(path))
         return names, sorted(map(os.path.basename, given))
+
+    def _lock(self, private: str, held: list[locks.Lock]) -> None:
+        must_write = any(lock.kind != "FLOCK" and not lock.is_shared for lock in held)
+        self._lockers.append(os.open(private, os.O_RDWR if must_write else os.O_RDONLY))
+        for lock in held:
+            locks.take(self._lockers[-1], lock)
 
     def _is_used_unchecked(self, version: int) -> bool:
         body = self._body

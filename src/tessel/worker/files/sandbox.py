@@ -141,6 +141,7 @@ class Sandbox:
 
         OSError is the node's own fault.
         """
+        self.undeclared.given.unlock()
         self._finish_writing()
         with self._table:
             state = self._table.state[0]

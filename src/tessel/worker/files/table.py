@@ -19,7 +19,8 @@ EXEMPT, DIRECT, TRACKED, ABOVE_MARK, FOLDER, FOUND, GIVEN = (1 << bit for bit in
 SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
 OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in range(23, 29))
 LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
-FORBIDDEN = STOOD_IN
+FORBIDDEN, EXPIRING = STOOD_IN, CLEARED
+_TRIED_LOCK = "l"  # An event, as in `view.h`.
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
@@ -111,6 +112,10 @@ class Table:
             if is_listing:
                 found.setdefault(f"/{folder}", []).append(set(names.split("/")) - {"", ".", ".."})
         return found
+
+    def tried_locks(self) -> list[str]:
+        """Return the undeclared files that the call has tried to lock, without waiting."""
+        return sorted({text[1:] for text, _ in self._all() if text.startswith(_TRIED_LOCK + "/")})
 
     def _all(self) -> Iterator[tuple[str, Entry]]:
         at, end = self.state[_FIRST], self.state[_END]

@@ -90,6 +90,7 @@ class Undeclared:
         self._untracked = max(self._untracked, len(body.untracked))
 
     def end(self) -> None:
+        self.given.unlock()
         self._listings.forget()
         self._claims.forget()
         self.retained.filled.clear()
@@ -164,6 +165,14 @@ class Undeclared:
             if shape is Shape.UNSTEADY and not untracked.is_untracked(path):
                 seen.setdefault(path, Read(name_of(path), UNSTEADY)).has_moved = True
         uses.reads = list(seen.values())
+        written = {change.path for change in found.changes}
+        for path in self._view.table.tried_locks():
+            if (path in seen or path in written) and not untracked.is_untracked(path):
+                is_private = path in written or self.given.at(path) is not None
+                held = self.given.locks.get(path, [])
+                uses.reads.append(
+                    Read(name_of(path), Sight(Shape.ANYTHING), is_private, locks=held)
+                )
         if uses.reads or uses.writes:
             self._taken, self.is_busy = uses, True
 

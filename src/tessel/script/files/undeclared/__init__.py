@@ -11,7 +11,6 @@ writes      from retired tasks to the disk
 looks       the script's own uses of files, which may have come too early
 open_files  those that the script holds open
 live_databases  SQLite databases among those
-turns       waiting for tasks where nothing can be checked or taken back
-reach       what a call may name, and whether it may change files
+locks       the locks that the script held at each call
 hints       which of the script's uses are worth waiting for
 """

@@ -43,6 +43,7 @@ class Cause(Enum):
     RESUME = auto()  #: The path has changed since an earlier run.
     NODE = auto()  #: None of those, so the node may not have the script's files.
     OLD = auto()  #: It only writes the path, and a stand-in for the older file would not do.
+    HELD = auto()  #: It tried a lock, and did not find the script's own as they were.
     LOCK = auto()  #: It took this lock, and was not the oldest task.
 
 
@@ -150,9 +151,20 @@ class Checker:
 
     def stale_reads(self, task: Settled) -> list[Stale]:
         reads = task.uses.reads if task.uses else ()
+        awaited = self._awaited(reads, task.report.ticket)
+        reads = [read for read in reads if read.path not in awaited]
         stale = [each for read in reads if (each := self._check(read, task.report))]
         known = {each.path for each in stale}
         return stale + [each for each in self._blind_writes(task) if each.path not in known]
+
+    def _awaited(self, reads: Sequence[Read], ticket: int) -> set[str]:
+        """Return the paths that came or went under a task's eyes, by a thread of the script's."""
+        moved = {read.path for read in reads if read.has_moved and not read.is_listing}
+        moved.update(f"{read.path}/{name}" for read in reads for name in read.moved_names)
+        awaited = {path for path in moved if self._past.may_be_awaited(path, ticket)}
+        for path in awaited:
+            self._past.date_back(path, ticket)
+        return awaited
 
     def _blind_writes(self, task: Settled) -> Iterator[Stale]:
         """Writing a file keeps its mode, obeys it and follows a link, so those are reads too."""
@@ -178,6 +190,11 @@ class Checker:
 
     def _check(self, read: Read, report: Report) -> Stale | None:
         path, ticket = read.path, report.ticket
+        if read.locks is not None:
+            locks = self._past.locks
+            has_raced = report.floor >= 0 and locks.may_have_changed(path, ticket)
+            is_same = read.locks == locks.at(path, ticket) and (read.was_given or not has_raced)
+            return None if is_same else Stale(path, False, Cause.HELD, [])
         if read.old in _DOUBTFUL and not self._past.replaces_nothing(path, ticket):
             if read.old is Old.COVERED and not self._covers(path, ticket, read.sight.size):
                 return Stale(path, False, Cause.OLD, [], old=Old.NEEDED)

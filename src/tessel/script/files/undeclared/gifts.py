@@ -34,6 +34,7 @@ _REASONS = {
     Cause.RESUME: "which has changed since",
     Cause.NODE: "which was not the same on its node. To avoid that, make it a ReadFile",
     Cause.OLD: "where there is an older file. To avoid that, make it a ReadWriteFile",
+    Cause.HELD: "which the script locks too",
     Cause.LOCK: "a lock, so its calls now run in order. To avoid that, untrack the lock too",
 }
 
@@ -58,7 +59,7 @@ class Gifts:
     def __init__(self, link: Link, past: Past, sites: Sites) -> None:
         self._link, self._past, self._sites = link, past, sites
         self._needs: dict[int, _Needs] = {}
-        self._blobs: dict[tuple[str, Sight, bool], int] = {}  # Of one `plan`.
+        self._blobs: dict[tuple[object, ...], int] = {}  # Of one `plan`.
         self._told: set[tuple[int, Cause | None]] = set()
         self._redo, self._needs_replaced = Redo(0, {}, {}, [], []), False
         # By kind, the paths that its nodes lack: each with the first task to find that, or 0 once
@@ -69,8 +70,13 @@ class Gifts:
         """Return the stale reads of the oldest task that it does have to run again for."""
         if (needs := self._needs.get(task.report.ticket)) is None or task.uses is None:
             return stale
-        seen = {read.path: read.sight for read in task.uses.reads if read.was_given}
-        return [each for each in stale if seen.get(each.path, ()) != needs.certain.get(each.path)]
+        reads = task.uses.reads
+        seen = {read.path: read.sight for read in reads if read.was_given and read.locks is None}
+        return [
+            each
+            for each in stale
+            if each.cause is Cause.HELD or seen.get(each.path, ()) != needs.certain.get(each.path)
+        ]
 
     def forget_before(self, ticket: int) -> None:
         self._needs = {each: needs for each, needs in self._needs.items() if each >= ticket}
@@ -157,7 +163,7 @@ class Gifts:
         olds = {each.path for each in needs.stale.values() if each.old}
         if sum(wanted[path][0].sight.size for path in wanted.keys() - olds) > _MAX_GIVEN_BYTES:
             raise _CannotGive(stale[0].path, "it is out of date there, and too large to send")
-        blobs = [self._blob(path, *wanted[path]) for path in sorted(wanted)]
+        blobs = [self._blob(path, *wanted[path], report.ticket) for path in sorted(wanted)]
         self._redo.given[report.ticket] = [*blobs, *(() if is_oldest else sorted(needs.writers))]
         if is_oldest:
             needs.certain = {path: held.sight for path, (held, _) in wanted.items()}
@@ -170,7 +176,7 @@ class Gifts:
             is_plain = held.sight.shape in (Shape.FOLDER, Shape.FILE, Shape.LINK)
             is_lasting = held.place == path and self._past.is_settled(path)
             if is_plain and is_lasting and held.sight.size <= room and len(blobs) < _MAX_STANDING:
-                blobs.append(self._blob(path, held, False))
+                blobs.append(self._blob(path, held, False, 0))
                 room -= held.sight.size
         self._redo.standing[report.kind] = blobs
 
@@ -199,11 +205,12 @@ class Gifts:
         names = matching((path[len(folder) + 1 :] for path in paths - {folder}), stale.patterns)
         for path in folder, *(f"{folder}/{name}" for name in names):
             held = self._past.at(path, ticket)
-            if is_elsewhere or held.place != path:
+            if is_elsewhere or held.place != path or stale.cause is Cause.HELD:
                 yield path, held
 
-    def _blob(self, path: str, held: Held, hides_disk: bool) -> int:
-        if (key := (path, held.sight, hides_disk)) not in self._blobs:
+    def _blob(self, path: str, held: Held, hides_disk: bool, ticket: int) -> int:
+        locks, expires = self._past.locks.at(path, ticket), self._past.may_be_awaited(path, ticket)
+        if (key := (path, held.sight, hides_disk, expires, *locks)) not in self._blobs:
             gift = Uses()
             if hides_disk or held.sight == MISSING:
                 gift.add(path, Deed.REMOVE, MISSING, Packed(""))
@@ -213,6 +220,7 @@ class Gifts:
                 write = gift.add(path, Deed.PUT, *self._content(path, held))
                 status = sights.status_of(held.place) if held.place else None
                 write.mtime_ns = status.st_mtime_ns if status else held.mtime_ns
+            gift.writes[-1].locks, gift.writes[-1].expires = locks, expires
             self._blobs[key] = self._link.put(gift.dump())
         return self._blobs[key]
 

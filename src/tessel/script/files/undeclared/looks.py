@@ -11,12 +11,12 @@ import threading
 import time
 from dataclasses import dataclass
 from enum import Enum, auto
-from functools import partial
 from pathlib import PosixPath
 from stat import S_ISDIR, S_ISREG, S_IWUSR
 from traceback import walk_stack
 from types import CodeType, FrameType
 from typing import Any
+from weakref import WeakKeyDictionary
 
 from tessel.ambient import variables
 from tessel.script.files.disk import Disk
@@ -29,7 +29,6 @@ from tessel.script.files.undeclared.checks import Written
 from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.undeclared.open_files import OpenFiles
 from tessel.script.files.undeclared.past import Past
-from tessel.script.files.undeclared.turns import Turns
 from tessel.script.files.uses import waiting_frame
 from tessel.script.gating import sources
 from tessel.script.link import Link
@@ -50,6 +49,8 @@ _TOOLING = (
     *("importlib", "_frozen_importlib", "linecache", "tessel.values", "tessel.launch"),
     "IPython.core.history",  # While its thread waits, no cell can start.
 )
+_LOCKING = "fcntl.flock", "fcntl.lockf", "fcntl.fcntl"
+_STARTING = "_thread.start_new_thread", "_thread.start_joinable_thread"
 _passed_over: set[str] = set()  # Tessel's own files, whose frames are in every stack.
 
 
@@ -69,7 +70,6 @@ class How(Enum):
 
 
 _CHANGING = How.WRITE, How.REMOVE, How.PASS
-_SHALLOW = How.TEST, How.ASK, How.READ, How.AWAIT  # They do not see what is in a folder.
 
 
 class _Line(Enum):
@@ -102,16 +102,15 @@ class Looks:
         written: Written,
         hints: Hints,
         temporaries: Temporaries,
-        turns: Turns,
     ) -> None:
         self._link, self._disk, self._snapshots, self._past = link, disk, snapshots, past
         self._written, self._hints, self._temporaries = written, hints, temporaries
-        self._turns = turns
-        self.open_files = OpenFiles(link, disk, past, partial(self._is_unwatched_input, How.WRITE))
+        self.open_files = OpenFiles(link, disk, past, temporaries.may_be_in_use)
         self._looks: dict[How, dict[str, Look]] = {how: {} for how in How}
         self._lines: dict[tuple[object, ...], _Line] = {}
         self._last: dict[tuple[object, ...], str] = {}  # By line, its last path.
         self._needless = 0, -1  # The tickets between which a look last waited in vain.
+        self._began = WeakKeyDictionary[threading.Thread, int]()  # The next ticket, at its start.
         self._sweep_at, self._started_ns = _FIRST_SWEEP, time.time_ns()
 
     def before(self, how: How, path: str, *, may_wait: bool = True) -> bool:
@@ -124,10 +123,6 @@ class Looks:
         if how is How.WRITE:
             self.open_files.saw_open(path, look.line)
         link, line = self._link, (how, look.code, look.number)
-        if self._temporaries.folders and link.settled < link.next_ticket and _is_main():
-            changes, is_deep = how in (How.WRITE, How.REMOVE), how not in _SHALLOW
-            if (last := self._turns.before_use(path, changes, is_deep)) and _may_wait():
-                link.wait(last)
         is_repeated, self._last[line] = self._last.get(line) == path, path
         if link.settled >= link.next_ticket:
             if line not in self._lines:
@@ -142,8 +137,15 @@ class Looks:
         is_first = line not in self._lines
         is_wise = may_wait and self._should_wait(how, path, self._lines.get(line), is_repeated)
         is_wise |= may_wait and look.is_relayed and is_first and self._hints.has_writers
-        is_at_stake = self._is_unwatched_input(how, path) or self._is_unfilled(how, path)
-        if (is_wise or (may_wait and is_at_stake)) and _may_wait():
+        is_at_stake = self._is_unfilled(how, path)
+        if may_wait and self._is_handed_to_tasks(how, path):
+            is_wise |= self._lines.get(line) is not _Line.GOES_ON
+            is_at_stake |= self._hints.has_writers or how in (How.WRITE, How.REMOVE)
+        is_wise |= is_first and how is How.REMOVE and may_wait and is_folder(path)
+        follows = self._follows(how, path, look)
+        if (is_wise or (may_wait and is_at_stake)) and follows < link.next_ticket:
+            link.wait(follows - 1)
+        elif (is_wise or (may_wait and is_at_stake)) and _may_wait():
             since = link.settled
             link.wait()
             if self._came(how, path, look, since):
@@ -152,7 +154,7 @@ class Looks:
                 self._lines[line], self._needless = _Line.GOES_ON, (since, link.next_ticket)
         look.ticket = link.next_ticket
         if link.settled < look.ticket and how is not How.AWAIT:
-            self._note(how, path, look)
+            self._note(how, path, look, follows)
             folder = os.path.dirname(path)
             if how is How.WRITE and may_wait and sights.status_of(folder) is None:
                 self._note(How.TEST, folder, look)  # It will fail for want of that.
@@ -169,11 +171,25 @@ class Looks:
                 self.before(How.WRITE, target + name, may_wait=False)
 
     def handlers(self) -> dict[str, Handler]:
-        """Return those for removing a folder with all in it, and for write-protecting one."""
+        """Return those for removing or write-protecting a folder, for locks and for threads."""
         return {
             "shutil.rmtree": lambda event: self._before_closing(event[0]),
             "os.chmod": self._before_chmod,
+            **dict.fromkeys(_LOCKING, lambda event: self.open_files.saw_lock(event[0])),
+            **dict.fromkeys(_STARTING, self._before_thread),
         }
+
+    def _before_thread(self, event: tuple[Any, ...]) -> None:
+        if isinstance(thread := getattr(event[0], "__self__", None), threading.Thread):
+            self._began[thread] = self._link.next_ticket
+
+    def _follows(self, how: How, path: str, look: Look) -> int:
+        """Return the first call that may be waiting for a change. It runs beside the thread."""
+        if how not in (How.WRITE, How.REMOVE) or look.is_relayed or _is_main():
+            return sys.maxsize
+        if (status := sights.status_of(path)) and not _is_small_file(status):
+            return sys.maxsize
+        return self._began.get(threading.current_thread(), 0)
 
     def _before_chmod(self, event: tuple[Any, ...]) -> None:
         if not event[1] & S_IWUSR:
@@ -189,8 +205,8 @@ class Looks:
         if is_folder(folder) and not is_untracked(folder) and _find_caller(How.REMOVE):
             status = sights.status_of(folder)
             is_own = status is not None and status.st_mtime_ns >= self._started_ns - _TICK_NS
-            if (last := self._turns.last_to_fill(folder, is_own=is_own)) and _may_wait():
-                self._link.wait(last)
+            if is_own and not self._temporaries.is_discarded_for_good(folder) and _may_wait():
+                self._link.wait()
 
     def before_program(self) -> None:
         """Another program may use any file."""
@@ -229,8 +245,6 @@ class Looks:
         is_own = status is None or status.st_mtime_ns >= self._started_ns
         is_named = hints.name(path) and (is_new or hints.spell(path) or (is_repeated and is_own))
         if status is None:
-            if how is How.WRITE and not _is_main() and self._temporaries.may_be_in_use(path):
-                return False  # It may be a stop file, which a running task is waiting for.
             is_wanted = hints.has_writers and line is not _Line.LENIENT
             return is_named or (is_wanted and self._may_come(how, path, is_new))
         if how is How.LIST:
@@ -245,12 +259,17 @@ class Looks:
             return False
         return hints.start(path) or (hints.has_writers and is_own)
 
-    def _is_unwatched_input(self, how: How, path: str) -> bool:
-        """Whether a change may spoil a temporary path. Other threads may mean to signal tasks."""
-        if how not in (How.WRITE, How.REMOVE) or not self._temporaries.may_be_in_use(path):
+    def _is_handed_to_tasks(self, how: How, path: str) -> bool:
+        """Whether a path is temporary or a cache. Tasks use those with no word in their code."""
+        if not (self._temporaries.may_be_in_use(path) or "/.cache/" in path):
             return False
-        is_declared = not self._snapshots.known.keys().isdisjoint((path, *parents(path)))
-        return _is_main() and not is_declared and sights.status_of(path) is not None
+        if not self._snapshots.known.keys().isdisjoint((path, *parents(path))):
+            return False
+        written = self._looks[How.WRITE].get(path)
+        if written and written.ticket == self._link.next_ticket:
+            return False
+        is_new = how in (How.WRITE, How.REMOVE, How.AWAIT) and sights.status_of(path) is None
+        return not is_new
 
     def _is_unfilled(self, how: How, path: str) -> bool:
         """Whether the script takes away an empty folder, which it may have made for a task."""
@@ -290,14 +309,15 @@ class Looks:
             )
             return is_wanted or self._written.ticket_of(path) >= since
 
-    def _note(self, how: How, path: str, look: Look) -> None:
+    def _note(self, how: How, path: str, look: Look, follows: int = sys.maxsize) -> None:
         if how in _CHANGING:
             if crowding := self._past.crowding:
                 self._link.wait(crowding)
             status = sights.status_of(path)
             if how is not How.PASS or not (status and S_ISDIR(status.st_mode)):
                 with self._disk.lock:
-                    self._past.before_change(path, look.line, is_sure=how is not How.PASS)
+                    is_sure = how is not How.PASS
+                    self._past.before_change(path, look.line, is_sure=is_sure, follows=follows)
             # Of a missing file, a library that wanted to read it would raise.
             if how is not How.PASS or status is None or sys.modules.keys().isdisjoint(_THREADED):
                 return
@@ -319,9 +339,12 @@ class Looks:
 
 def _is_worth_keeping(how: How, path: str) -> bool:
     """Whether to keep a file's old permissions and time, for tasks that have yet to look."""
-    status = sights.status_of(path)
-    is_small = status is not None and S_ISREG(status.st_mode) and status.st_size <= SMALL_FILE_BYTES
+    is_small = (status := sights.status_of(path)) is not None and _is_small_file(status)
     return is_small and (how is How.CHMOD or variables.is_watched(variables.TIMES))
+
+
+def _is_small_file(status: os.stat_result) -> bool:
+    return S_ISREG(status.st_mode) and status.st_size <= SMALL_FILE_BYTES
 
 
 def _wants(listing: Look, name: str) -> bool:

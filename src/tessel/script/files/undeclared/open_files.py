@@ -2,10 +2,11 @@
 
 Its writes to those raise no event. So their changes are looked for at calls, and what a task called
 before a change should have found is no longer known. A call of a task that names such a file waits.
+So does any call while a temporary file is open, until its line is seen not to use that.
 """
 
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from time import monotonic
 
 from tessel.script.files import databases
@@ -23,9 +24,9 @@ _SECONDS_A_LOOK = 0.0002  # For each file.
 
 class OpenFiles:
     def __init__(
-        self, link: Link, disk: Disk, past: Past, is_unwatched: Callable[[str], bool]
+        self, link: Link, disk: Disk, past: Past, is_temporary: Callable[[str], bool]
     ) -> None:
-        self._is_unwatched = is_unwatched
+        self._is_temporary = is_temporary
         self._link, self._disk, self._past = link, disk, past
         #: Those that may be open, with the line that opened each. If any, tell of each call.
         self.paths: dict[str, str] = {}
@@ -39,21 +40,23 @@ class OpenFiles:
             self._forget_closed(self._link.next_ticket)
         self.paths[path], self._site, self._looks = line, None, 0
 
+    def saw_lock(self, descriptor: int) -> None:
+        if path := self._past.locks.saw_request(descriptor):
+            self.paths.setdefault(path, "the one that locked it")
+
     def before_call(self) -> None:
         """A change that comes before a call must not be dated after it."""
         ticket = self._link.next_ticket
+        if self._past.locks.paths:
+            with unwatched:
+                self._past.locks.before_call()
         if self._site is None or self._link.settled >= ticket or monotonic() > self._due:
             with unwatched:
                 for path, line in self.paths.copy().items():
                     self._past.watch(path, ticket, line)
             self._due = monotonic() + _SECONDS_A_LOOK * len(self.paths)
 
-    def after_call(self, site: Site, ticket: int, arguments: Iterable[object]) -> None:
-        for each in arguments:
-            if type(each) is str and each in self.paths:
-                with unwatched:  # Nothing would show that a task had read a temporary file late.
-                    if self._is_unwatched(each) and each in open_paths(to_write=True):
-                        self._link.wait()
+    def after_call(self, site: Site, ticket: int) -> None:
         if site is self._site and self._calls_left:
             self._calls_left -= 1
             return
@@ -66,7 +69,8 @@ class OpenFiles:
                 self._past.watch(path, ticket, line)
             for path in paths:  # Only now, since a task that is waited for may read any of them.
                 if (site, path) not in self._names:
-                    self._names[site, path] = mentions(site.function, path) or (
+                    is_named = self._is_temporary(path) or mentions(site.function, path)
+                    self._names[site, path] = is_named or (
                         uses_databases(site.function) and _is_database(path)
                     )
                 if self._names[site, path]:
@@ -81,8 +85,9 @@ class OpenFiles:
             self._looks, self._site = 0, None
 
     def _forget_closed(self, ticket: int) -> None:
+        locked = set(self._past.locks.paths.values())
         with self._disk.lock:
-            for path in self.paths.keys() - open_paths(to_write=True):
+            for path in self.paths.keys() - open_paths(to_write=True) - locked:
                 self._past.stop_watching(path, ticket)
                 del self.paths[path]
             self._names = {key: waits for key, waits in self._names.items() if key[1] in self.paths}

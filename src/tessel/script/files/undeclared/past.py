@@ -4,6 +4,8 @@ That is what the disk has, but for two things. Declared writes may be pending. A
 run ahead, so whatever it is about to change while tasks are unsettled is noted first.
 """
 
+import sys
+import time
 from collections import OrderedDict, deque
 from itertools import takewhile
 from stat import S_IFREG, S_ISDIR
@@ -11,11 +13,13 @@ from typing import NamedTuple
 
 from tessel.script.files.disk import Disk
 from tessel.script.files.history import History
+from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.operands import LEAVES_FOLDER
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Entry, Table
+from tessel.script.files.undeclared.locks import Locks
 from tessel.script.files.uses import task_name
 from tessel.script.link import Link
 from tessel.script.sites import Sites
@@ -25,6 +29,7 @@ from tessel.values.tree import Tree
 from tessel.wire.script import TOO_LARGE
 
 _MAX_CHANGES, _MAX_KEPT_BYTES = 200_000, 64 * 2**20
+_GLANCE_SECONDS, _MAX_GLANCES = 0.001, 30_000
 _EMPTY_BYTES = 4096  # No version that holds nothing is larger.
 
 
@@ -46,6 +51,8 @@ class Change(NamedTuple):
     #: If there may have been no change after all: the file as it was.
     unless: sights.Identity | None = None
     is_sure: bool = True
+    #: The next ticket when its thread began. Calls from then on may have been waiting for it.
+    follows: int = sys.maxsize
 
 
 class Past:
@@ -56,6 +63,7 @@ class Past:
     ) -> None:
         self._link, self._table, self._disk, self._history = link, table, disk, history
         self.viewer, self._sites = sights.Viewer(), sites
+        self.locks = Locks(link)
         self._left_in: dict[str, list[str]] = {}  # What earlier runs made, by folder.
         for path in disk.made_earlier | disk.parents_made_earlier:
             self._left_in.setdefault(path.rpartition("/")[0], []).append(path)
@@ -80,19 +88,40 @@ class Past:
         """A ticket to wait for before more is noted, or 0."""
         return self._order[_MAX_CHANGES // 2][0] - 1 if len(self._order) > _MAX_CHANGES else 0
 
-    def before_change(self, path: str, line: str, *, is_sure: bool = True) -> None:
+    def before_change(
+        self, path: str, line: str, *, is_sure: bool = True, follows: int = sys.maxsize
+    ) -> None:
         """The script is about to change a path."""
         self.stop_watching(path, ticket := self._link.next_ticket)
         last, unless = (self._changes.get(path) or [None])[-1], sights.identity_of(path)
         if last and not last.is_sure and last.unless == unless:
             self._changes[path].pop()  # Nothing came of it.
-            self._add(path, last._replace(ticket=ticket, line=line, is_sure=is_sure))
+            self._add(
+                path, last._replace(ticket=ticket, line=line, is_sure=is_sure, follows=follows)
+            )
         elif not last or last.ticket < ticket:
-            self._add(path, Change(ticket, self._keep(path), line, unless, is_sure))
+            self._add(path, Change(ticket, self._keep(path), line, unless, is_sure, follows))
+
+    def may_be_awaited(self, path: str, ticket: int) -> bool:
+        """Whether only threads that ran beside a call have changed a path since."""
+        changes = self.later(path, ticket) if path in self._changes else []
+        return bool(changes) and all(change.follows <= ticket for change in changes)
+
+    def date_back(self, path: str, ticket: int) -> None:
+        """A task has waited for those changes, so they came before all later calls."""
+        self._changes[path] = deque(each for each in self._changes[path] if each.ticket <= ticket)
+
+    def await_entry(self, ticket: int) -> None:
+        """Wait until a call's outputs are in the table. Do not hold the disk's lock."""
+        for _ in range(_MAX_GLANCES):  # The call may have raised before that.
+            if self._history.entered >= ticket:
+                break
+            time.sleep(_GLANCE_SECONDS)
 
     def watch(self, path: str, ticket: int, line: str) -> None:
         """If an open file has changed since last time, earlier calls should have seen another."""
-        if self._watched.get(path) != (sights.identity_of(path), line):
+        is_pending = self._table.covers(path)
+        if not is_pending and self._watched.get(path) != (sights.identity_of(path), line):
             with self._disk.lock:
                 self.stop_watching(path, ticket)
                 self._watched[path] = sights.identity_of(path), line
@@ -220,6 +249,9 @@ class Past:
         return {*self._changed_in.get(folder, ()), *pending, *left, *brought}
 
     def _begin_pending(self, path: str, entry: Entry) -> None:
+        if path in self._watched:  # From now on, what changes there is no doing of the script's.
+            with self._disk.lock, unwatched:
+                self.stop_watching(path, entry.ticket)
         brought, settled, below = self._brought, self._link.settled, self._table.below
         if path.rpartition("/")[0] in below or settled >= entry.ticket:
             return

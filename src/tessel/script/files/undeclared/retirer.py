@@ -157,6 +157,9 @@ class Retirer:
 
     def _retire(self, batch: list[Settled]) -> None:
         self._load(batch)
+        for task in batch:
+            if task.uses and any(read.old for read in task.uses.reads):
+                self._past.await_entry(task.report.ticket)
         with self._disk.lock:
             if self._is_closed:
                 return
