@@ -13,9 +13,10 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from bench.clusters import TESSEL, live_nodes
-from tessel.wire.cluster import ClusterError
+from tessel.wire.cluster import Cluster, ClusterError
 from tests.promises.network import PrivateNetwork
 
 _START_SECONDS = 120
@@ -46,8 +47,10 @@ def main() -> int:
             stack.callback(member.terminate)
 
         address, at_home = network.add_machine()
-        init = [*TESSEL, "init", *place, "--no-tls", f"--head={address}:7000:7001:7002"]
+        init = [*TESSEL, "init", *place, f"--head={address}:7000:7001:7002"]
         subprocess.run(init, check=True, capture_output=True)
+        cluster = Cluster(folder / "cluster")
+        cluster.save(replace(cluster.settings(), tls=False))  # It would hide the links' limit.
         start(at_home, "head", "--name", "head0")
         links = [f"to{number + 2}" for number in range(given.nodes)]
         for link in links:

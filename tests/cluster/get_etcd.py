@@ -10,10 +10,10 @@ from tessel.launch.etcd import find_etcd
 from tessel.wire.cluster import ClusterError
 
 CACHE = Path.home() / ".cache" / "tessel-tests"
-RECIPES = [
+RECIPES = [  # conda-forge's is too old for `recover --from`.
+    ("apt-get", "apt-get download etcd-server && dpkg -x etcd-server*.deb deb", "deb/usr/bin/etcd"),
     ("micromamba", "micromamba create -qy -p ./conda -c conda-forge etcd", "conda/bin/etcd"),
     ("conda", "conda create -qy -p ./conda -c conda-forge etcd", "conda/bin/etcd"),
-    ("apt-get", "apt-get download etcd-server && dpkg -x etcd-server*.deb deb", "deb/usr/bin/etcd"),
 ]
 
 

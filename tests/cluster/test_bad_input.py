@@ -103,6 +103,10 @@ def test_a_file_system_without_locks_is_named(tmp_path, monkeypatch):
     ("program", "complaint"),
     [
         ("echo etcd Version: 3.6.2", "3.6.0 to 3.6.3"),
+        ("echo etcd Version: 3.5.0", "3.5.0 to 3.5.5"),
+        ("echo etcd Version: 3.5.5", "can lose confirmed writes"),
+        ("echo etcd Version: 3.5.6", None),
+        ("echo etcd Version: 3.4.7", "is not etcd 3.4.14"),
         ("echo etcd Version: 3.3.25", "is not etcd 3.4"),
         ("echo no such library >&2", "no such library"),
         ('[ "$ETCD_UNSUPPORTED_ARCH" = arm64 ] && echo etcd Version: 3.4.23', None),

@@ -5,10 +5,11 @@ import shutil
 import pytest
 
 from tessel.head.return_rules import Start, Wait, decide, sponsors
+from tessel.launch.etcd import find_etcd
 from tessel.wire.heads import Standing
 from tests.cluster.heads import Heads
 from tests.cluster.test_head_disks import Ledger
-from tests.support.commands import tessel
+from tests.support.commands import tessel, wait_until
 
 
 def test_heads_that_were_given_up_rejoin_and_never_outvote_the_recovered_one(etcd, tmp_path):
@@ -66,3 +67,41 @@ def test_a_log_of_an_earlier_generation_counts_as_none():
     assert all("recover --from b" in decide(name, heads, None).reason for name in heads)
     serving = Standing("serving", data="sound")
     assert not sponsors("a", {"a": recovered, "b": serving, "c": serving})
+
+
+RUINOUS = """#!/bin/bash
+if [[ "$*" =~ --data-dir=([^ ]+).*--force-new-cluster ]] && mkdir {folder}/ruined; then
+    rm -r "${{BASH_REMATCH[1]}}/member"
+    exit 1
+fi
+exec {etcd} "$@"
+"""
+
+
+def test_a_recovery_that_ruins_the_last_disk_can_be_tried_again(etcd, tmp_path, monkeypatch):
+    (program := tmp_path / "etcd").write_text(RUINOUS.format(folder=tmp_path, etcd=find_etcd()))
+    program.chmod(0o700)
+    monkeypatch.setenv("TESSEL_ETCD", str(program))
+    with Heads(tmp_path, 3) as heads:
+        heads.start().wait_ready().kill(2)
+        ledger = Ledger(heads)
+        ledger.append()
+        heads.kill()
+        heads.start(0).wait_for_problem(0, "tessel recover")
+        tessel("recover", "--cluster", heads.cluster.path, "--from", "head0")
+        wait_until(lambda: "is put back" in heads.commands[0].stderr, "the first try to fail")
+        tessel("recover", "--cluster", heads.cluster.path, "--from", "head0")
+        ledger.check()
+        assert (heads.disk(0) / "etcd-before-recovery/member").is_dir()
+
+
+def test_an_etcd_that_loses_writes_when_alone_is_not_recovered_with(etcd, tmp_path, monkeypatch):
+    old = f'#!/bin/sh\n[ $1 = --version ] && echo etcd Version: 3.4.16 || exec {find_etcd()} "$@"\n'
+    (program := tmp_path / "etcd").write_text(old)
+    program.chmod(0o700)
+    monkeypatch.setenv("TESSEL_ETCD", str(program))
+    with Heads(tmp_path, 3) as heads:
+        heads.start().wait_ready().kill()
+        heads.start(0).wait_for_problem(0, "tessel recover")
+        tessel("recover", "--cluster", heads.cluster.path, "--from", "head0")
+        heads.wait_for_problem(0, "3.4.21 or later")

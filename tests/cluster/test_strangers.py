@@ -23,7 +23,7 @@ from tests.support.scripts import write_files
 
 @pytest.fixture(scope="module")
 def plain(tmp_path_factory):
-    with Heads(tmp_path_factory.mktemp("plain"), 1, "--no-tls") as heads:
+    with Heads(tmp_path_factory.mktemp("plain"), 1, tls=False) as heads:
         yield heads.start().wait_ready()
 
 
@@ -168,3 +168,9 @@ def test_every_port_demands_a_client_certificate(encrypted, door):
     anonymous.check_hostname, anonymous.verify_mode = False, ssl.CERT_NONE
     assert first_byte(client_context(encrypted.cluster.tls_folder))
     assert not first_byte(anonymous)
+
+
+def test_init_makes_no_cluster_without_tls(tmp_path):
+    words = "init", "--cluster", tmp_path / "cluster", "--head", "127.0.0.1:7700", "--no-tls"
+    assert "always makes TLS" in refusal(*words)
+    assert not (tmp_path / "cluster").exists()

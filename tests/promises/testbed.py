@@ -165,8 +165,7 @@ class Testbed:
         os.environ[_TAG] = str(self.folder)
         ports = iter(lasting_ports(3 * len(self.heads), "127.0.0.1"))
         places = [f"{h.address}:{next(ports)}:{next(ports)}:{next(ports)}" for h in self.heads]
-        tls = "--tls" if len(self.heads) > 1 else "--no-tls"
-        self.command("init", tls, *(f"--head={place}" for place in places)).check_returncode()
+        self.command("init", *(f"--head={place}" for place in places)).check_returncode()
         for member in self.members:
             member.start()
         return self

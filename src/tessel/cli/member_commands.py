@@ -44,8 +44,9 @@ def init(
     with_etcd = len(heads) > 1 and site is None
     plans = [_plan_head(f"head{i}", text, with_etcd) for i, text in enumerate(heads)]
     _check_ports(plans)
-    tls = tls is not False  # Even on loopback, since accounts can share such a cluster.
-    cluster.save(Settings(launcher="other", tls=tls, heads=plans, site_etcd=site, data=data))
+    if tls is False:  # Even on loopback, since accounts can share such a cluster.
+        raise ClusterError("`init` always makes TLS, or others could listen in; leave --no-tls out")
+    cluster.save(Settings(launcher="other", tls=True, heads=plans, site_etcd=site, data=data))
     for plan in plans:
         print(f"On {plan.host}: tessel head --cluster {directory} --name {plan.name}")
 

@@ -12,8 +12,9 @@ from pathlib import Path
 from tessel.head import etcd_log
 from tessel.launch import etcd
 from tessel.launch.lifetime import start_child
-from tessel.wire.cluster import Cluster, HeadPlan
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
 from tessel.wire.durable import sync_path, write_durably
+from tessel.wire.removal import discard_folder
 
 # etcd has no call that works without a majority, but it logs these as it starts.
 _LOG_END = re.compile(rb"newRaft .*lastindex: (\d+), lastterm: (\d+)")
@@ -33,6 +34,8 @@ class EtcdMember:
         self._program = etcd.find_etcd()
         self._folder = data_dir / "etcd"
         self._voter_mark = self._folder / "voter"
+        #: The disk as it was before a start alone: while that has yet to work, and afterwards.
+        self._spare, self._kept = data_dir / "etcd-spare", data_dir / "etcd-before-recovery"
         self._process: subprocess.Popen[bytes] | None = None
         #: Of the records on this disk; see `tessel.head.return_rules`.
         self.generation = self._read_mark() or 0
@@ -45,6 +48,42 @@ class EtcdMember:
         options = etcd.member_options(self._cluster, self._plan, self._folder, members, new=new)
         options += ["--force-new-cluster"] if alone else []
         self._process = start_child([self._program, *options], env=etcd.environment())
+
+    def prepare_alone(self) -> None:
+        """Copy the disk, which may be the last sound one. Starting alone can ruin it."""
+        etcd.check_alone(self._program)
+        draft = self._spare.with_suffix(".draft")
+        try:
+            discard_folder(draft)
+            shutil.copytree(self._folder, draft)
+            for path in draft, *draft.rglob("*"):
+                sync_path(path)
+        except OSError as error:
+            discard_folder(draft)
+            raise ClusterError(
+                f"{self._folder} must be copied first; make room beside it ({str(error)[:300]})"
+            ) from None
+        self._rename(draft, self._spare)
+
+    def has_worked(self) -> None:
+        """The member has a majority, so from now on the copy is out of date."""
+        if self._spare.exists():
+            self._rename(self._spare, self._kept)
+            log.info("the disk from before the recovery is in %s, and can be removed", self._kept)
+
+    def undo_failed_start(self) -> None:
+        """Call while it is stopped."""
+        if self._spare.exists():
+            self._rename(self._spare, self._folder)
+            self.generation = self._read_mark() or 0
+            log.warning(
+                "etcd did not start alone, and its disk is put back; try its latest release"
+            )
+
+    def _rename(self, source: Path, target: Path) -> None:
+        discard_folder(target)
+        source.rename(target)
+        sync_path(target.parent)
 
     def commit_log(self, last_index: int) -> None:
         """Call before starting alone, with what `read_log_end` has just found."""

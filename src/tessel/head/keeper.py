@@ -23,7 +23,7 @@ from tessel.records.etcd import EtcdStore
 from tessel.records.gateway import Gateway
 from tessel.records.jobs import Jobs
 from tessel.records.store import StoreUnavailable
-from tessel.wire.cluster import Cluster, HeadPlan
+from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
 from tessel.wire.durable import write_durably
 from tessel.wire.head_client import HeadClient
 from tessel.wire.heads import AskStanding, Recover, Standing
@@ -81,6 +81,7 @@ class Keeper:
     async def run_forever(self) -> None:
         try:
             while True:
+                await asyncio.to_thread(self._member.undo_failed_start)
                 try:
                     await self._start_when_safe()
                     await self._watch()
@@ -112,21 +113,32 @@ class Keeper:
                     self._standing.data, self._has_dropped_out = "damaged", False
                 looked_at = time.monotonic()
                 continue
-            decision = rules.decide(self._plan.name, heads, self._current_order())
+            decision = rules.decide(self._plan.name, heads, order := self._current_order())
+            if decision is Start.ALONE:
+                decision = await self._prepare_alone()
             if not isinstance(decision, Wait):
-                return self._start(decision)
+                return self._start(decision, order)
             self._note(decision.reason)
             is_missed = decision.reason.startswith(rules.NO_DISK) and self.standing.log_end is None
             if is_missed and time.monotonic() - looked_at > _SECOND_LOOK_SECONDS:
                 self.standing, self._failed_starts = Standing("busy"), 0  # It may have been full.
             await asyncio.sleep(_POLL_SECONDS)
 
-    def _start(self, how: Start) -> None:
+    async def _prepare_alone(self) -> Start | Wait:
+        try:
+            await asyncio.to_thread(self._member.prepare_alone)
+        except ClusterError as error:
+            self._note(reason := f"cannot recover: {error}")
+            await asyncio.sleep(_SECOND_LOOK_SECONDS)
+            return Wait(reason)
+        return Start.ALONE
+
+    def _start(self, how: Start, order: Recover | None) -> None:
         log.info("starting etcd (%s), with a log to %s", how.name.lower(), self.standing.log_end)
         if self.standing.log_end is None:
             self._member.wipe()
             self._member.mark_as_voter(0)
-        self._next_generation = order.generation if (order := self._current_order()) else 0
+        self._next_generation = order.generation if order else 0
         if how is Start.ALONE:
             self._begin_generation()
             if self.standing.log_end:
@@ -183,6 +195,7 @@ class Keeper:
         supported = time.monotonic()
         while self._member.running:
             if await self._own.has_quorum(_ANSWER_SECONDS):
+                self._member.has_worked()
                 self._begin_generation()
                 heads = await self._standings()
                 if rules.is_abandoned(self._plan.name, heads):

@@ -13,8 +13,14 @@ from tessel.launch.network import listening_address
 from tessel.wire.cluster import Cluster, ClusterError, HeadPlan
 from tessel.wire.tls import AUTHORITY, CERTIFICATE, KEY
 
-_OLDEST_VERSION = (3, 4, 2)  # The first with learners and with every option below.
-_BROKEN_VERSIONS = {(3, 6, patch) for patch in range(4)}  # etcd's issue 20387.
+# By etcd's changelogs. Earlier ones can corrupt their data, or fail to recover beside a learner.
+_OLDEST_VERSION = (3, 4, 14)
+_OLDEST_ALONE = (3, 4, 21)  # Before it, a lone member confirms a write that is not yet on disk.
+#: The first and last release of each range, and what is wrong with them.
+_BROKEN_VERSIONS = {
+    ("3.5.0", "3.5.5"): "can lose confirmed writes when they are killed; use 3.5.6 or later",
+    ("3.6.0", "3.6.3"): "can fail to start once a head has rejoined; use 3.6.6 or later",
+}
 _HOW_TO_INSTALL = (
     "Install it with `apt install etcd-server` or `conda install -c conda-forge etcd`, and put it"
     " on PATH or name it in TESSEL_ETCD. One head (--heads 1) needs no etcd."
@@ -30,26 +36,38 @@ def find_etcd() -> str:
         raise ClusterError(f"several heads need etcd, but {missing}. {_HOW_TO_INSTALL}")
     program = os.path.abspath(program)
     if _version(program) < _OLDEST_VERSION:
-        raise ClusterError(f"{program} is not etcd 3.4.2 or later. {_HOW_TO_INSTALL}")
-    if _version(program) in _BROKEN_VERSIONS:
-        raise ClusterError(
-            f"{program} is one of etcd 3.6.0 to 3.6.3, which can fail to start once a head has"
-            f" rejoined; use 3.6.6 or later. {_HOW_TO_INSTALL}"
-        )
+        raise ClusterError(f"{program} is not etcd 3.4.14 or later. {_HOW_TO_INSTALL}")
+    for (first, last), fault in _BROKEN_VERSIONS.items():
+        if _numbers(first) <= _version(program) <= _numbers(last):
+            raise ClusterError(
+                f"{program} is one of etcd {first} to {last}, which {fault}. {_HOW_TO_INSTALL}"
+            )
     return program
+
+
+def check_alone(program: str) -> None:
+    if _version(program) < _OLDEST_ALONE:
+        raise ClusterError(
+            f"{program} can lose writes while it is the only member; restart this head with etcd"
+            " 3.4.21 or later in TESSEL_ETCD"
+        )
+
+
+def _numbers(version: str) -> tuple[int, ...]:
+    return tuple(map(int, version.split(".")))
 
 
 @functools.cache
 def _version(program: str) -> tuple[int, ...]:
     result = subprocess.run([program, "--version"], capture_output=True, env=environment())
     said = (result.stdout + result.stderr).decode(errors="replace").strip()
-    version = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", said)
+    version = re.search(r"etcd Version: (\d+\.\d+\.\d+)", said)
     if version is None:
         raise ClusterError(
-            f"{program} is not etcd 3.4.2 or later, or cannot run here: asked for its version,"
+            f"{program} is not etcd 3.4.14 or later, or cannot run here: asked for its version,"
             f" it said {said[:200]!r}. {_HOW_TO_INSTALL}"
         )
-    return tuple(map(int, version.groups()))
+    return _numbers(version[1])
 
 
 def environment() -> dict[str, str]:

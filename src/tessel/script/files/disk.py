@@ -279,7 +279,7 @@ class Disk:
         old, first = self.journal.aside.get(path, path), layers[0]
         is_new = guarded and old == path
         is_plain = is_new and bool(first.content.items) and not self._is_told_by_state(path, layers)
-        has_list = bool(first.spare and rights.default_list(os.path.dirname(path)))
+        has_list = bool(first.spare and rights.has_list(os.path.dirname(path)))
         if is_plain and first.spare and not has_list and adopt(first, path):
             self._note_replaced(path)
         elif guarded and (exists(path) if is_new else not self._is_as_set_aside(path, old)):
@@ -307,7 +307,7 @@ class Disk:
         if guarded and exists(staged):
             if old != path and S_ISREG(lstat(old).st_mode) and S_ISREG(lstat(staged).st_mode):
                 rights.take_from_file(staged, old, path, self.umask)
-            elif rights.is_special(folder := os.path.dirname(path)):
+            elif rights.is_special(folder := os.path.dirname(path), staged):
                 rights.take_from_folder(staged, folder, self.umask)
 
     def _build(

@@ -8,8 +8,8 @@ import signal
 from collections.abc import Container
 from contextlib import suppress
 from functools import cache
-from os import access, lstat, readlink  # By name, because the ones in `os` get wrapped.
-from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG
+from os import access, listdir, lstat, readlink  # By name, because the ones in `os` get wrapped.
+from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG, S_IWUSR
 
 from tessel.script.files.stashes import exists
 from tessel.values import tree
@@ -55,7 +55,21 @@ def is_held(path: str) -> bool:
             fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
             fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
         except OSError as error:
-            return error.errno == errno.EAGAIN and not _refuses_leases(os.fstat(descriptor).st_dev)
+            if error.errno == errno.EAGAIN and not _refuses_leases(os.fstat(descriptor).st_dev):
+                return True
+            return _has_writer(readlink(f"/proc/self/fd/{descriptor}"))
+    return False
+
+
+def _has_writer(path: str) -> bool:
+    """Look through the descriptors of this account's processes. A link's mode is its access."""
+    for process in filter(str.isdigit, listdir("/proc")):
+        with suppress(OSError):
+            for number in listdir(folder := f"/proc/{process}/fd"):
+                with suppress(OSError):
+                    link = f"{folder}/{number}"
+                    if readlink(link) == path and lstat(link).st_mode & S_IWUSR:
+                        return True
     return False
 
 

@@ -9,7 +9,7 @@ from contextlib import suppress
 from os import access, lstat, stat_result  # By name, because the ones in `os` get wrapped.
 from stat import S_IMODE, S_ISDIR, S_ISGID, S_ISLNK, S_ISREG, S_IWUSR
 
-from tessel.script.files.hooks import unwatched
+from tessel.script.files import inheritance
 from tessel.values import tree
 
 _ACCESS, _DEFAULT = "system.posix_acl_access", "system.posix_acl_default"
@@ -32,7 +32,12 @@ def can_pass_for(status: stat_result) -> bool:
 
 
 def default_list(folder: str) -> bytes:
-    return _get(folder or "/", _DEFAULT)
+    return inheritance.attribute(folder, _DEFAULT)
+
+
+def has_list(folder: str) -> bool:
+    """Whether a folder has a say in its new files' permissions."""
+    return bool(default_list(folder)) or inheritance.has_own_list(folder)
 
 
 def usual_mode(default: bytes, umask: int) -> int:
@@ -43,9 +48,10 @@ def usual_mode(default: bytes, umask: int) -> int:
     return bits[_OWNER] << 6 | bits.get(_MASK, bits[_GROUP]) << 3 | bits[_OTHERS]
 
 
-def is_special(folder: str) -> bool:
-    """Whether what is made in a folder takes anything from it."""
-    return bool(default_list(folder) or lstat(folder or "/").st_mode & S_ISGID)
+def is_special(folder: str, staged: str) -> bool:
+    """Whether a staged tree may differ from one that is made in a folder."""
+    is_plain = not (default_list(folder) or lstat(folder or "/").st_mode & S_ISGID)
+    return not is_plain or inheritance.differs(staged, folder)
 
 
 def mode_in(folder: str, mode: int, umask: int) -> int:
@@ -64,6 +70,8 @@ def mode_over(path: str, old_mode: int, mode: int, umask: int) -> int:
 
 def take_from_folder(staged: str, folder: str, umask: int) -> None:
     """Make a staged tree as it would be if it had been made in `folder`."""
+    if inheritance.differs(staged, folder):
+        inheritance.make_again(staged, folder, umask)
     for name, status in tree.walk(staged):
         if S_ISLNK(status.st_mode):
             continue
@@ -75,7 +83,8 @@ def take_from_folder(staged: str, folder: str, umask: int) -> None:
                 os.chown(place, -1, group)
         for attribute in (_ACCESS, _DEFAULT) if S_ISDIR(status.st_mode) else (_ACCESS,):
             _set(place, attribute, default)
-        os.chmod(place, mode_in(above, status.st_mode, umask))
+        if not inheritance.has_own_list(above):
+            os.chmod(place, mode_in(above, status.st_mode, umask))
 
 
 def take_from_file(staged: str, old: str, path: str, umask: int) -> None:
@@ -86,14 +95,10 @@ def take_from_file(staged: str, old: str, path: str, umask: int) -> None:
             os.chown(staged, -1, before.st_gid)
     with suppress(OSError):
         for name in {*os.listxattr(old), _ACCESS} - {"security.capability"}:
-            _set(staged, name, _get(old, name))
-    os.chmod(staged, mode_over(path, before.st_mode, status.st_mode, umask))
-
-
-def _get(path: str, attribute: str) -> bytes:
-    with suppress(OSError), unwatched:
-        return os.getxattr(path, attribute)
-    return b""
+            _set(staged, name, inheritance.attribute(old, name))
+    mode = mode_over(path, before.st_mode, status.st_mode, umask)
+    if mode != S_IMODE(lstat(staged).st_mode):  # An NFSv4 server may drop the list at any chmod.
+        os.chmod(staged, mode)
 
 
 def _set(path: str, attribute: str, value: bytes) -> None:

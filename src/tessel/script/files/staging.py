@@ -15,6 +15,7 @@ from contextlib import suppress
 from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISGID, S_ISREG
 
+from tessel.script.files import inheritance, rights
 from tessel.script.files.dates import set_times
 from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
@@ -80,7 +81,7 @@ class Staging:
         self._link, self._disk = link, disk
         self._asked: dict[int, str] = {}  # Their staging folders, by version.
         self.written: dict[int, StagedTree] = {}  #: The small ones, by version.
-        self._by_kind: dict[tuple[int, int, bytes], str] = {}
+        self._by_kind: dict[tuple[int, int, bytes, bytes], str] = {}
         self._by_folder: dict[str, str] = {}
         self._hosts: set[str] = set()
         self._hidden_until = 0.0
@@ -188,9 +189,7 @@ class Staging:
         return ""
 
 
-def _kind_of(folder: str) -> tuple[int, int, bytes]:
+def _kind_of(folder: str) -> tuple[int, int, bytes, bytes]:
     """Return what a file that is made in a folder takes from it."""
-    status, acl = lstat(folder), b""
-    with suppress(OSError):
-        acl = os.getxattr(folder, "system.posix_acl_default")
-    return status.st_dev, status.st_gid if status.st_mode & S_ISGID else -1, acl
+    group = status.st_gid if (status := lstat(folder)).st_mode & S_ISGID else -1
+    return status.st_dev, group, rights.default_list(folder), inheritance.of(folder)
