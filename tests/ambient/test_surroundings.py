@@ -135,7 +135,7 @@ def test_names_need_not_be_utf8(tmp_path):
 
 
 def test_a_notice_that_nothing_reads_is_dropped():
-    source = "from tessel.script.link import _print_notice; _print_notice('waiting'); print(1)"
+    source = "from tessel.script.link import print_notice; print_notice('waiting'); print(1)"
     reader, writer = os.pipe()
     os.close(reader)
     with open(writer, "wb") as dead:

@@ -20,6 +20,7 @@ from tessel.wire.cluster import LOOPBACK, Cluster
 from tests.cluster.heads import is_alive, kill, members, refusal, until, with_client
 from tests.support.clusters import running_cluster
 from tests.support.commands import TESSEL, Command, tessel, wait_until
+from tests.support.stores import stores_of
 
 
 def test_a_cluster_is_private_and_leaves_no_process(etcd, tmp_path):
@@ -149,8 +150,9 @@ def test_discarding_a_job_leaves_its_files_and_sets_the_saved_originals_aside(tm
     env = {"TESSEL_HOME": str(tmp_path / "home")}
     with Command([TESSEL, "run", "study.py"], folder=tmp_path, env=env) as run:
         assert run.wait() == 1
-    assert list(tmp_path.glob("home/originals/*/*.log"))
+    assert stores_of(tmp_path)
     tessel("discard", "study.py", env=env)
+    assert not stores_of(tmp_path)
     [aside] = tmp_path.glob("home/*/*")
     assert aside.parent.name == "rolled-back"
     assert [path.read_text() for path in aside.rglob("*") if path.is_file()] == ["a"]

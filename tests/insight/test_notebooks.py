@@ -262,14 +262,29 @@ def test_what_a_kernel_with_no_call_writes_stands(tmp_path, look):
     assert [file.read_text() for file in files] == ["56", "9", "3!"]
 
 
-def test_a_restarted_kernel_sees_an_edit_from_before_the_first_call(tmp_path):
+def test_a_restarted_kernel_makes_an_edit_from_before_the_first_call_once(tmp_path):
     (tmp_path / "albedo").write_text("1")
-    for edit in "path.write_text(str(int(path.read_text()) + 2))", "pass":
-        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+    edit = "path.write_text(str(int(path.read_text()) + 2))"
+    for cell, choice in (edit, ""), (edit, ""), ("pass", "keep"):
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb", TESSEL_RESUME=choice) as notebook:
             notebook.run(SETUP)
-            notebook.run(f'path = pathlib.Path("albedo"); {edit}')
+            notebook.run(f'path = pathlib.Path("albedo"); {cell}')
             assert notebook.run("state = square(int(path.read_text())); state").result == "9"
         wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+
+
+def test_a_kernel_that_does_nothing_leaves_the_last_ones_work(tmp_path):
+    (tmp_path / "rows").write_text("")
+    add = 'print(square(2), file=open("rows", "a"), flush=True)'
+    for cell in add, "pass", add:
+        with kernel(tmp_path, JPY_SESSION_NAME="study.ipynb") as notebook:
+            notebook.run(SETUP)
+            notebook.run(cell)
+            if cell != add:
+                notebook.manager.request_shutdown()
+                wait_until(lambda: not notebook.manager.is_alive(), "the kernel to end")
+        wait_until(lambda: "stopped" in tessel("jobs"), "the kernel's cluster to end")
+        assert (tmp_path / "rows").read_text() == "4\n"
 
 
 def test_a_restarted_kernel_lists_its_inputs_as_the_first_did(tmp_path):

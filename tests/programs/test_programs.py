@@ -64,6 +64,8 @@ class DyingProgram(RichProgram):
 
 
 DIE_ONCE = """
+import tessel
+tessel.untracked("../fuses")
 def die_once(fuse):
     if os.path.isdir("../fuses") and not os.path.exists(fuse):
         os.mkdir(fuse)

@@ -65,7 +65,7 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         run = index.logged()[-1]
     with suppress(Refused):  # For a log that is missing or stale.
         sealed(run)
-        if earlier := _better_than(run):
+        if earlier := better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
     if not choice.fresh and run.log[IS_AHEAD]:
@@ -108,7 +108,7 @@ def sealed(run: LoggedRun) -> Seal:
     return seal
 
 
-def _better_than(run: LoggedRun) -> LoggedRun | None:
+def better_than(run: LoggedRun) -> LoggedRun | None:
     """Return an earlier run whose files this one had undone, and then did nothing in place of."""
     if room.explain(run):
         return None

@@ -204,8 +204,23 @@ class Run:
             " stopped run left them. To go on from them, add --keep. To do without, add --undo"
         )
 
-    def commit(self, *, at_exit: bool = True) -> None:
-        """Finish the job. With `at_exit`, a kill before the exit makes the next run ask."""
+    def withdraw_if_idle(self) -> bool:
+        """If a resumed run has changed nothing, put the last one's files back, and end it."""
+        with observer.paused():
+            if not (self.is_resumed and self._is_current()) or self.has_changes:
+                return False
+            with locked(self.folder):
+                self._is_over = True
+                observer.detach()
+                survivors.end(self._logged)
+                resuming.withdraw(self._logged, resuming.better_than(self._logged), self._notify)
+        return True
+
+    def commit(self, *, at_exit: bool = True, may_return: bool = True) -> None:
+        """Finish the job. With `at_exit`, a kill before the exit makes the next run ask.
+
+        Unless they `may_return`, leftovers are saved even after an edit.
+        """
         if self._is_over or os.getpid() != self._process:
             return
         with observer.paused(), self._lock, locked(self.folder):
@@ -222,7 +237,7 @@ class Run:
             self._index.is_finished = self._is_over = True
             self._index.save()
             observer.finish()
-            leftovers.settle(self._index, self._notify)
+            leftovers.settle(self._index, self._notify, may_return=may_return)
             tidying.sweep(self._logged)
             tidying.remove_job(self._index, but_for=ending if at_exit else "")
             if files.exists(ending):

@@ -50,6 +50,7 @@ class Ahead:
         self._held: dict[str, int] = {}  # Those that were open at it, and the first such call.
         # A path stays as it is if a call from the first of these up to the second fails.
         self._spared: deque[tuple[str, int, int]] = deque()
+        self._failed: set[int] = set()  # Those that may yet end the run.
         self._raised: dict[int, int] = {}  # By ticket: the next, as the script got its error.
         self._ended = 0  # The next ticket at the script's last line.
 
@@ -64,7 +65,9 @@ class Ahead:
             self._catch_up()
         if not self._has_run_ahead and self._is_behind():
             self._set_ahead(True)
-        if self._released < (ticket := self._link.next_ticket) and _is_cleaning_up():
+        if self._released >= (ticket := self._link.next_ticket):
+            self._run.mark(0)  # Until the next call, there is nothing to go back to.
+        elif _is_cleaning_up():
             self._spared.append((path, 0, ticket))
 
     def saw_open(self, path: str) -> None:
@@ -86,12 +89,15 @@ class Ahead:
     def saw_last_line(self) -> None:
         self._ended = self._ended or self._close_stretch()
 
-    def release(self, ticket: int) -> None:
-        """Each call before this one is done, or its error has been raised in the script."""
+    def release(self, settled: int, failed: list[int]) -> None:
+        """The tasks before `settled` are done, or have failed."""
+        self._failed.update(failed)
         for raised, then in self._raised.copy().items():
-            if then < self._link.next_ticket:  # The script has gone on to other calls.
+            if then < self._link.next_ticket and raised < settled:  # The script has gone on.
                 del self._raised[raised]
-        self._released = max(self._released, min([ticket, *self._raised.copy()]))
+                self._failed.discard(raised)
+        first = min([settled, *self._failed, *self._raised.copy()])
+        self._disk.first_unsafe = self._released = max(self._released, first)
         self._run.release(2 * self._released - 1)
         while self._spared and self._spared[0][2] <= self._released:
             self._spared.popleft()

@@ -70,6 +70,7 @@ class Disk:
         self._protected: set[str] = set()  # Those to write-protect once their outputs are there.
         self._filled: set[int] = set()  # Hashes of the folders for which that time has passed.
         self._making = threading.Lock()
+        self.first_unsafe = 1  #: The first call whose failure could still end the run.
         self._asked_at = _now()
         self._draft = f".tessel-{os.urandom(8).hex()}.new"
 
@@ -88,7 +89,7 @@ class Disk:
 
     def acting_for(self, ticket: int) -> AbstractContextManager[object]:
         """These changes are that task's, whatever the script has called since. See `ahead`."""
-        return self.run.acting_for(max(0, 2 * ticket - 1))
+        return self.run.acting_for(2 * ticket - 1 if ticket > self.first_unsafe else 0)
 
     def saw_folder_made(self, path: str) -> None:
         self.made_ahead.discard(path)

@@ -246,7 +246,7 @@ class Files:
     def progress(self, settled: int, notes: list[tuple[int, bytes]], failed: list[int]) -> None:
         """Take the workers' notes on newly settled tasks. Never blocks."""
         self._history.progress(settled, failed)
-        self._ahead.release(self._history.safe_until())
+        self._ahead.release(settled, failed)
         for ticket, note in notes:
             for kind, subject in marshal.loads(note):
                 if kind == "named":

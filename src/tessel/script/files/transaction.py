@@ -58,8 +58,7 @@ def begin(
     if link and not note and EARLIER_RELEASE in (ready := link.ready()).notes:
         earlier = converting.Ledger(ready.job_id, ready.notes, home if ready.since == 1 else "")
     if current and current.job.title != job.title:  # A cell has named the job since the import.
-        current.prepare_commit()
-        current.commit(leaves_job=True, at_exit=False)
+        current.end_without_job()
     if not current:
         current = Transaction(options, job, token, title, earlier)
     elif earlier and not (current.run.is_resumed or current.run.keeps or options.fresh):
@@ -160,19 +159,20 @@ class Transaction:
         with self.refusing():
             self.run.prepare_commit()
 
-    def commit(self, *, leaves_job: bool = False, at_exit: bool = True) -> None:
+    def commit(self, *, leaves_job: bool = False) -> None:
         """`leaves_job` says that the run had no cluster, where its job may still be unfinished."""
-        global current
-        with suppress(OSError), undo.paused():
-            if leaves_job and self.run.is_resumed:
-                _ended_elsewhere(self.job).parent.mkdir(parents=True, exist_ok=True)
-                _ended_elsewhere(self.job).touch()
-            elif not leaves_job:
-                _ended_elsewhere(self.job).unlink()
-        untracked.listeners.remove(self.run.exempt)
-        self._link = current = None
+        self._end(leaves_job=leaves_job)
         with unwatched:
-            self.run.commit(at_exit=at_exit)
+            self.run.commit()
+
+    def end_without_job(self) -> None:
+        """A notebook has called no task. What it wrote stands, or else the last kernel's work."""
+        self._flush()
+        with self.refusing():
+            is_withdrawn = self.run.withdraw_if_idle()
+            self._end(leaves_job=True, is_open=is_withdrawn)
+            # Files that returned would be updated twice, when the cells are run again.
+            self.run.commit(at_exit=False, may_return=False)
 
     def stop(self, error: BaseException | None, *, has_progressed: bool) -> None:
         """The run ends with this, and leaves the job to be resumed."""
@@ -180,6 +180,17 @@ class Transaction:
         code = error.code if isinstance(error, SystemExit) else None
         with self.refusing():
             self.run.stop(code if isinstance(code, int) else None, has_progressed=has_progressed)
+
+    def _end(self, *, leaves_job: bool, is_open: bool = False) -> None:
+        global current
+        with suppress(OSError), undo.paused(), unwatched:
+            if not leaves_job:
+                _ended_elsewhere(self.job).unlink()
+            elif self.run.is_resumed and not is_open:
+                _ended_elsewhere(self.job).parent.mkdir(parents=True, exist_ok=True)
+                _ended_elsewhere(self.job).touch()
+        untracked.listeners.remove(self.run.exempt)
+        self._link = current = None
 
     def _flush(self) -> None:
         if self.run.is_resumed:  # What this run has made is compared with what the last one left.

@@ -34,8 +34,7 @@ def put_back() -> Iterator[None]:
             with hooks.unwatched:
                 begun.run.undo_to(_MARK, spare=_opened - paths)
 
-    if begun := transaction.current:
-        begun.run.mark(_MARK)
+    begun = transaction.current
     handlers: dict[str, hooks.Handler] = {"open": _before_open}
     hooks.listen(handlers)
     report, sys.unraisablehook = sys.unraisablehook, on_failure
@@ -48,5 +47,7 @@ def put_back() -> Iterator[None]:
 
 def _before_open(event: tuple[Any, ...]) -> None:
     if not isinstance(event[0], int) and event[2] & os.O_ACCMODE:
+        if transaction.current:
+            transaction.current.run.mark(_MARK)
         with suppress(OSError, TypeError, ValueError):  # The operation will say what is wrong.
             _opened.add(os.path.realpath(os.fsdecode(event[0])))

@@ -78,10 +78,9 @@ def begin_hosted() -> None:
 
     @atexit.register
     def end_if_never_started() -> None:
-        if os.getpid() == process and engine.current is None:
+        if os.getpid() == process and engine.current is None and transaction.current is begun:
             try:
-                begun.prepare_commit()
-                begun.commit(leaves_job=True)
+                begun.end_without_job()
             except JobStopped as stop:
                 print(f"tessel: {stop}", file=sys.stderr)
 
