@@ -3,6 +3,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "libraries.h"
 #include "observer.h"
 
 #include <sys/inotify.h>
@@ -20,10 +21,12 @@
         Place place;                                                                               \
         return (ready) < 0 ? (type) - 1 : (call);                                                  \
     }
-#define LOOK(at, following) look(&place, at, path, following, LOOKED)
+#define LOOK(at, following)                                                                        \
+    (ANNOUNCE(ASKING, at, path) < 0 ? -1 : look(&place, at, path, following, LOOKED))
 #define AS_LOOK(at, flags, work) OBSERVED(work, newfstatat, at, place.path, 0, flags)
 #define AS_CHANGE(at, flags, work) OBSERVED(work, utimensat, at, place.path, 0, flags)
-#define CHANGE(at, following) prepare_change(&place, at, path, following)
+#define CHANGE(at, following)                                                                      \
+    (ANNOUNCE(ASKING, at, path) < 0 ? -1 : prepare_change(&place, at, path, following))
 
 /* Opening. */
 
@@ -63,10 +66,13 @@ static int open_in_view(int at, const char *path, int flags, mode_t mode) {
     })
 
 int open(const char *path, int flags, ...) {
-    return open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags));
+    return ANNOUNCE(OPENING, AT_FDCWD, path, flags) < 0
+               ? -1
+               : open_in_view(AT_FDCWD, path, flags, MODE_AFTER(flags));
 }
 int openat(int at, const char *path, int flags, ...) {
-    return open_in_view(at, path, flags, MODE_AFTER(flags));
+    return ANNOUNCE(OPENING, at, path, flags) < 0 ? -1
+                                                  : open_in_view(at, path, flags, MODE_AFTER(flags));
 }
 int creat(const char *path, mode_t mode) { return open(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
 ALIAS(open64, open);
@@ -89,7 +95,8 @@ static FILE *open_stream(const char *path, const char *mode, FILE *old) {
     FILE *stream = NULL;
     mode = mode[0] == 'w' && is_printed(path) ? "a" : mode;
     int flags = flags_of_mode(mode);
-    if (prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0)
+    if (ANNOUNCE(OPENING, AT_FDCWD, path, flags) < 0 ||
+        prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0)
         return NULL;
     OBSERVED((stream = old ? NEXT(freopen)(place.path, mode, old) : NEXT(fopen)(place.path, mode))
                  ? stream->_fileno
@@ -114,7 +121,8 @@ ALIAS(freopen64, freopen);
 int truncate(const char *path, off_t size) {
     Place place;
     int flags = size ? O_WRONLY : O_WRONLY | O_TRUNC;
-    return prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0
+    return ANNOUNCE(OPENING, AT_FDCWD, path, O_RDWR) < 0 ||
+                   prepare_open(&place, AT_FDCWD, path, flags, NULL) < 0
                ? -1
                : KERNEL(truncate, place.path, size);
 }
@@ -173,7 +181,8 @@ HOOK(ssize_t, llistxattr, (const char *path, char *names, size_t size), LOOK(AT_
 
 /* Making and removing. `overlay.c` has `unlinkat`, `renameat2` and `linkat`. */
 
-HOOK(int, mkdirat, (int at, const char *path, mode_t mode), prepare_new(&place, at, path),
+HOOK(int, mkdirat, (int at, const char *path, mode_t mode),
+     ANNOUNCE(MAKING_FOLDER, at, path) < 0 ? -1 : prepare_new(&place, at, path),
      KERNEL(mkdirat, at, place.path, mode))
 HOOK(int, symlinkat, (const char *target, int at, const char *path), prepare_new(&place, at, path),
      KERNEL(symlinkat, target, at, place.path))
@@ -383,6 +392,8 @@ long syscall(long number, ...) {
         with[at] = va_arg(rest, long);
     va_end(rest);
     const PathCall *call = find_path_call(number);
+    if (call && announce_call(__builtin_return_address(0), call, with) < 0)
+        return -1;
     if (number == SYS_execve && is_observed())
         return execve((char *)with[0], (char **)with[1], (char **)with[2]);
     if (!call || !is_viewing())

@@ -175,9 +175,11 @@ static int redirect_pointers(struct dl_phdr_info *info, size_t size, void *conte
     return error;
 }
 
-/* Returns 0 or an error's number. */
-int join_process(void) {
+/* `library` is for programs to preload. Returns 0 or an error's number. */
+int join_process(const char *library) {
     uintptr_t first[MAX_HOOKS]; /* What the program itself gets for each name. */
+    if (*library_path())
+        return 0;
     if (!hook_count) {
         dl_iterate_phdr(list_hooks, NULL);
         qsort(hooks, hook_count, sizeof *hooks, by_name);
@@ -187,5 +189,7 @@ int join_process(void) {
     for (int at = 0; at < hook_count; at++)
         first[at] = hooks[at].original ? (uintptr_t)dlsym(RTLD_DEFAULT, hooks[at].name) : 0;
     int error = dl_iterate_phdr(redirect_symbols, NULL);
-    return -(error ? error : dl_iterate_phdr(redirect_pointers, first));
+    if (!error && !(error = dl_iterate_phdr(redirect_pointers, first)))
+        set_library_path(library);
+    return -error;
 }

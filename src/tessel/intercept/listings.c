@@ -2,6 +2,7 @@
  * whole as it is opened, and served from memory. */
 #include "view.h"
 
+#include "libraries.h"
 #include "observer.h"
 
 #include <fts.h>
@@ -98,7 +99,7 @@ static bool is_import_system(void *caller) {
 
 DIR *opendir(const char *path) {
     Place place;
-    if (look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)
+    if (ANNOUNCE(LISTING, AT_FDCWD, path) < 0 || look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)
         return NULL;
     if (place.side != OUTSIDE && !is_import_system(__builtin_return_address(0)))
         note(&place, LISTED);
@@ -110,6 +111,8 @@ DIR *opendir(const char *path) {
 DIR *fdopendir(int descriptor) {
     Place place;
     DIR *stream = NULL;
+    if (ANNOUNCE(LISTING, descriptor, ".") < 0)
+        return NULL;
     OBSERVED((stream = NEXT(fdopendir)(descriptor)) ? 0 : -1, getdents64, descriptor, ".");
     return stream && look(&place, descriptor, ".", FOLLOW, LISTED) == 0 ? merge(stream, &place)
                                                                         : stream;

@@ -73,7 +73,7 @@ long sight_of(const char *path, How how, bool is_tracked) {
 
 /* For CALLS. */
 
-static bool spell_out(char *whole, int at, const char *path) {
+bool spell_out(char *whole, int at, const char *path) {
     if (*path != '/' && descriptor_path(at, whole) < 0)
         return false;
     size_t length = *path == '/' ? 0 : strlen(whole);

@@ -213,17 +213,14 @@ int tessel_log_attach(const char *run, const char *library) {
     if (head && !is_script)
         note_unseen(program_invocation_name, "it is a Tessel job with a log of its own");
     close_logs();
-    if (!*library_path()) {
-        int error = join_process();
-        if (error)
-            return error;
-        set_library_path(library);
-    }
+    int error = join_process(library);
+    if (error)
+        return error;
     static bool minds_forks;
     minds_forks = minds_forks || !pthread_atfork(NULL, NULL, leave_if_paused);
     own_call = 0;
     is_script = may_hold_locks = true;
-    int error = -open_logs(run, FIRST);
+    error = -open_logs(run, FIRST);
     if (!error && take_log_lock()) {
         exempt_output(STDOUT_FILENO);
         exempt_output(STDERR_FILENO);

@@ -180,7 +180,7 @@ int flags_of_call(const PathCall *call, const long with[6]);
 void set_library_path(const char *path);
 
 /* join.c */
-int join_process(void);
+int join_process(const char *library);
 void *original_symbol(const char *name, const char *version);
 
 /* log.c. From `stamp_of` on, these need the lock. */
@@ -272,6 +272,7 @@ void expect_unseen_writes(int file, bool may_go_back);
 
 /* notes.c */
 bool is_kernels(const char *path);
+bool spell_out(char *whole, int at, const char *path);
 void note_look(int at, const char *path, How how);
 void note_miss(int at, const char *path);
 void note_use(const Site *site, How how, bool only_appends);

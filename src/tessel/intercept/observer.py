@@ -6,14 +6,12 @@ from collections.abc import Iterable
 from typing import Literal
 
 from tessel.intercept import layout
-from tessel.intercept.preload import LIBRARY, loadable_name
+from tessel.intercept.preload import loadable_name, loaded
 
 #: A status, a link's own status, a read, a listing, or an opening to add or change.
 How = Literal["a", "k", "r", "l", "w"]
 
-_process = ctypes.CDLL(None)
-# A program of another job has the library already, and perhaps from another installation.
-_library = _process if hasattr(_process, "tessel_log_attach") else ctypes.CDLL(LIBRARY)
+_library = loaded()
 _library.tessel_log_sight.restype = ctypes.c_long
 for _name in "is_joined", "look_on", "has_changed":
     getattr(_library, f"tessel_log_{_name}").restype = ctypes.c_bool

@@ -2,6 +2,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "libraries.h"
 
 /* A smaller file is copied as soon as it is opened for writing. See `descriptors.c`. */
 enum { LENT_FROM_BYTES = 1 << 20 };
@@ -223,7 +224,7 @@ int unlinkat(int at, const char *path, int flags) {
     Place place;
     if (is_dots(basename(path))) /* Never allowed, which resolving it would hide. */
         return fail(!(flags & AT_REMOVEDIR) ? EISDIR : basename(path)[1] ? ENOTEMPTY : EINVAL);
-    if (look(&place, at, path, NO_FOLLOW, LOOKED) < 0 ||
+    if (ANNOUNCE(REMOVING, at, path, flags) < 0 || look(&place, at, path, NO_FOLLOW, LOOKED) < 0 ||
         check_untracked_change(&place, CHANGED_UNTRACKED) < 0)
         return -1;
     if (place.side == DISK) {
@@ -319,7 +320,8 @@ static void stay_inside(const Place *from, const Place *to) {
 
 int renameat2(int from_at, const char *from_path, int to_at, const char *to_path, unsigned flags) {
     Place from, to;
-    if (look(&from, from_at, from_path, NO_FOLLOW, LOOKED) < 0 ||
+    if (ANNOUNCE(RENAMING, from_at, from_path, 0, to_at, to_path) < 0 ||
+        look(&from, from_at, from_path, NO_FOLLOW, LOOKED) < 0 ||
         resolve(&to, to_at, to_path, NO_FOLLOW) < 0 ||
         check_untracked_change(&from, CHANGED_UNTRACKED) < 0 ||
         check_untracked_change(&to, CHANGED_UNTRACKED) < 0)

@@ -1,5 +1,6 @@
 """Where the library is that gives tasks their view of files; see `tessel.worker.files.table`."""
 
+import ctypes
 import functools
 import os
 import sysconfig
@@ -21,3 +22,10 @@ def loadable_name() -> bytes:
     if " " in LIBRARY or ":" in LIBRARY:  # The loader would split the path there.
         return b"/proc/%d/fd/%d" % (os.getpid(), os.open(LIBRARY, os.O_RDONLY))
     return os.fsencode(LIBRARY)
+
+
+@functools.cache
+def loaded() -> ctypes.CDLL:
+    """A job's program has the library already, and perhaps from another installation."""
+    process = ctypes.CDLL(None)
+    return process if hasattr(process, "tessel_log_attach") else ctypes.CDLL(LIBRARY)
