@@ -67,6 +67,8 @@ static int audit(const Request *request, PyObject *path, PyObject *second) {
         return PySys_Audit("os.listdir", "(O)", path);
     case MAKING_FOLDER:
         return PySys_Audit("os.mkdir", "Oii", path, 0777, -1);
+    case STARTING:
+        return PySys_Audit("os.posix_spawn", "O[]s", path, NULL);
     case REMOVING:
         return PySys_Audit(request->flags ? "os.rmdir" : "os.remove", "Oi", path, -1);
     default:
@@ -162,15 +164,15 @@ static bool is_systems(const char *path) {
 }
 
 static bool spell(char *whole, int at, const char *path) {
-    if (!path || !*path || strlen(path) >= PATH_MAX)
+    if (!path || !*path)
         return false;
-    return at == AT_FDCWD ? strcpy(whole, path) != NULL : spell_out(whole, at, path);
+    return at == AT_FDCWD ? snprintf(whole, PATH_MAX, "%s", path) > 0 : spell_out(whole, at, path);
 }
 
 /* The interpreter raises events of its own. */
 int announce(void *caller, Use use, int at, const char *path, int flags, int second_at, const char *second) {
-    if ((uintptr_t)caller - python_start < python_bytes || log_pauses || !path || is_systems(path) ||
-        RAW(getpid) != listening_process || !Py_IsInitialized())
+    if ((uintptr_t)caller - python_start < python_bytes || log_pauses || !path ||
+        (use != STARTING && is_systems(path)) || RAW(getpid) != listening_process || !Py_IsInitialized())
         return 0;
     int error = errno;
     Request request;

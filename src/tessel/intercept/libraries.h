@@ -1,7 +1,7 @@
 /* Telling Python of the paths that compiled libraries use; see `libraries.c`. */
 #pragma once
 
-typedef enum { OPENING, ASKING, LISTING, MAKING_FOLDER, REMOVING, RENAMING } Use;
+typedef enum { OPENING, ASKING, LISTING, MAKING_FOLDER, REMOVING, RENAMING, STARTING } Use;
 
 /* At the start of a hook, or of one that another jumps to. Less than 0 if the call must fail. */
 #define ANNOUNCE(...) ANNOUNCE_(__VA_ARGS__, 0, 0, 0)

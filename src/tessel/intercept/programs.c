@@ -3,6 +3,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "libraries.h"
 #include "observer.h"
 
 #include <spawn.h>
@@ -207,6 +208,11 @@ static int launch_or_shell(const char *path, char *const *arguments, Launch how)
     return error == ENOEXEC && !how.spawn ? interpret("/bin/sh", "", path, arguments, how) : error;
 }
 
+static int check_program(const char *path) {
+    Place place;
+    return look(&place, AT_FDCWD, path, FOLLOW, LOOKED) < 0 ? -1 : KERNEL(faccessat, AT_FDCWD, place.path, X_OK);
+}
+
 static int search(const char *name, char *const *arguments, Launch how) {
     if (!*name || strchr(name, '/'))
         return launch_or_shell(name, arguments, how);
@@ -216,7 +222,7 @@ static int search(const char *name, char *const *arguments, Launch how) {
         char path[PATH_MAX];
         int length = strcspn(folders, ":");
         snprintf(path, sizeof path, "%.*s%s%s", length, folders, length ? "/" : "", name);
-        int error = access(path, X_OK) < 0 ? errno : launch_or_shell(path, arguments, how);
+        int error = check_program(path) < 0 ? errno : launch_or_shell(path, arguments, how);
         if (error == EACCES)
             failure = error;
         else if (error != ENOENT && error != ENOTDIR)
@@ -261,12 +267,16 @@ WITH_LIST(execle, execve, va_arg(rest, char **))
 int posix_spawn(pid_t *child, const char *path, const posix_spawn_file_actions_t *actions,
                 const posix_spawnattr_t *attributes, char *const arguments[],
                 char *const environment[]) {
+    if (ANNOUNCE(STARTING, AT_FDCWD, path) < 0)
+        return errno;
     return launch(path, arguments, (Launch){environment, &(Spawn){child, actions, attributes}});
 }
 
 int posix_spawnp(pid_t *child, const char *name, const posix_spawn_file_actions_t *actions,
                  const posix_spawnattr_t *attributes, char *const arguments[],
                  char *const environment[]) {
+    if (ANNOUNCE(STARTING, AT_FDCWD, name) < 0)
+        return errno;
     return search(name, arguments, (Launch){environment, &(Spawn){child, actions, attributes}});
 }
 
@@ -275,9 +285,9 @@ static __thread const posix_spawn_file_actions_t *moving_actions;
 /* libc's child opens a file unseen, so it is made or emptied now. Returns the flags for the child. */
 static int open_ahead(const char *path, int flags, mode_t mode) {
     struct stat status;
-    if (stat(path, &status) == 0 && !S_ISREG(status.st_mode))
+    if (KERNEL(newfstatat, AT_FDCWD, path, &status, 0) == 0 && !S_ISREG(status.st_mode))
         return flags;
-    int file = open(path, flags | O_CLOEXEC, mode);
+    int file = KERNEL(openat, AT_FDCWD, path, flags | O_CLOEXEC, mode);
     close(file);
     return file < 0 ? flags : flags & ~O_EXCL;
 }
@@ -341,6 +351,8 @@ static char *wrap_command(const char *command) {
 static bool follows_shell(void) { return is_viewing() || (is_observed() && can_observe("/bin/sh")); }
 
 int system(const char *command) {
+    if (ANNOUNCE(STARTING, AT_FDCWD, command) < 0)
+        return -1;
     if (!command || !follows_shell())
         return NEXT(system)(command);
     char *wrapped = wrap_command(command);
@@ -350,6 +362,8 @@ int system(const char *command) {
 }
 
 FILE *popen(const char *command, const char *mode) {
+    if (ANNOUNCE(STARTING, AT_FDCWD, command) < 0)
+        return NULL;
     if (!follows_shell())
         return NEXT(popen)(command, mode);
     char *wrapped = wrap_command(command);
