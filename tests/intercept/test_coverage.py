@@ -48,7 +48,7 @@ LIBRARIES = {
         'c.execute("update t set v = 1 where rowid = 7"); c.commit()',
     ),
     "sqlite-opened-before": (
-        'import builtins, sqlite3; builtins.c = sqlite3.connect("s.db")',
+        'import sqlite3; c = sqlite3.connect("s.db")',
         'c.execute("delete from t"); c.commit(); c.execute("vacuum")',
     ),
     "netcdf": (
@@ -66,7 +66,7 @@ LIBRARIES = {
         'numpy.memmap("large", mode="r+")[1_500_000] ^= 1; numpy.ones(9).tofile(open("a", "r+b"))',
     ),
     "mapped-before": (
-        'import builtins, mmap, os; builtins.m = mmap.mmap(os.open("large", os.O_RDWR), 0)',
+        'import mmap; m = mmap.mmap(os.open("large", os.O_RDWR), 0)',
         "m[1_500_000] ^= 1",
     ),
     "cut-and-emptied": ("", 'os.truncate("b", 1); open("a", "a+").truncate(1); open("large", "w")'),
@@ -84,8 +84,8 @@ LIBRARIES = {
         "os.remove(away)",
     ),
     "ctypes": (
-        "import ctypes",
-        'import ctypes; c = ctypes.CDLL("libc.so.6"); c.unlink(b"a"); c.mkdir(b"q", 511)\n'
+        "",
+        'c = ctypes.CDLL("libc.so.6"); c.unlink(b"a"); c.mkdir(b"q", 511)\n'
         "c.popen.restype = ctypes.c_void_p\n"
         'c.pclose(ctypes.c_void_p(c.popen(b"rm b", b"r")))',
     ),
@@ -143,10 +143,10 @@ def first(tmp_path_factory):
 def check(project, first, build):
     def undo_after(changes, setup=""):
         shutil.copytree(first, project.work, symlinks=True, dirs_exist_ok=True)
-        project.write(f"if os.environ.get('CHANGES'):\n    exec({changes!r})\nstop()")
+        project.write("exec(os.environ.get('CHANGES', ''), os.scope | globals()); stop()")
         before, old_kernel = project.files(times=True), build("old_kernel.c", "-shared", "-fPIC")
-        limits = f"import ctypes, os; ctypes.CDLL({old_kernel!r})\n"
-        project.stop("--setup", f"{limits}os.environ['CHANGES'] = '1'\n{setup}")
+        limits = f"import ctypes, os; ctypes.CDLL({old_kernel!r}); os.scope = globals()\n"
+        project.stop("--setup", f"{limits}os.environ['CHANGES'] = {changes!r}\n{setup}")
         assert project.files(times=True) != before
         project.stop("--setup", limits)
         assert project.files(times=True) == before
