@@ -2,11 +2,14 @@
 
 import errno
 import os
+import tempfile
+from pathlib import Path
 
 import netCDF4
 import pytest
 
 from tessel.intercept.layout import BLOCK_BYTES, Head
+from tests.intercept.observed import Observed
 
 as_root = pytest.mark.skipif(os.geteuid() != 0, reason="it needs files of two accounts")
 
@@ -132,12 +135,14 @@ def test_a_fenced_run_changes_nothing(observed, build):
 
 
 @as_root
-def test_an_ordinary_account_keeps_a_file_that_it_may_not_link(observed, top):
-    (observed / "anothers").write_text("old")
-    os.chown(observed.work, 65534, 65534), os.chown(top, 65534, 65534)
-    for folder in top.parents[:3]:
-        folder.chmod(folder.stat().st_mode | 0o011)
-    observed.run("os.remove('anothers')", setup="os.setresgid(*[65534] * 3); os.setresuid(*[65534] * 3)")
-    (record,) = observed.records("o")
-    with open(record.other) as item:
-        assert item.read() == "old"
+def test_an_ordinary_account_keeps_a_file_that_it_may_not_link():
+    with tempfile.TemporaryDirectory(dir="/tmp") as top:  # Only root can enter pytest's folders.
+        observed = Observed(Path(top))
+        (observed / "anothers").write_text("old"), (observed / "own").write_text("old")
+        for path in top, observed.work, observed / "own":
+            os.chown(path, 65534, 65534)
+        observed.run(
+            "os.remove('anothers'); open('own', 'w')",
+            setup="os.setresgid(*[65534] * 3); os.setresuid(*[65534] * 3)",
+        )
+        assert [Path(each.other).read_text() for each in observed.records("ob")] == ["old"] * 2

@@ -186,8 +186,9 @@ int join_process(const char *library) {
         for (Hook *hook = hooks; hook < hooks + hook_count; hook++)
             hook->original = (uintptr_t)dlsym(RTLD_NEXT, hook->name);
     }
+    void *program = dlopen(NULL, RTLD_LAZY);
     for (int at = 0; at < hook_count; at++)
-        first[at] = hooks[at].original ? (uintptr_t)dlsym(RTLD_DEFAULT, hooks[at].name) : 0;
+        first[at] = hooks[at].original ? (uintptr_t)dlsym(program, hooks[at].name) : 0;
     int error = dl_iterate_phdr(redirect_symbols, NULL);
     if (!error && !(error = dl_iterate_phdr(redirect_pointers, first)))
         set_library_path(library);

@@ -288,6 +288,7 @@ static int open_ahead(const char *path, int flags, mode_t mode) {
     if (KERNEL(newfstatat, AT_FDCWD, path, &status, 0) == 0 && !S_ISREG(status.st_mode))
         return flags;
     int file = KERNEL(openat, AT_FDCWD, path, flags | O_CLOEXEC, mode);
+    expect_unseen_writes(file, true);
     close(file);
     return file < 0 ? flags : flags & ~O_EXCL;
 }

@@ -19,7 +19,6 @@ from tessel.script.files.hooks import unwatched
 from tessel.script.files.names import Names, parents
 from tessel.script.files.operands import GONE
 from tessel.script.files.publish import Publisher
-from tessel.script.files.queries import with_quoted
 from tessel.script.files.repeats import Describe, Repeats
 from tessel.script.files.scratch import Scratch
 from tessel.script.files.showing import Shower
@@ -207,7 +206,6 @@ class Files:
         self, paths: list[object], *, for_library: bool = False, explicit: bool = False
     ) -> None:
         """Wait for what tasks write at or under these paths, and put it there."""
-        paths = paths if explicit else with_quoted(paths)
         with unwatched:
             if self.has_pending:
                 self._watcher.sync(paths)

@@ -2,17 +2,17 @@
 
 One audit hook reports nearly everything, just before it happens. The few functions that raise no
 audit event (`os.stat` above all) or too vague a one (`os.open`) are wrapped. Compiled libraries are
-made to raise the same events, by `_compiled`.
+made to raise the same events, by `tessel.intercept.libraries`.
 """
 
-import _imp
 import os
 import sys
 import threading
 from collections.abc import Callable
 from typing import Any
 
-from tessel.script.files import _compiled, commands
+from tessel.intercept import libraries
+from tessel.script.files import commands
 from tessel.script.threads import is_own_thread
 from tessel.values import _audit
 from tessel.wire import reading
@@ -97,17 +97,22 @@ class _Wrapped:
         return self.__name__
 
 
-def _watch_and_run(module: Any, run: Any = _imp.exec_dynamic) -> Any:
-    _compiled.watch()
-    return run(module)
+def _serve_libraries() -> None:
+    unwatched.depth = 0  # What this thread reports is done for the script.
+    libraries.serve()
+
+
+def is_serving_libraries() -> bool:
+    return threading.current_thread() is _server
+
+
+_server = threading.Thread(target=_serve_libraries, name="tessel-libraries", daemon=True)
 
 
 def _install() -> None:
     _audit.install(_report)
-    _compiled.watch()
-    _imp.exec_dynamic = _watch_and_run
-    _audit.want("ctypes.dlsym")
-    _handlers["ctypes.dlsym"] = [lambda _: _compiled.watch()]
+    _server.start()
+    libraries.listen()
     for event in "fcntl.lockf", "fcntl.fcntl", "sqlite3.connect":
         _audit.want(event)
         _handlers[event] = [lambda _: setattr(reading, "may_hold_locks", True)]

@@ -95,6 +95,7 @@ class Watcher:
             **{f"os.{verb}xattr": on(look, 0) for verb in ("get", "set", "list", "remove")},
             **{f"tessel.{name}": on(self._ask, 0, 1) for name in ("stat", "lstat", "access")},
             **{f"tessel.{name}": on(look, 0, 1) for name in ("readlink", "open")},
+            "tessel.unwaited": on(self._check_unwaited, 0, 1),
             "import": on(self._import, 0),
             **dict.fromkeys(SPAWNS, self._spawn),
         }
@@ -242,6 +243,19 @@ class Watcher:
         where = (".", path) if isinstance(path, int) else ("." if path is None else path, None)
         if (name := self._look(CHILDREN, *where)) and not name.real.startswith(self._scratch.root):
             self._note(How.LIST, name)
+
+    def _check_unwaited(self, path: str, is_listing: int) -> None:
+        """A library's thread has used a path, and could not be held up."""
+        if not (name := self._name(path)):
+            return
+        with self._lock:
+            is_pending = self._needed(name.real, CHILDREN if is_listing else ITSELF)
+        if is_pending:
+            raise RuntimeError(
+                f"a library used {path} while a task was still writing it, and kept Python from"
+                " waiting for that. Call tessel.sync on the path before this line"
+            )
+        self._note(How.LIST if is_listing else How.READ, name, may_wait=False)
 
     def _import(self, module: str) -> None:
         """A task may be writing the module."""
