@@ -2,10 +2,11 @@
 
 After an edit, what the last run neither made nor removed returns to its path. With no edit it is
 saved: the run has made all that the script makes, and more would double a data set whose parts get
-random names. Each step moves a whole file, so after a kill the rest can be done in the same way.
+random names. Each step can be repeated, so after a kill the rest is done in the same way.
 """
 
 import os
+import re
 import stat
 import tempfile
 from collections.abc import Iterator
@@ -19,6 +20,9 @@ from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
 from tessel.undo.records import Kind
 from tessel.undo.saving import Saver
+
+_DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
+_RETURNING = ".returning"  # Ends the name of bytes that may be partly back in their file.
 
 
 def undone_plans(index: Index) -> Iterator[tuple[LoggedRun, Plan]]:
@@ -88,6 +92,7 @@ class _Settling:
         records = [each for run in later for each in run.records()]
         self._touched = looks.touched_by(records)
         self._read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
+        self._gone = {each.path for each in records if each.kind == Kind.GONE}
         self._new = {each.path for each in records if each.kind == Kind.NEW}
         self._left = {path for path, _ in looks.left_files(plan)}
         self._restored = {move.then for move in plan.moves if move.then}
@@ -100,12 +105,21 @@ class _Settling:
         for rewrite in self._plan.rewrites:
             if files.exists(rewrite.later):
                 self._settle_bytes(rewrite)
+            if files.exists(later := rewrite.later + _RETURNING):
+                applying.write_later(rewrite._replace(later=later), rewrite.then)
+                files.sync([rewrite.then])
+                os.unlink(later)
+                self._returned.append(rewrite.then)
 
     def _settle(self, item: str, path: str) -> None:
+        if _DRAFT.fullmatch(os.path.basename(path)):
+            return
         if files.is_folder(item):
             return self._settle_folder(item, path)
         if asides.is_placeholder(item) or files.starts_with(path, item):
             return
+        if path in self._gone and path not in self._foreign and not files.exists(path):
+            return  # A later run has made it again, and has then removed it.
         if self._returns(path) and not self._has_twin(item, path):
             if files.exists(path):
                 self._saver.save(path, path, stores.root_of(item))
@@ -163,10 +177,8 @@ class _Settling:
         if is_untouched and self._is_edited and self._can_rewrite(rewrite):
             if rewrite.blocks:
                 self._saver.save_copy(path, path, stores.root_of(later))
-            applying.write_later(rewrite, path)
-            files.sync([path])
-            os.unlink(later)
-            self._returned.append(path)
+            os.rename(later, later + _RETURNING)
+            files.sync_names([later])
         elif not rewrite.blocks and rewrite.now not in self._foreign:
             own = rows.gaps(rewrite.theirs, rewrite.cut, rewrite.size)
             if not rows.are_in(path, later, own):
