@@ -57,7 +57,8 @@ static int before_path_call(Call *call, const PathCall *kind, const long with[6]
     case RENAMES:
         return is_named && second && *second ? before_rename(call, at, path, second_at, second, flags) : 0;
     case LINKS:
-        return second && *second ? before_making(call, second_at, second, true) : 0;
+        return second && *second ? before_link(call, at, path, flags & AT_SYMLINK_FOLLOW ? FOLLOW : NO_FOLLOW,
+                                                second_at, second) : 0;
     default:
         return 0;
     }
@@ -86,7 +87,7 @@ int begin_call(Call *call, long number, const long with[6]) {
     } else if (number == SYS_getdents64) {
         note_look(call->wanted.at = with[0], call->wanted.path = (char *)with[1], LISTS);
     } else if (number == SYS_connect) {
-        note_connection(with[0], (struct sockaddr *)with[1], with[2]);
+        note_connection(call, with[0], (struct sockaddr *)with[1], with[2]);
     }
     errno = result < 0 ? errno : error;
     return result;
@@ -105,6 +106,8 @@ bool end_call(Call *call, long result) {
         after_open(call, result);
     else if (call->ending == ENDS_NAMING)
         after_naming(call, result);
+    else if (call->ending == ENDS_CONNECTION)
+        after_connection(call, result < 0 && error == ECONNREFUSED);
     else if (call->ending != ENDS_SIMPLY)
         after_write(call, result);
     if (call->flags && result >= 0 && (subject || result == STDOUT_FILENO || result == STDERR_FILENO))
@@ -286,6 +289,14 @@ int tessel_log_sync(void) {
     int error = -sync_log();
     give_log_lock();
     return error;
+}
+
+void tessel_log_spare(const char *path) {
+    struct statx status;
+    if (describe(AT_FDCWD, path, AT_SYMLINK_NOFOLLOW, &status) || !take_log_lock())
+        return;
+    inode_of(&status)->is_spared = true;
+    give_log_lock();
 }
 
 void tessel_log_look(const char *path, int how) {

@@ -38,7 +38,7 @@ typedef struct {
     int64_t finished;
     int64_t format;
     int64_t notes_gone; /* Whether GONE is wanted. */
-    int64_t open_calls; /* While there are any, CALLS also gets the changes of call 0. */
+    int64_t open_calls; /* The latest, while any runs. CALLS then also gets the uses of call 0. */
     _Alignas(1024) char unkept[HEAD_BYTES - 1024]; /* The path that made it give up. */
 } Head;
 
@@ -66,7 +66,7 @@ enum {
     THEIR_ROWS = 't',   /* Start, end. */
     THEIR_CHANGE = 'f', /* Whether the file is new, -, whether they removed or replaced it. */
     GONE = 'g',         /* Something new loses this name. */
-    HARD_LINK = 'h',
+    HARD_LINK = 'h',    /* The file's other name. */
     STORE = 'S',     /* A folder of items on another file system. */
     LOOK = 'l',      /* How; then size and time, or in CALLS a digest and whether it is exempt. */
     WROTE = 'w',     /* Whether it only appends, -, whether it is exempt. */
@@ -93,6 +93,7 @@ typedef struct {
     bool is_tracked;
     bool is_output;   /* The script's standard output or error. */
     bool is_known, is_dirty;
+    bool is_spared;   /* It is a recorded call's output, and is kept if it loses its name. */
     bool is_blind;    /* The job may write it with no call that is seen. */
 } Inode;
 
@@ -121,11 +122,12 @@ typedef struct {
         const char *path;
     } wanted; /* What is missing, if the call says that something is. */
     bool holds_lock, is_tracked;
-    enum { ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND } ending;
+    enum { ENDS_SIMPLY, ENDS_OPEN, ENDS_NAMING, ENDS_WRITE, ENDS_APPEND, ENDS_CONNECTION } ending;
     int at;           /* The descriptor, or with `path` what the call leaves in place. */
     const char *path;
     bool is_birth, is_link;
     Record *records[8];
+    long *counters[2]; /* They say that a connection's records have been written. */
     Name *taken, *vacated;
     Inode *inode, *dropped; /* The one that it writes, and one that loses its last name. */
     const char *data;       /* What it appends, if that is in one piece. */
@@ -249,6 +251,7 @@ void move_stores(const char *from, const char *to);
 int before_open(Call *call, int at, const char *path, int flags);
 void after_open(Call *call, int file);
 int before_making(Call *call, int at, const char *path, bool is_link);
+int before_link(Call *call, int at, const char *path, int following, int to_at, const char *to);
 int before_removal(Call *call, int at, const char *path, bool is_folder);
 int before_rename(Call *call, int at, const char *path, int to_at, const char *to, int flags);
 int before_describing(Call *call, int at, const char *path, int following);
@@ -276,10 +279,12 @@ bool spell_out(char *whole, int at, const char *path);
 void note_look(int at, const char *path, How how);
 void note_miss(int at, const char *path);
 void note_use(const Site *site, How how, bool only_appends);
+void note_write(int file);
 void note_program(const char *path);
 void note_unseen(const char *path, const char *reason);
 void note_listener(int socket);
-void note_connection(int socket, const struct sockaddr *address, socklen_t size);
+void note_connection(Call *call, int socket, const struct sockaddr *address, socklen_t size);
+void after_connection(Call *call, bool is_refused);
 long sight_of(const char *path, How how, bool is_tracked);
 
 /* observer.c */

@@ -1,7 +1,7 @@
 """Beginning a run, and the other things that can be done to a job that is not running."""
 
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from os import lstat
 
@@ -44,7 +44,7 @@ def begin(
     """
     with observer.paused():
         _seal_neighbours(job)
-    with observer.paused(), _refusing(), _opened(job, choice, expected, notify) as index:
+    with observer.paused(), refusing(), _opened(job, choice, expected, notify) as index:
         is_edited = False
         if choice.keep:
             resuming.keep(index, choice, notify)
@@ -81,20 +81,20 @@ def is_running(job: Job) -> bool:
 
 def discard(job: Job, notify: Notify) -> None:
     """Give a job up. Its files stay as they are, and its originals and leftovers are saved."""
-    with observer.paused(), _refusing():
+    with observer.paused(), refusing():
         if finding.find(job):
             with _opened(job, Choice(fresh=True), None, notify):
                 pass
         flags.take_down(job)
 
 
-def adopt(job: Job, changes: Iterable[Record]) -> None:
+def adopt(job: Job, changes: Callable[[LoggedRun], Iterable[Record]]) -> None:
     """Make these the log of a job's stopped run, which has been ended and sealed just now."""
-    with observer.paused(), _refusing(), _opened(job, Choice(keep=True), None, print) as index:
+    with observer.paused(), refusing(), _opened(job, Choice(keep=True), None, print) as index:
         assert not index.runs
         run = _add_run(index, "", "")
         run.log.create()
-        run.log.append(changes)
+        run.log.append(changes(run))
         files.store(f"{run.folder}/ended", None)
         index.save()
         flags.put_up(job, index)
@@ -129,10 +129,11 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
 def _seal_neighbours(job: Job) -> None:
     """Do what their watchers could not, before this run meets their placeholders or files."""
     with suppress(OSError, Refused):
-        for run in neighbours.stopped_runs(job):
-            with locked(run.index.folder):
-                if Index.load(run.index.folder) == run.index and not run.index.is_finished:
-                    resuming.sealed(run)
+        for run in neighbours.beside(job.directory, job.name):
+            if not files.exists(f"{run.folder}/seal") and survivors.has_died(run):
+                with locked(run.index.folder):
+                    if Index.load(run.index.folder) == run.index:
+                        resuming.sealed(run)
 
 
 def _folder_for(job: Job) -> str:
@@ -188,7 +189,7 @@ def _add_run(index: Index, version: str, script: str) -> LoggedRun:
 
 
 @contextmanager
-def _refusing() -> Iterator[None]:
+def refusing() -> Iterator[None]:
     try:
         yield
     except OSError as error:
