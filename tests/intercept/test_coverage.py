@@ -74,6 +74,11 @@ LIBRARIES = {
         "",
         'reader = open("large", "rb"); open("large", "w"); assert not reader.read()',
     ),
+    "emptied-under-a-program": (
+        "",
+        'with open("large", "a") as log: cat = subprocess.Popen(["cat"], stdin=-1, stdout=log)\n'
+        'open("large", "w"); cat.communicate(b"row"); assert open("large").read() == "row"',
+    ),
     "written-after-removal": (
         "",
         'f = open("large", "r+b", buffering=0); os.remove("large"); f.write(b"gone")',

@@ -104,7 +104,7 @@ DIR *opendir(const char *path) {
     if (place.side != OUTSIDE && !is_import_system(__builtin_return_address(0)))
         note(&place, LISTED);
     DIR *stream = NULL;
-    OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, getdents64, AT_FDCWD, place.path);
+    OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, opendir, AT_FDCWD, place.path);
     return merge(stream, &place);
 }
 
@@ -113,7 +113,7 @@ DIR *fdopendir(int descriptor) {
     DIR *stream = NULL;
     if (ANNOUNCE(LISTING, descriptor, ".") < 0)
         return NULL;
-    OBSERVED((stream = NEXT(fdopendir)(descriptor)) ? 0 : -1, getdents64, descriptor, ".");
+    OBSERVED((stream = NEXT(fdopendir)(descriptor)) ? 0 : -1, opendir, descriptor, ".");
     return stream && look(&place, descriptor, ".", FOLLOW, LISTED) == 0 ? merge(stream, &place)
                                                                         : stream;
 }

@@ -4,6 +4,10 @@
 
 #include "observer.h"
 
+#include <linux/magic.h>
+#include <signal.h>
+#include <sys/statfs.h>
+
 enum { COPIED_BYTES = 1 << 20 }; /* A larger file is not emptied, but gives way to an empty one. */
 
 static bool exists(const Site *site) { return site->self.stx_mode; }
@@ -275,17 +279,34 @@ static bool has_own_attributes(const char *path) {
     return size == -ERANGE;
 }
 
+/* The kernel grants this lease only if nobody has the file open. Returns 0 or -errno. */
+static long try_lease(void *path) {
+    int file = RAW(openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK);
+    struct statfs system = {0};
+    RAW(fcntl, file, F_SETSIG, SIGURG); /* If it is broken. The usual signal would kill. */
+    long error = RAW(fcntl, file, F_SETLEASE, F_WRLCK);
+    RAW(fstatfs, file, &system);
+    RAW(close, file);
+    return error == -EAGAIN && system.f_type == NFS_SUPER_MAGIC ? -EINVAL : error;
+}
+
+static bool may_be_open(const Site *site) {
+    Inode *inode = inode_of(&site->self);
+    char descriptors[64] = "/proc/self/fd";
+    long error = apart(try_lease, (char *)site->path);
+    if (!error || error == -EAGAIN)
+        return error;
+    if (subject)
+        sprintf(descriptors, "/proc/%d/fd", subject);
+    return inode->is_dirty || each_entry(descriptors, stop_at_same, inode);
+}
+
 /* Whether an empty file could take this one's place unnoticed. */
 static bool can_give_way(const Site *site) {
     const struct statx *self = &site->self;
-    Inode *inode = inode_of(self);
-    char descriptors[64] = "/proc/self/fd";
-    if (subject)
-        sprintf(descriptors, "/proc/%d/fd", subject);
     return self->stx_size > COPIED_BYTES && self->stx_nlink == 1 && self->stx_uid == geteuid() &&
-           (self->stx_gid == getegid() || group_member(self->stx_gid)) && !inode->writers &&
-           may_lose_name(site) && !has_own_attributes(site->path) &&
-           !each_entry(descriptors, stop_at_same, inode);
+           (self->stx_gid == getegid() || group_member(self->stx_gid)) && may_lose_name(site) &&
+           !has_own_attributes(site->path) && !may_be_open(site);
 }
 
 static void give_way(const Site *site) {

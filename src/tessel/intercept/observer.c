@@ -74,7 +74,7 @@ static int before_file_call(Call *call, const FileCall *kind, const long with[6]
     return 0;
 }
 
-/* A listing comes as getdents64 with a path. Returns -1 if the call must fail. */
+/* Returns -1 if the call must fail. */
 int begin_call(Call *call, long number, const long with[6]) {
     const FileCall *file_call = find_file_call(number);
     const PathCall *path_call = file_call ? NULL : find_path_call(number);
@@ -85,6 +85,8 @@ int begin_call(Call *call, long number, const long with[6]) {
     } else if (path_call) {
         result = before_path_call(call, path_call, with);
     } else if (number == SYS_getdents64) {
+        note_look(with[0], ".", LISTS);
+    } else if (number == SYS_opendir) {
         note_look(call->wanted.at = with[0], call->wanted.path = (char *)with[1], LISTS);
     } else if (number == SYS_connect) {
         note_connection(call, with[0], (struct sockaddr *)with[1], with[2]);

@@ -160,6 +160,9 @@ typedef struct {
         result_;                                                                                   \
     })
 
+/* For `OBSERVED`: a folder is opened, by descriptor and path, in order to be listed. */
+#define SYS_opendir (-2)
+
 #define THREADS_OWN __thread __attribute__((tls_model("initial-exec")))
 #define LOG_VARIABLE "TESSEL_UNDO_LOG"
 #define STORE_NAME "/.tessel-undo-"

@@ -321,8 +321,6 @@ static void before_observed_call(Thread *thread) {
         with[call->path] = fetch_path(with[call->path], thread->paths[0]);
     if (call && call->second_path > 0)
         with[call->second_path] = fetch_path(with[call->second_path], thread->paths[1]);
-    if (number == SYS_getdents64)
-        with[1] = (long)".";
     if (number == SYS_connect) {
         move_bytes(SYS_pread64, thread->paths[0], sizeof(struct sockaddr_storage), with[1]);
         with[1] = (long)thread->paths[0];
