@@ -3,12 +3,13 @@
 import fcntl
 import os
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+from tessel.intercept import observer
 from tessel.undo import files, stores, survivors
 from tessel.undo.choices import Notify, Refused, named
-from tessel.undo.jobs import Index, LoggedRun
+from tessel.undo.jobs import Index, Job, LoggedRun
 from tessel.undo.plans import Plan
 from tessel.undo.records import CHANGES, DESTRUCTIVE, Kind, changed_paths
 
@@ -26,6 +27,22 @@ def check(run: LoggedRun, plan: Plan) -> None:
             raise _busy(path, f"the job {other.index.title!r}")
     for path in filter(_is_open_to_write, paths - set(files.outputs())):
         raise _busy(path, "another program")
+
+
+def updated_by(job: Job, is_wanted: Callable[[str], bool]) -> dict[str, str]:
+    """Return the files that a folder's other jobs have read and replaced, with their titles."""
+    found = {}
+    with observer.paused(), suppress(OSError):
+        for run in (run for run in beside(job.directory, job.name) if is_wanted(run.index.title)):
+            records = run.records()
+            read = {each.path for each in records if each.kind == Kind.LOOK and each.b >= 0}
+            images = {each.other for each in records if each.kind == Kind.BLOCK}
+            for each in records:
+                is_rewritten = each.kind == Kind.SIZE and each.other in images
+                is_replaced = is_rewritten or each.kind in (Kind.OLD, Kind.MOVED)
+                if is_replaced and files.is_within(each.path, read):
+                    found[each.path] = run.index.title
+    return found
 
 
 def warn(run: LoggedRun, notify: Notify) -> None:

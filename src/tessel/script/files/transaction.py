@@ -68,10 +68,14 @@ def begin(
     elif token and not current.run.keeps:
         with current.refusing():
             current.run.check(token)
+    if link and note and note[2] != str(link.ready().salt):
+        with unwatched:
+            current.run.note_other_variables()
     return current
 
 
 def _note_in(link: Link) -> list[str]:
+    """Return the last run's name for the log, its token, and the mark of its variables."""
     ready = link.ready()
     return list(json.loads(ready.notes.get(_NOTE % ready.since, b"[]")))
 
@@ -139,8 +143,8 @@ class Transaction:
             return
         with self._noting:
             if not self._is_noted:
-                note = json.dumps([self.job.title, self.run.token]).encode()
-                link.note(_NOTE % link.ready().since, note)
+                note = self.job.title, self.run.token, str(link.ready().salt)
+                link.note(_NOTE % link.ready().since, json.dumps(note).encode())
                 self._is_noted = True
                 _ended_elsewhere(self.job).unlink(missing_ok=True)
 
