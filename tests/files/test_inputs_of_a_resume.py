@@ -6,7 +6,6 @@ import shutil
 import subprocess
 
 import pytest
-from tessel.script.files.branches import Branches
 
 from tests.files.test_second_runs import AFTER_MODEL, BEFORE, Study
 from tests.support.scripts import write_files
@@ -340,45 +339,6 @@ for raw in {LISTED}:
     study.fail(lines)
     study.run(lines)
     assert study.files() == BEFORE | {"a": "", "b": ""}
-
-
-GATHERER = """
-@task
-def mean(path: ReadFile, settings): ...
-@task
-def add(path: ReadFile, total: Accumulate): ...
-def note(path): means.append(mean(path, settings))
-def convert(path, folder): name = folder / path; mean(name, settings)
-means, count, total, settings = [], 0, zeros(3), {}
-folder = Path("out")
-table = Path("table").open("w")
-log = open("log", "a")
-for path in listdir():
-"""
-
-
-@pytest.mark.parametrize(
-    ("line", "gathers"),
-    [
-        ("means.append(mean(path, settings))", True),
-        ("count += 1", True),
-        ("add(path, total)", True),
-        ("model.add_to(total, path)", True),
-        ("note(path)", True),
-        ("table.write(path)", True),
-        ("print(path, file=table)", True),
-        ("value = mean(path, settings); print(path, value)", True),
-        ("mean(path, settings); print(path)", False),
-        ("convert(path, folder)", False),
-        ("log.write(path); print(mean(path, settings), file=log)", False),
-        ("name = '{a}'.format_map(settings)", False),
-        ("name = folder / path; subprocess.run(['gzip', name], env=settings)", False),
-    ],
-)
-def test_whether_a_loop_gathers(line, gathers):
-    last = GATHERER.count("\n") + 1
-    branches = Branches(f"{GATHERER}    {line}".encode())
-    assert branches.gathers(frozenset({last - 1, last})) == gathers
 
 
 def test_an_original_of_megabytes_has_a_copy_in_the_ledger(study):

@@ -19,7 +19,10 @@ def build(tmp_path_factory):
 
     @functools.cache
     def compile_once(name, *flags, compiler=None):
-        source, folder = Path(__file__).with_name("programs") / name, tmp_path_factory.mktemp("built")
+        source, folder = (
+            Path(__file__).with_name("programs") / name,
+            tmp_path_factory.mktemp("built"),
+        )
         words = (compiler,) if compiler else _COMPILERS[source.suffix]
         if not shutil.which(words[0]):
             pytest.skip(f"it needs {words[0]}")

@@ -94,6 +94,11 @@ LIBRARIES = {
         "c.popen.restype = ctypes.c_void_p\n"
         'c.pclose(ctypes.c_void_p(c.popen(b"rm b", b"r")))',
     ),
+    "ctypes-in-a-program": (
+        "import sys",
+        """code = 'import ctypes; ctypes.CDLL("libc.so.6").unlink(b"a")'\n"""
+        'subprocess.run([sys.executable, "-c", code])',
+    ),
     "links-and-attributes": (
         "",
         'os.setxattr("a", "user.x", b"1"); os.chmod("a", 0o400); os.utime("d/x", (1, 1))\n'
@@ -140,7 +145,9 @@ PROGRAMS = {
 
 @pytest.fixture(scope="module")
 def first(tmp_path_factory):
-    subprocess.run([sys.executable, "-c", FIRST], cwd=(top := tmp_path_factory.mktemp("first")), check=True)
+    subprocess.run(
+        [sys.executable, "-c", FIRST], cwd=(top := tmp_path_factory.mktemp("first")), check=True
+    )
     return top
 
 
@@ -179,7 +186,9 @@ def test_a_programs_changes_go_back(check, build, name):
 def test_local_ranks_changes_go_back_unasked(check, build):
     options = ["--oversubscribe", "-n", "2", *["--allow-run-as-root"] * (not os.geteuid())]
     words = ["mpirun", *options, build("ranks.c", compiler="mpicc")]
-    check(f"assert not os.path.exists('done'); subprocess.run({words}, check=True); open('done', 'w')")
+    check(
+        f"assert not os.path.exists('done'); subprocess.run({words}, check=True); open('done', 'w')"
+    )
 
 
 def test_a_users_preloaded_library_stays_in_front(check, build, monkeypatch):

@@ -30,7 +30,9 @@ def test_two_changed_records_of_a_large_netcdf_file_cost_only_their_blocks(obser
     assert 2 << 20 <= observed.kept_bytes() <= copied + BLOCK_BYTES <= (2 << 20) + 5 * BLOCK_BYTES
 
 
-@pytest.mark.parametrize("change", ["os.remove('old')", "open('old', 'w')", "open('old', 'a').write('x')"])
+@pytest.mark.parametrize(
+    "change", ["os.remove('old')", "open('old', 'w')", "open('old', 'a').write('x')"]
+)
 def test_a_large_file_is_not_copied_to_lose_its_name_or_to_grow(observed, change):
     (observed / "old").write_bytes(os.urandom(2 << 20))
     inode = (observed / "old").stat().st_ino
@@ -131,7 +133,10 @@ def test_a_fenced_run_changes_nothing(observed, build):
         assert subprocess.run(["rm", "b"]).returncode
         assert subprocess.run([{build("changes.c", "-static")!r}]).returncode
     """)
-    assert {path.name: path.read_text() for path in observed.work.iterdir()} == {"a": "old", "b": "old"}
+    assert {path.name: path.read_text() for path in observed.work.iterdir()} == {
+        "a": "old",
+        "b": "old",
+    }
 
 
 @as_root

@@ -90,11 +90,18 @@ def test_only_connections_to_others_are_noted(observed):
             os.system("bash -c ': < /dev/tcp/127.0.0.1/{port}'")
         """)
     (record,) = observed.records("c")
-    assert (record.path, record.a, os.path.basename(record.other)) == (f"127.0.0.1:{port}", 1, "bash")
+    assert (record.path, record.a, os.path.basename(record.other)) == (
+        f"127.0.0.1:{port}",
+        1,
+        "bash",
+    )
 
 
 def test_each_program_is_named_once(observed):
-    (observed / "srun").write_text("#!/bin/sh\ncat /proc/$$/comm\n"), (observed / "srun").chmod(0o755)
+    (
+        (observed / "srun").write_text("#!/bin/sh\ncat /proc/$$/comm\n"),
+        (observed / "srun").chmod(0o755),
+    )
     assert observed.run("os.system('./srun; ./srun')") == "srun\nsrun\n"
     assert observed.noted("xu").count(("x", "srun")) == 1 and not observed.noted("u")
 
@@ -123,4 +130,9 @@ def test_an_inner_job_is_unseen(observed):
 
 def test_no_program_lists_a_store(observed, build):
     lister = build("names.c", "-static")
-    assert observed.run(f"print(*os.listdir('..')); sys.stdout.flush(); os.system('ls -A ..; {lister} ..')").split() == ["work"] * 3
+    assert (
+        observed.run(
+            f"print(*os.listdir('..')); sys.stdout.flush(); os.system('ls -A ..; {lister} ..')"
+        ).split()
+        == ["work"] * 3
+    )

@@ -148,7 +148,7 @@ for member in range(2):
                 %s
 """
     getattr(study, stop)(TASK + lines % {"fail": "raise NameError", "crash": "pause()"}[stop])
-    assert study.run(TASK + lines % "pass").stdout == "1\n"
+    assert study.run(TASK + lines % "pass").stdout == "0\n1\n"
     assert study.files() == BEFORE | {f"table{member}": "0.0\n0.5\n" for member in range(2)}
 
 
@@ -169,7 +169,7 @@ half(1)
 
 
 DRAW = 'os.system("printf + >> ../ran")'
-KEPT = {
+CACHES = {
     "seeds": """
 if not os.path.exists("seeds"):
     with open("seeds", "w") as file:
@@ -188,6 +188,8 @@ def draw():
     return os.urandom(8).hex()
 print(joblib.Memory("kept", verbose=0).cache(draw)())
 """,
+}
+RECORDS = {
     "log": f"""
 if not os.path.exists("log"):
     with open("log", "w") as log:
@@ -206,9 +208,16 @@ print(open(untracked("../ran")).read())
 }
 
 
-@pytest.mark.parametrize("case", KEPT)
-def test_caches_and_records_of_programs_stay(case, study):
-    lines = TASK + KEPT[case] + "half(2)\n"
+@pytest.mark.parametrize("case", CACHES)
+def test_a_cache_is_made_again_unless_it_is_kept(case, study):
+    lines = TASK + CACHES[case] + "half(2)\n"
+    first, second = (study.run(lines + FAIL, status=1).stdout for _ in range(2))
+    assert first != second == study.run(lines, "--keep").stdout
+
+
+@pytest.mark.parametrize("case", RECORDS)
+def test_a_program_under_a_record_is_not_run_again(case, study):
+    lines = TASK + RECORDS[case] + "half(2)\n"
     assert study.run(lines + FAIL, status=1).stdout == study.run(lines).stdout
 
 
@@ -226,7 +235,9 @@ def test_what_the_user_is_asked_to_fill_stays(asking, study):
     lines = asking + '\nprint(read("in/co2"))'
     study.run(lines, status=1)
     write_files(study.work, {"in/co2": "560"})
-    assert study.run(lines).stdout == "560\n"
+    assert "--keep" in study.run(lines, status=1).stderr
+    assert study.files() == BEFORE | {"in/co2": "560"}
+    assert study.run(lines, "--keep").stdout == "560\n"
 
 
 @pytest.mark.parametrize(
@@ -241,7 +252,8 @@ def test_what_the_user_is_asked_to_fill_stays(asking, study):
         "if n == 0:\n    raise NameError",
     ],
 )
-def test_a_script_that_stops_once_by_a_file_goes_on(stop, study):
+def test_a_script_that_stops_once_by_a_file_goes_on_if_it_is_kept(stop, study):
     lines = 'sync([read(name) for name in glob.glob("bal*")])\n' + stop
-    study.run(lines, status=1)
-    study.run(lines)
+    for _ in range(2):
+        study.run(lines, status=1)
+    study.run(lines, "--keep")

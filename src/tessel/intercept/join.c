@@ -8,6 +8,7 @@
 #include "observer.h"
 
 #include <link.h>
+#include <pthread.h>
 #include <sys/mman.h>
 
 enum { MAX_HOOKS = 512 };
@@ -15,6 +16,7 @@ enum { MAX_HOOKS = 512 };
 typedef struct {
     const char *name;
     uintptr_t own, original;
+    uintptr_t first; /* What the program itself got for the name. */
 } Hook;
 
 typedef struct {
@@ -33,7 +35,7 @@ static int by_name(const void *one, const void *other) {
 }
 
 static Hook *find_hook(const char *name) {
-    return bsearch(&(Hook){name}, hooks, hook_count, sizeof *hooks, by_name);
+    return bsearch(&(Hook){name}, hooks, __atomic_load_n(&hook_count, __ATOMIC_ACQUIRE), sizeof *hooks, by_name);
 }
 
 /* The newest version of what a hook stands for, which the loader can no longer give. */
@@ -111,11 +113,12 @@ static bool is_libc(const struct dl_phdr_info *info) {
 
 static int list_hooks(struct dl_phdr_info *info, size_t size, void *context) {
     Library own;
+    int *listed = context;
     if (!is_own(info) || !read_library(&own, info))
         return 0;
-    for (size_t at = 0, count = count_symbols(&own); at < count && hook_count < MAX_HOOKS; at++)
+    for (size_t at = 0, count = count_symbols(&own); at < count && *listed < MAX_HOOKS; at++)
         if (is_defined_function(&own.symbols[at]))
-            hooks[hook_count++] = (Hook){own.names + own.symbols[at].st_name, info->dlpi_addr + own.symbols[at].st_value};
+            hooks[(*listed)++] = (Hook){own.names + own.symbols[at].st_name, info->dlpi_addr + own.symbols[at].st_value};
     return 1;
 }
 
@@ -170,27 +173,39 @@ static int redirect_pointers(struct dl_phdr_info *info, size_t size, void *conte
     long error = redirect_relocations(&library, DT_JMPREL, DT_PLTRELSZ);
     error = error ? error : redirect_relocations(&library, DT_RELA, DT_RELASZ);
     for (const Hook *hook = hooks; hook < hooks + hook_count && !error; hook++)
-        if (((uintptr_t *)context)[hook - hooks] && segment_at(info, PT_LOAD, ((uintptr_t *)context)[hook - hooks]))
+        if (hook->first && segment_at(info, PT_LOAD, hook->first))
             error = redirect_kept_pointers(&library, hook);
     return error;
 }
 
+static int failure;
+
+static void redirect_once(void) {
+    int count = 0;
+    dl_iterate_phdr(list_hooks, &count);
+    qsort(hooks, count, sizeof *hooks, by_name);
+    void *program = NEXT(dlopen)(NULL, RTLD_LAZY);
+    for (int at = 0; at < count; at++) {
+        hooks[at].original = (uintptr_t)dlsym(RTLD_NEXT, hooks[at].name);
+        hooks[at].first = hooks[at].original ? (uintptr_t)dlsym(program, hooks[at].name) : 0;
+    }
+    __atomic_store_n(&hook_count, count, __ATOMIC_RELEASE);
+    failure = -dl_iterate_phdr(redirect_symbols, NULL);
+}
+
+/* Preloading does not cover a search of one library, as by `ctypes.CDLL("libc.so.6")`. This does.
+ * It returns 0 or an error's number. */
+int redirect_libc(void) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    pthread_once(&once, redirect_once);
+    return failure;
+}
+
 /* `library` is for programs to preload. Returns 0 or an error's number. */
 int join_process(const char *library) {
-    uintptr_t first[MAX_HOOKS]; /* What the program itself gets for each name. */
-    if (*library_path())
-        return 0;
-    if (!hook_count) {
-        dl_iterate_phdr(list_hooks, NULL);
-        qsort(hooks, hook_count, sizeof *hooks, by_name);
-        for (Hook *hook = hooks; hook < hooks + hook_count; hook++)
-            hook->original = (uintptr_t)dlsym(RTLD_NEXT, hook->name);
-    }
-    void *program = dlopen(NULL, RTLD_LAZY);
-    for (int at = 0; at < hook_count; at++)
-        first[at] = hooks[at].original ? (uintptr_t)dlsym(program, hooks[at].name) : 0;
-    int error = dl_iterate_phdr(redirect_symbols, NULL);
-    if (!error && !(error = dl_iterate_phdr(redirect_pointers, first)))
-        set_library_path(library);
-    return -error;
+    int error = redirect_libc();
+    if (error || *library_path() || (error = -dl_iterate_phdr(redirect_pointers, NULL)))
+        return error;
+    set_library_path(library);
+    return 0;
 }

@@ -185,6 +185,7 @@ int flags_of_call(const PathCall *call, const long with[6]);
 void set_library_path(const char *path);
 
 /* join.c */
+int redirect_libc(void);
 int join_process(const char *library);
 void *original_symbol(const char *name, const char *version);
 

@@ -96,6 +96,8 @@ __attribute__((constructor)) static void before_main(int count, char **arguments
 static __attribute__((noinline)) const char *library_in_view(const char *path) {
     static __thread char *kept;
     Place place;
+    if (is_observed())
+        redirect_libc();
     if (!path || !strchr(path, '/') || path[0] == '$' ||
         look(&place, AT_FDCWD, path, FOLLOW, LOADED) < 0)
         return path;

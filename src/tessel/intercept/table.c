@@ -6,6 +6,7 @@
 #include "view.h"
 
 #include "faults.h"
+#include "observer.h"
 
 #include <signal.h>
 #include <sys/mman.h>
@@ -251,6 +252,8 @@ int tessel_view_create(const char *root, const char *name) {
     char address[sizeof view_address];
     if (strlen(root) >= ROOT_MAX)
         return fail(ENAMETOOLONG);
+    if ((errno = redirect_libc()))
+        return -1;
     int file = KERNEL(memfd_create, name, 1 /* MFD_CLOEXEC */);
     if (file < 0 || KERNEL(ftruncate, file, TABLE_BYTES) < 0)
         return -1;

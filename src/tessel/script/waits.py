@@ -84,7 +84,7 @@ class Waiter:
             search.futures, search.trapped = [], []
             search.add([*self.update(futures, trapped, partial=explicit, search=search), *trapped])
         if search.paths:
-            self._files.sync_many(search.paths, for_library=not explicit, explicit=explicit)
+            self._files.sync_many(search.paths, for_library=not explicit)
             self._output.catch_up()
         if not search.met_future:
             return value

@@ -201,9 +201,7 @@ class Files:
         with unwatched:
             self._watcher.await_undeclared(path)
 
-    def sync_many(
-        self, paths: list[object], *, for_library: bool = False, explicit: bool = False
-    ) -> None:
+    def sync_many(self, paths: list[object], *, for_library: bool = False) -> None:
         """Wait for what tasks write at or under these paths, and put it there."""
         with unwatched:
             if self.has_pending:

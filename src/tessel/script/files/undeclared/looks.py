@@ -20,7 +20,7 @@ from weakref import WeakKeyDictionary
 
 from tessel.ambient import variables
 from tessel.script.files.disk import Disk
-from tessel.script.files.hooks import Handler
+from tessel.script.files.hooks import Handler, is_serving_libraries
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
 from tessel.script.files.snapshots import Snapshots
@@ -42,8 +42,6 @@ _SPELLINGS = str, bytes, PosixPath
 #: Functions of the standard library that look at a path, and go the same way whatever they find.
 _INDIFFERENT = {"realpath", "resolve", "makedirs", "mkdir", "islink", "is_symlink", "getcwd"}
 _TESTING = {"exists", "lexists", "isfile", "isdir", "is_file", "is_dir", "access"}
-#: These open files on threads of their own, unseen. Any text that a library gets may then be read.
-_THREADED = {"polars", "duckdb", "tensorstore", "pyarrow._dataset"}
 _TOOLING = (
     *("importlib", "_frozen_importlib", "linecache", "tessel.values", "tessel.launch"),
     "IPython.core.history",  # While its thread waits, no cell can start.
@@ -220,7 +218,7 @@ class Looks:
     def too_early(self, path: str, ticket: int, *, is_new_or_gone: bool) -> Look | None:
         """Return a look that should have seen a task's change to a path, and came before it."""
         looks, (folder, _, name) = self._looks, path.rpartition("/")
-        found = [looks[how].get(path) for how in (How.READ, How.ASK, How.PASS)]
+        found = [looks[how].get(path) for how in (How.READ, How.ASK)]
         found += [looks[How.DECLARE].get(step) for step in (path, *parents(path))]
         found += map(looks[How.MOVE].get, parents(path)) if looks[How.MOVE] else ()
         if snapshot := self._snapshots.known.get(path):
@@ -315,11 +313,16 @@ class Looks:
             status = sights.status_of(path)
             if how is not How.PASS or not (status and S_ISDIR(status.st_mode)):
                 with self._disk.lock:
+<<<<<<< ours
                     is_sure = how is not How.PASS
                     self._past.before_change(path, look.line, is_sure=is_sure, follows=follows)
             # Of a missing file, a library that wanted to read it would raise.
             if how is not How.PASS or status is None or sys.modules.keys().isdisjoint(_THREADED):
                 return
+=======
+                    self._past.before_change(path, look.line, is_sure=how is not How.PASS)
+            return
+>>>>>>> theirs
         looks = self._looks[how]
         if look.patterns and (earlier := looks.get(path)) and earlier.ticket > self._link.settled:
             look.patterns = earlier.patterns and look.patterns | earlier.patterns
@@ -402,8 +405,10 @@ def _may_wait() -> bool:
 
 
 def _waiting_frame() -> FrameType | None:
-    """Return the main thread's frame if it is in Zarr, which does its work on other threads."""
+    """Return the main thread's frame if it is in a library that does its work on other threads."""
     frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    if is_serving_libraries():
+        return frame
     while frame and frame.f_globals.get("__name__", "").partition(".")[0] != "zarr":
         frame = frame.f_back
     return frame
