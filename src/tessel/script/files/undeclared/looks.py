@@ -313,16 +313,10 @@ class Looks:
             status = sights.status_of(path)
             if how is not How.PASS or not (status and S_ISDIR(status.st_mode)):
                 with self._disk.lock:
-<<<<<<< ours
                     is_sure = how is not How.PASS
                     self._past.before_change(path, look.line, is_sure=is_sure, follows=follows)
-            # Of a missing file, a library that wanted to read it would raise.
-            if how is not How.PASS or status is None or sys.modules.keys().isdisjoint(_THREADED):
-                return
-=======
-                    self._past.before_change(path, look.line, is_sure=how is not How.PASS)
-            return
 >>>>>>> theirs
+            return
         looks = self._looks[how]
         if look.patterns and (earlier := looks.get(path)) and earlier.ticket > self._link.settled:
             look.patterns = earlier.patterns and look.patterns | earlier.patterns
