@@ -315,7 +315,6 @@ class Looks:
                 with self._disk.lock:
                     is_sure = how is not How.PASS
                     self._past.before_change(path, look.line, is_sure=is_sure, follows=follows)
->>>>>>> theirs
             return
         looks = self._looks[how]
         if look.patterns and (earlier := looks.get(path)) and earlier.ticket > self._link.settled:
