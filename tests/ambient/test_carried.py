@@ -1,8 +1,10 @@
-"""A compiled model that carries state is a wrong script, but gives the same result in every run."""
+"""A compiled model carries its state from one task to the next."""
+
+import re
 
 import pytest
 
-from tests.support.scripts import CHECK, SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
 
 FORTRAN = """
 integer function run(member) bind(c)
@@ -44,43 +46,61 @@ MODELS = {
         if (.not. is_open) open(10, file="forcing.txt")
         read(10, *) run
         run = run + member"""),
+    "linked.cpp": """
+        #include <map>
+        #include <vector>
+        struct Store { virtual int total() = 0; std::map<int, std::vector<int>> years; };
+        struct Ocean : Store {
+            int total() { int sum = 0; for (auto &y : years) sum += y.second.back(); return sum; }
+        };
+        static std::vector<Store *> stores(1);
+        extern "C" int run(int member) {
+            if (!stores.back()) stores.push_back(new Ocean);
+            stores.back()->years[member].push_back(member);
+            return stores.back()->total();
+        }""",
     "generator.c": """
         #include <stdlib.h>
         int run(int member) { return member + rand() % 1000 - 383; }""",
 }
+WITH_OPEN_FILES = "stream.c", "unit.f90"
 LOAD = """
 import ctypes, functools, os
 from tessel import ReadWrite, sync, task
-os.system("gfortran -w -shared -fPIC {} -o model.so")
+os.system("gfortran -w -shared -fPIC {} -o model.so -lstdc++")
 model = ctypes.CDLL("./model.so")
 """
 ENSEMBLE = """
 @task
 def member(number):
     return model.run(number)
-print([member(number) for number in range(1, 40)])
+print([member(number) for number in range(1, 8)])
 """
 FORCING = {"forcing.txt": "".join(f"{number}\n" for number in range(50))}
 
 
-def assert_fresh_and_found(files, cluster, folder):
-    write_files(folder, MODELS | FORCING | files)
-    outcome = cluster.runner.run(folder)
-    assert outcome.stdout == f"{list(range(1, 40))}\n", str(outcome)
-    checked = CHECK.run(folder)
-    assert checked.status == 1 and "without the state in model.so" in checked.stderr, str(checked)
+def assert_right(files, cluster, folder, *, can_travel=True):
+    """Where the state cannot travel, the first run stops and the second is right."""
+    files = MODELS | FORCING | files
+    expected, outcome = run_with_oracle(cluster.runner, folder, files)
+    if not can_travel:
+        assert (outcome.status, outcome.stdout) == (1, ""), str(outcome)
+        assert re.search(r"script.py:9, depends on .* Run the same command again", outcome.stderr)
+        outcome = cluster.runner.run(folder / "work")
+    assert (outcome.status, outcome.stdout) == (0, expected.stdout), str(outcome)
 
 
 @pytest.mark.parametrize("model", MODELS)
-def test_each_task_finds_the_model_as_it_was_loaded(model, cluster, tmp_path):
-    assert_fresh_and_found({SCRIPT: LOAD.format(model) + ENSEMBLE}, cluster, tmp_path)
+def test_each_task_finds_the_model_as_the_last_one_left_it(model, cluster, tmp_path):
+    script = LOAD.format(model) + ENSEMBLE
+    assert_right({SCRIPT: script}, cluster, tmp_path, can_travel=model not in WITH_OPEN_FILES)
 
 
 @pytest.mark.parametrize("model", ["array.f90", "unit.f90"])
 def test_so_it_does_if_the_task_loads_it(model, cluster, tmp_path):
     script = LOAD.format(model).replace("model = ", "# ")
     script += ENSEMBLE.replace("model.", 'ctypes.CDLL("./model.so").')
-    assert_fresh_and_found({SCRIPT: script}, cluster, tmp_path)
+    assert_right({SCRIPT: script}, cluster, tmp_path, can_travel=model not in WITH_OPEN_FILES)
 
 
 def test_so_it_does_if_a_cache_sets_it_up(cluster, tmp_path):
@@ -90,7 +110,8 @@ def test_so_it_does_if_a_cache_sets_it_up(cluster, tmp_path):
         int run(int member) { return heat += member; }"""
     script = LOAD.format("cached.c") + "ready = functools.cache(lambda: (model.begin(), model)[1])"
     script += ENSEMBLE.replace("model.", "ready().")
-    assert_fresh_and_found({SCRIPT: script, "cached.c": source}, cluster, tmp_path)
+    write_files(tmp_path, {SCRIPT: script, "cached.c": source})
+    assert cluster.runner.run(tmp_path).stdout == f"{list(range(1, 8))}\n"
 
 
 @pytest.mark.parametrize("model", ["allocated_as_it_loads.c", "unit.f90", "threads_own.c"])

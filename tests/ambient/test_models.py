@@ -1,14 +1,10 @@
 """Which calls of a compiled model stay in the script, and that the others run in workers."""
 
 import os
-import subprocess
-import sys
-import sysconfig
-from pathlib import Path
 
-import numpy as np
 import pytest
 
+from tests.support.models import build_with_f2py
 from tests.support.scripts import ORACLE, PYTHON, SCRIPT, write_files
 
 FORTRAN = """
@@ -64,16 +60,7 @@ SCRIPTS = {
 
 @pytest.fixture(scope="module")
 def module(tmp_path_factory):
-    folder, f2py = tmp_path_factory.mktemp("f2py"), Path(np.__file__).with_name("f2py") / "src"
-    write_files(folder, {"model.f90": FORTRAN})
-    headers = [f"-I{path}" for path in (sysconfig.get_path("include"), np.get_include(), f2py)]
-    sources = ["model.f90", "model-f2pywrappers2.f90", "modelmodule.c", f2py / "fortranobject.c"]
-    for command in (
-        [sys.executable, "-m", "numpy.f2py", "-m", "model", "model.f90"],
-        ["gfortran", "-shared", "-fPIC", *headers, *sources, "-o", "model.so"],
-    ):
-        subprocess.run(command, cwd=folder, check=True, capture_output=True)
-    return (folder / "model.so").read_bytes()
+    return build_with_f2py(tmp_path_factory.mktemp("f2py"), "model", FORTRAN)
 
 
 @pytest.mark.parametrize("name", SCRIPTS)

@@ -1,97 +1,127 @@
-"""Keeping a compiled model from carrying state from one task to a worker's next.
+"""A worker's compiled libraries: each task finds them as the script has said, and leaves residue.
 
-Which task that is depends on scheduling, so each must find the model as it was loaded. Mostly its
+Which task a worker runs next depends on scheduling, so nothing may stay behind. Mostly the
 variables can be put back. Where that is unsafe or slow the worker is *spent*, and takes no more.
 """
 
 import ctypes
+import mmap
 import time
 
-import numpy as np
-
-from tessel.ambient import compiled, heap
+from tessel.ambient import compiled, heap, keepers
+from tessel.ambient.memory import is_there
 from tessel.values import caches, hooks
+from tessel.values.residue import State, Variable
 
-#: Putting back takes 6 ms for each MB that changed. A new worker takes about this long.
+#: A new worker takes about this long.
 _FREE_SECONDS, _SHARE_OF_TASK = 0.02, 0.1
+_ENTRY_BYTES = 8  # Of the kernel's table of pages. The last is not 0 if the page is there.
+_libc = ctypes.PyDLL(None)
 
 
 class Carried:
-    """A worker's. It has work only if there are `compiled.LIBRARIES`."""
+    """It has work only if there are `compiled.LIBRARIES`."""
 
     def __init__(self) -> None:
         self.is_spent = False
+        self.start: State = {}  #: For the next task, or the running one.
+        self.unfit: list[str] = []  #: The libraries that could not take that on.
+        self.ran: list[str] = []  #: Those whose code the last task has run.
+        #: Whether the next task is to leave its residue here, and whether the last one has.
+        self.keeps = self.has_kept = False
         self._descriptors = 0
-        self._uses: dict[tuple[int, int], bool] = {}  # By a program's id and the libraries' number.
-        self._is_marked, self._began = False, 0.0
+        self._names: dict[tuple[int, compiled.Library], bool] = {}  # By a program's id.
+        self._is_marked, self._began = False, 0.0  # That time is 0 between tasks.
         hooks.compiled_state = _checksum
+        compiled.on_load.append(self._on_load)
 
     def unmark(self) -> None:
         """The script's state or a new program's imports may have set variables."""
         self._is_marked = False
 
-    def before_task(self, code: bytes) -> None:
-        if self._applies_to(code):
-            for library in () if self._is_marked else compiled.loaded():
-                library.mark()
-            self._is_marked, self._descriptors = True, compiled.count_descriptors()
+    def before_task(self) -> None:
+        if self.has_kept:
+            return
+        for library in () if self._is_marked else compiled.loaded():
+            library.memory.mark()
+        self._is_marked, self._descriptors = True, compiled.count_descriptors()
+        for each in compiled.LIBRARIES:
+            self._give(each)
+        for library in compiled.loaded():
+            pages = map(ctypes.c_size_t, (library.code.start, len(library.code) * heap.PAGE))
+            _libc.madvise(*pages, mmap.MADV_DONTNEED)  # Its code comes back if it is run.
         self._began = time.monotonic()
 
-    def after_task(self, code: bytes, has_caches: bool) -> None:
-        if not self._applies_to(code):
-            self._is_marked = False
-        elif not self._put_back(has_caches):
-            self.is_spent = True
-        self._descriptors = 0
-
-    def _put_back(self, has_caches: bool) -> bool:
-        seconds = time.monotonic() - self._began if self._began else 0.0
-        limit = time.thread_time() + _FREE_SECONDS + _SHARE_OF_TASK * seconds
-        changes: list[compiled.Change] = []
-        descriptors = compiled.count_descriptors()
-        for library in compiled.loaded():
-            count = len(changes)
-            for change in library.data_changes():
-                changes.append(change)
-                if not library.is_users or library.has_threads or time.thread_time() > limit:
-                    return False
+    def after_task(self, code: bytes, has_caches: bool) -> tuple[set[str], State]:
+        """Return the holders that the task has used, and their state."""
+        seconds, self._began = time.monotonic() - self._began if self._began else 0.0, 0.0
+        self.ran = [library.name for library in compiled.loaded() if _has_run(library)]
+        used = [e for e in compiled.LIBRARIES if e.name in self.ran or self._is_named(e, code)]
+        holders = set[str]().union(*(library.holders for library in used))
+        given = {variable.holder for variable in self.start}
+        changed = [each for each in compiled.LIBRARIES if each in used or each.holders & given]
+        if not changed:
+            return holders, {}
+        look, descriptors = keepers.Look(changed), compiled.count_descriptors()
+        for library in filter(used.__contains__, compiled.loaded()):
+            is_changed = any(variable.holder == library.name for variable in look.state)
             has_files = descriptors > (self._descriptors or library.descriptors)
-            if has_files and (len(changes) > count or library.has_units):
+            if (has_files and is_changed) or (has_files and library.has_units):
+                look.state[Variable(library.name, "")] = keepers.stranded()
+        self.has_kept, self.keeps = self.keeps, False
+        if look.state and not self.has_kept:
+            limit = time.thread_time() + _FREE_SECONDS + _SHARE_OF_TASK * seconds
+            self.is_spent |= has_caches and caches.may_hold_compiled_state()
+            self.is_spent |= not _put_back(changed, look) or time.thread_time() > limit
+        return holders, look.state
+
+    def _on_load(self, library: compiled.Library) -> None:
+        if self._began:
+            self._give(library)
+        else:
+            self._is_marked = False
+
+    def _give(self, library: compiled.Library) -> None:
+        if self.start and not keepers.give(library, self.start):
+            self.unfit.append(library.name)
+
+    def _is_named(self, library: compiled.Library, code: bytes) -> bool:
+        """A task may use a library's variables without running its code."""
+        if (key := (id(code), library)) not in self._names:
+            self._names[key] = any(_has_word(code, name.encode()) for name in library.functions)
+        return self._names[key]
+
+
+def _has_word(code: bytes, word: bytes) -> bool:
+    lengths = len(word).to_bytes(4, "little"), bytes([len(word) % 256])
+    return word in code and any(length + word in code for length in lengths)
+
+
+def _has_run(library: compiled.Loaded) -> bool:
+    with open("/proc/self/pagemap", "rb", buffering=0) as file:
+        file.seek(library.code.start // heap.PAGE * _ENTRY_BYTES)
+        return any(file.read(len(library.code) * _ENTRY_BYTES)[_ENTRY_BYTES - 1 :: _ENTRY_BYTES])
+
+
+def _put_back(libraries: list[compiled.Library], look: keepers.Look) -> bool:
+    if look.has_pointers or not all(value.can_travel for value in look.state.values()):
+        return False
+    changed = {variable.holder for variable in look.state}
+    for library in libraries:
+        if isinstance(library, compiled.Loaded) and library.name in changed:
+            with heap.Heap() as blocks:
+                has_all = all(is_there(part, blocks) for part in library.memory.blocks.values())
+            if not (has_all and library.is_users) or library.has_threads:
                 return False
-            if any(library.heap_changes()):
-                return False
-        parts = [part for library in compiled.LIBRARIES for part in library.changed_parts()]
-        if not all(part.is_safe_to_reset for part in parts):
-            return False
-        if has_caches and (changes or parts) and caches.may_hold_compiled_state():
-            return False
-        if changes and _has_pointers(changes):
-            return False
-        for address, old, _ in changes:
-            ctypes.memmove(address, old, len(old))
+    for change in look.changes:
+        ctypes.memmove(change.address, change.old, len(change.old))
+    if parts := [part for library in libraries for part in library.changed_parts()]:
         for part in parts:
             part.reset()
-        return time.thread_time() < limit
-
-    def _applies_to(self, code: bytes) -> bool:
-        if (key := (id(code), len(compiled.LIBRARIES))) not in self._uses:
-            names = (name for library in compiled.LIBRARIES for name in library.functions)
-            self._uses[key] = any(name.encode() in code for name in names)
-        return self._uses[key]
+        for library in compiled.LIBRARIES:
+            library.mark_parts()
+    return True
 
 
 def _checksum() -> int:
     return sum(library.checksum() for library in compiled.LIBRARIES)
-
-
-def _has_pointers(changes: list[compiled.Change]) -> bool:
-    """Say whether a changed word is, or was, an address in this process."""
-    old = np.frombuffer(b"".join(_in_words(at, data) for at, data, _ in changes), np.uint64)
-    new = np.frombuffer(b"".join(_in_words(at, data) for at, _, data in changes), np.uint64)
-    words = np.concatenate([old[old != new], new[old != new]])
-    words = words[(words >= heap.LOWEST) & (words < heap.HIGHEST)]
-    return heap.is_any_mapped(sorted(set((words - words % heap.PAGE).tolist())))
-
-
-def _in_words(address: int, data: bytes) -> bytes:
-    return bytes(address % 8) + data + bytes(-(address + len(data)) % 8)

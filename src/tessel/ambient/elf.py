@@ -5,8 +5,10 @@ import struct
 from typing import NamedTuple
 
 _SECTION, _SYMBOL = struct.Struct("=IIQQQQIIQQ"), struct.Struct("=IBBHQQ")
-_SYMBOLS, _NO_BITS, _DYNAMIC_SYMBOLS = 2, 8, 11  # Kinds of section.
-_OBJECT, _OF_THREAD = 1, 0x400  # A kind of symbol, and a flag of sections.
+_RELOCATION = struct.Struct("=QQq")
+_SYMBOLS, _RELOCATIONS, _NO_BITS, _DYNAMIC_SYMBOLS = 2, 4, 8, 11  # Kinds of section.
+_OBJECT = 1  # A kind of symbol.
+_OF_CODE, _OF_THREAD = 4, 0x400  # Flags of sections.
 _DATA = (".data", ".bss", ".ldata", ".lbss")
 
 
@@ -16,10 +18,12 @@ class File(NamedTuple):
     exports: set[str]
     imports: set[str]
     thread_data: bytearray  #: What each thread's own variables start as.
+    code: list[tuple[int, int]]  #: The address and size of each section.
+    slots: list[tuple[str, int]]  #: Imported names, each with where the loader puts its address.
 
 
 def read(path: str) -> File:
-    found = File([], [], set(), set(), bytearray())
+    found = File([], [], set(), set(), bytearray(), [], [])
     with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as data:
         start, count, names = struct.unpack_from("=Q12xHH", data, 40)
         headers = list(_SECTION.iter_unpack(data[start : start + count * _SECTION.size]))
@@ -37,6 +41,14 @@ def read(path: str) -> File:
                 found.thread_data.extend(bytes(size) if is_blank else data[offset : offset + size])
             elif at in holding:
                 found.sections.append((address, size, kind == _NO_BITS))
+            elif flags & _OF_CODE:
+                found.code.append((address, size))
+            elif kind == _RELOCATIONS and headers[strings][1] == _DYNAMIC_SYMBOLS:
+                *_, first_symbol, _, names_of_symbols = headers[strings][:7]
+                for slot, what, _ in _RELOCATION.iter_unpack(data[offset : offset + size]):
+                    symbol = _SYMBOL.unpack_from(data, first_symbol + (what >> 32) * _SYMBOL.size)
+                    if what >> 32 and not symbol[3]:
+                        found.slots.append((text(names_of_symbols, symbol[0]), slot))
             elif kind in (_SYMBOLS, _DYNAMIC_SYMBOLS):
                 for name, info, _, home, *span in _SYMBOL.iter_unpack(data[offset : offset + size]):
                     if info & 15 == _OBJECT and home in holding:

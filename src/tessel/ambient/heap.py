@@ -1,29 +1,43 @@
-"""The blocks of `malloc`'s that a library's data leads to.
+"""The blocks of memory that the user's libraries own.
 
-Nothing says which words are pointers, so any counts that has glibc's header of a live block before
-it. Memory is read through /proc, where an address that has gone is an error and no crash.
+Those that a library allocates after it has loaded are known exactly (see `_blocks.c`). Of older
+ones nothing is known, so any word counts as a pointer that has glibc's header of a live block
+before it. Memory is read through /proc, where an address that has gone is an error and no crash.
 """
 
 import contextlib
 import ctypes
+import mmap
 import os
 import struct
-from bisect import bisect_left
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from tessel.ambient import _blocks
 
 LOWEST, HIGHEST = 2**22, 2**48  #: Of the addresses that memory can be given.
+#: Below this, a word is far likelier to be an ordinary number than an address.
+HIGH = 2**40
 _IN_USE_BEFORE, _MAPPED, _FLAGS = 1, 2, 15  # In a block's size.
 #: A larger block that is not all pointers may never have been set, and lead to others' blocks.
 _RECORD_BYTES = 256
 PAGE = os.sysconf("SC_PAGE_SIZE")
-_mincore = ctypes.PyDLL(None).mincore
+_libc = ctypes.PyDLL(None)
 
 
-class Memory:
-    """This process's, for as long as the context lasts."""
+class Block(NamedTuple):
+    start: int
+    size: int
+    is_adopted: bool  #: It was there when its library was last marked.
 
-    def __enter__(self) -> "Memory":
+
+class Heap:
+    """This process's blocks as they are now. It is a context, in which memory can be read."""
+
+    def __enter__(self) -> "Heap":
         self._file = os.open("/proc/self/mem", os.O_RDONLY)
+        self._blocks = sorted(struct.iter_unpack("3Q", _blocks.listed()))
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -38,12 +52,20 @@ class Memory:
     def word(self, address: int) -> int:
         return int(struct.unpack("Q", self.read(address, 8).ljust(8, b"\0"))[0])
 
+    def block_at(self, address: int) -> Block | None:
+        """Return the known block that an address lies in, or just behind."""
+        if at := bisect_right(self._blocks, (address, HIGHEST)):
+            start, size, is_adopted = self._blocks[at - 1]
+            if address <= start + size:
+                return Block(start, size, bool(is_adopted))
+        return None
+
     def is_object(self, address: int) -> bool:
         """Say whether a live Python object is here: a count of references, and then a class."""
         return 0 < self.word(address) < 2**32 and self.word(self.word(address + 8) + 8) == id(type)
 
-    def block_size(self, address: int) -> int:
-        """Return how much of a live block starts here, or 0."""
+    def foreign_size(self, address: int) -> int:
+        """Return how much of a live block of anybody's starts here, or 0."""
         header = 0 if address % 16 else self.word(address - 8)
         size = header & ~_FLAGS
         if header & _MAPPED:
@@ -52,43 +74,42 @@ class Memory:
         following = self.word(address + size - 8) if 32 <= size < 2**26 else 0
         return size - 8 if following & _IN_USE_BEFORE and 16 < following < 2**40 else 0
 
-
-def reachable(data: Iterable[tuple[int, bytes]]) -> dict[int, bytes]:
-    """Return the contents of each block that these pieces of memory lead to, by address."""
-    blocks: dict[int, bytes] = {}
-    unvisited = [word for address, piece in data for word in _addresses(address, piece)]
-    if unvisited:
-        with Memory() as memory:
-            while unvisited:
-                address = unvisited.pop()
-                size = 0 if address in blocks else memory.block_size(address)
-                if size and not memory.is_object(address):
-                    blocks[address] = memory.read(address, size)
-                    inner = _addresses(address, blocks[address])
-                    is_table = len(inner) >= size // 8 - 1
-                    unvisited += inner if size <= _RECORD_BYTES or is_table else ()
-    return blocks
+    def reachable(self, address: int, data: bytes, seen: set[int]) -> Iterator[tuple[int, bytes]]:
+        """Yield the start and contents of each block that some data leads to, in a fixed order."""
+        unvisited = addresses_in(address, data)
+        for word in unvisited:  # The list grows as it is read.
+            known = self.block_at(word)
+            start, size = known[:2] if known else (word, self.foreign_size(word))
+            if size and start not in seen and not self.is_object(start):
+                seen.add(start)
+                yield start, (contents := self.read(start, size))
+                inner = addresses_in(start, contents)
+                if known or size <= _RECORD_BYTES or len(inner) >= size // 8 - 1:
+                    unvisited += inner
 
 
-def changes(blocks: dict[int, bytes]) -> Iterator[tuple[int, bytes, bytes]]:
-    if blocks:
-        with Memory() as memory:
-            for address, old in blocks.items():
-                if (now := memory.read(address, len(old))) != old:
-                    yield address, old, now
+def follow(slots: Iterable[tuple[str, int]], path: str) -> None:
+    """Note what a library allocates from now on. `slots` hold its imported functions' addresses."""
+    for name, slot in slots:
+        if hook := _blocks.hook_for(name):
+            if name.startswith("_Zn"):
+                _blocks.set_new(
+                    ctypes.cast(ctypes.PyDLL(path)["_Znwm"], ctypes.c_void_p).value or 0
+                )
+            page = map(ctypes.c_size_t, (slot - slot % PAGE, PAGE))
+            _libc.mprotect(*page, mmap.PROT_READ | mmap.PROT_WRITE)
+            ctypes.c_size_t.from_address(slot).value = hook
 
 
-def is_any_mapped(pages: list[int]) -> bool:
-    """They are in order. To read all mappings takes as long as to ask about 1,000 pages."""
-    if len(pages) < 1000:
-        spare = ctypes.create_string_buffer(1)
-        return any(not _mincore(ctypes.c_size_t(page), 1, spare) for page in pages)
-    with open("/proc/self/maps", "rb") as file:
-        spans = [[int(edge, 16) for edge in line.split()[0].split(b"-")] for line in file]
-    return any(bisect_left(pages, start) < bisect_left(pages, end) for start, end in spans)
+def is_mapped(address: int) -> bool:
+    page = ctypes.c_size_t(address - address % PAGE)
+    return not _libc.mincore(page, 1, ctypes.create_string_buffer(1))
 
 
-def _addresses(address: int, data: bytes) -> list[int]:
+def addresses_in(address: int, data: bytes) -> list[int]:
+    """Return the distinct words that may be addresses, in some data that lies at this one."""
+    if data.count(0) == len(data):
+        return []
     data = data[-address % 8 :]
-    words = memoryview(data)[: len(data) & ~7].cast("Q")
-    return [word for word in set(words) if LOWEST <= word < HIGHEST and not word % 16]
+    words = dict.fromkeys(memoryview(data)[: len(data) & ~7].cast("Q"))
+    return [word for word in words if LOWEST <= word < HIGHEST]

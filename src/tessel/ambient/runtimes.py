@@ -1,4 +1,4 @@
-"""State that a compiled library keeps in libc and libgfortran: generators, open units and TLS.
+"""State that a compiled library keeps in libc and libgfortran: generators and open units.
 
 The rest of those libraries changes all the time, so each part is read through their own functions.
 """
@@ -17,14 +17,16 @@ _FORTRAN_SEED = "_gfortran_random_seed_i4"
 #: Asking for one takes 0.3 us at each call. A `newunit` shows in the variable that holds it.
 _UNITS = [unit for unit in range(1, 100) if unit not in (5, 6)]
 _libc = ctypes.PyDLL(None)
-_dlinfo, _TLS_DATA = _libc.dlinfo, 10
-_libc.initstate.restype = _libc.seed48.restype = ctypes.c_void_p
+_locate, _TLS_NUMBER = _libc["__tls_get_addr"], 9
+_libc.initstate.restype = _libc.seed48.restype = _locate.restype = ctypes.c_void_p
 
 
 class Part(NamedTuple):
+    name: str  #: Libraries that have parts of one name share that state.
     read: Callable[[], bytes]
     reset: Callable[[], object]  #: Makes it as it is in a new process.
-    is_safe_to_reset: bool = True  #: If not, that only serves a process that will be thrown away.
+    #: Takes what another process has read. Without it, only a spare process may be reset.
+    write: Callable[[bytes], object] | None = None
 
 
 def used_by(path: str, imports: set[str]) -> Iterator[Part]:
@@ -33,35 +35,26 @@ def used_by(path: str, imports: set[str]) -> Iterator[Part]:
         handle = ctypes.PyDLL(path)
         if hasattr(handle, "_gfortran_random_init"):  # Before version 9, arrays were otherwise.
             reseed = functools.partial(handle[_FORTRAN_SEED], None, None, None)
-            yield Part(functools.partial(_fortran_seed, handle), reseed)
+            seed = functools.partial(_fortran_seed, handle)
+            yield Part("Fortran's generator", seed, reseed, seed)
     if imports & FORTRAN_OPENS and hasattr(handle := ctypes.PyDLL(path), "_gfortran_fnum_i4"):
         yield _fortran_units(handle)
 
 
-def thread_variables(entry: int, first: bytes) -> Part:
-    """`entry` is the loader's for a library. Only this thread's are seen."""
-
-    def address() -> int:
-        found = ctypes.c_size_t()
-        _dlinfo(ctypes.c_void_p(entry), _TLS_DATA, ctypes.byref(found))
-        return found.value  # 0 until this thread has used them.
-
-    return Part(
-        lambda: ctypes.string_at(at, len(first)) if (at := address()) else first,
-        lambda: ctypes.memmove(address(), first, len(first)),
-        is_safe_to_reset=False,
-    )
+def thread_variables(entry: int) -> int:
+    """Return the address of this thread's own. `entry` is the loader's for a library."""
+    index = (ctypes.c_size_t * 2)()  # The library's number, and an offset.
+    _libc.dlinfo(ctypes.c_void_p(entry), _TLS_NUMBER, index)
+    return int(_locate(index))
 
 
-@functools.cache
-def _rand_address() -> int:
+def _rand(new: bytes = b"") -> bytes:
+    """Return the state, and put another in its place. It is whole only while it is not in use."""
     spare = ctypes.create_string_buffer(128)
-    _libc.setstate(ctypes.c_void_p(address := _libc.initstate(1, spare, len(spare))))
-    return int(address)
-
-
-def _rand() -> bytes:
-    return ctypes.string_at(_rand_address(), 128)
+    old = ctypes.string_at(address := _libc.initstate(1, spare, len(spare)), len(spare))
+    ctypes.memmove(address, new, len(new))
+    _libc.setstate(ctypes.c_void_p(address))
+    return old
 
 
 def _rand48() -> bytes:
@@ -71,10 +64,10 @@ def _rand48() -> bytes:
     return state
 
 
-def _fortran_seed(handle: ctypes.PyDLL) -> bytes:
-    seed = ctypes.create_string_buffer(4 * 64)
+def _fortran_seed(handle: ctypes.PyDLL, new: bytes = b"") -> bytes:
+    seed = ctypes.create_string_buffer(new, 4 * 64)
     array = struct.pack("PnNibbhnnnn", ctypes.addressof(seed), -1, 4, 0, 1, 1, 0, 4, 1, 1, 64)
-    handle[_FORTRAN_SEED](None, None, array)
+    handle[_FORTRAN_SEED](None, *((array, None) if new else (None, array)))
     return seed.raw
 
 
@@ -91,10 +84,18 @@ def _fortran_units(handle: ctypes.PyDLL) -> Part:
             statement = ctypes.create_string_buffer(bytes(4) + number, 256)  # Flags, unit, nothing.
             handle["_gfortran_st_close"](statement)
 
-    return Part(read, close)
+    return Part("Fortran's open units", read, close)
 
 
 C_GENERATORS = (
-    (RAND, Part(_rand, functools.partial(_libc.srand, 1))),
-    (RAND48, Part(_rand48, functools.partial(_libc.seed48, bytes(6)))),
+    (RAND, Part("the C library's rand", _rand, functools.partial(_libc.srand, 1), _rand)),
+    (
+        RAND48,
+        Part(
+            "the C library's drand48",
+            _rand48,
+            functools.partial(_libc.seed48, bytes(6)),
+            _libc.seed48,
+        ),
+    ),
 )

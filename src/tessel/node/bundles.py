@@ -129,8 +129,9 @@ def _excerpt(
     piece.fleeting, piece.expected = body.fleeting, body.expected
     piece.retired, piece.remade = body.retired, body.remade
     piece.given = {t: body.given[t] for call in calls if (t := call.ticket) in body.given}
+    piece.starts = {t: body.starts[t] for call in calls if (t := call.ticket) in body.starts}
     read = {version for call in calls for version in call.inputs}
-    for version in read.union(*piece.given.values()):
+    for version in read.union(piece.starts.values(), *piece.given.values()):
         if version in body.inline:
             piece.inline[version] = body.inline[version]
         elif version in body.places:

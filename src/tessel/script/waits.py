@@ -32,6 +32,8 @@ from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
 from tessel.script.renaming.objects import Objects
 from tessel.script.renaming.remains import with_old_items
+from tessel.script.residue.heir import Heir
+from tessel.script.residue.judge import Judge
 from tessel.script.sharing.aliases import Aliases
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
@@ -64,7 +66,8 @@ class Waiter:
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
-        self.ambient = Follower(output, sites, lambda: link.next_ticket)
+        files.retirer.judge = judge = Judge(link, sites)
+        self.ambient = Follower(output, sites, Heir(link, judge, output), lambda: link.next_ticket)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays
         output.judge = Doubts(link, self.aliases, self.ambient, replays, failures, lock)

@@ -47,6 +47,9 @@ before_redirect: Callable[[], None] = lambda: None  # noqa: E731
 #: Told that the script is changing something in the state of its process.
 state_changed: Callable[[], None] = lambda: None  # noqa: E731
 
+#: Returns what to assign to, in place of one of f2py's objects.
+assigning: Callable[[Any], Any] = lambda owner: owner  # noqa: E731
+
 #: Told of bytes that Tessel holds during a task, which do not count against its `memory`.
 set_aside: Callable[[int], None] = lambda size: None  # noqa: E731
 

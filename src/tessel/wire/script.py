@@ -134,6 +134,8 @@ class Retired(Message):
     ticket: int
     #: A failure that it will not go past. Fetches that would wait for more get that instead.
     behind: int = 0
+    #: By site: a blob with the state that its calls start from, from now on; see `values.residue`.
+    primers: dict[int, int] = msgspec.field(default_factory=dict)
 
 
 class Redo(Message):
@@ -144,6 +146,11 @@ class Redo(Message):
     standing: dict[int, list[int]]  #: By kind: blobs that all its tasks are given from now on.
     missing_kinds: list[int]  #: They have missed an earlier task's write.
     ordered_sites: list[int]  #: From now on, their calls wait until all before have been retired.
+    #: More tasks, by ticket, each with a blob that it starts from.
+    starts: dict[int, int] = msgspec.field(default_factory=dict)
+    #: Their calls that follow those are taken back too.
+    stale_sites: list[int] = msgspec.field(default_factory=list)
+    primers: dict[int, int] = msgspec.field(default_factory=dict)  #: As in `Retired`.
 
 
 class Distrust(Message):

@@ -105,6 +105,8 @@ class Body(Record):
     expected: dict[int, int] = msgspec.field(default_factory=dict)
     retired: int = 0  #: All tasks before this ticket have been.
     remade: list[int] = msgspec.field(default_factory=list)  #: Tickets of tasks that are done.
+    #: By ticket: one more input, with the state that the call starts from; see `values.residue`.
+    starts: dict[int, int] = msgspec.field(default_factory=dict)
 
     def reports(self, stored: list["Stored"]) -> list[int]:
         tickets = {call.ticket for call in self.calls}

@@ -16,6 +16,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from tessel.ambient import compiled
 from tessel.ambient.guest import Guest
 from tessel.values import (
@@ -41,6 +43,7 @@ from tessel.worker.arguments import Arguments
 from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
+from tessel.worker.residue import Residue, start_of
 from tessel.worker.sharing import Matching, Sharing
 from tessel.worker.storage import CorruptInput, Inputs, NodeFault, Outputs
 from tessel.worker.stragglers import MIN_SECONDS, Stragglers
@@ -77,6 +80,7 @@ class Executor:
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory)
+        self._residue = Residue(self._guest.carried)
         self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
 
     @property
@@ -96,6 +100,17 @@ class Executor:
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
         """Run calls in order. Return each started one's seconds, and whether the last failed."""
+        if body.starts and (start := start_of(body.calls[0], body, inputs)) and start.is_repeated:
+            self._guest.carried.keeps, spare = True, outputs.spare()
+            try:
+                self._run(replace(body, calls=body.calls[:1]), inputs, spare, lambda _: True)
+            finally:
+                spare.abandon()
+        return self._run(body, inputs, outputs, may_start)
+
+    def _run(
+        self, body: Body, inputs: Inputs, outputs: Outputs, may_start: Callable[[int], bool]
+    ) -> tuple[list[float], bool]:
         calls, unstored = body.calls, set(body.unstored)
         self._outputs, self._reports = outputs, {}
         self._undeclared.begin(body, inputs)
@@ -109,6 +124,8 @@ class Executor:
             for index, call in enumerate(calls):
                 if failed or carried.is_spent or self._sandbox.must_stop or not may_start(index):
                     break
+                if body.starts or body.remade:
+                    self._residue.begin(call, body, inputs)
                 failed = self._run_call(call)
                 if failed and not (self._kinds[call.kind].retries or outputs.is_doubtful):
                     passable = passable or body.passable()
@@ -133,6 +150,7 @@ class Executor:
         """Forget a unit that will run again, so that the next one finds no trace of it."""
         self._sandbox.abandon()
         self._guest.after_outputs()
+        self._residue.forget()
         self._capture.take()
         self._sharing = Sharing(self._versions)
         errors.raised.clear()
@@ -147,7 +165,7 @@ class Executor:
         self._has_files = self._has_scratch = self._in_sandbox = self._is_touched = False
         self._arguments = None
         self._stored = 0  # How many of its outputs.
-        self._ticket, self._is_followed = call.ticket, False
+        self._ticket, self._is_followed, self._running = call.ticket, False, call
         failed = False
         try:
             self._attempt(call)
@@ -169,9 +187,12 @@ class Executor:
         if self._has_scratch:
             self._sandbox.search(printed)
         note = self._sandbox.note() if self._has_files else b""
-        if printed or note or call.ticket in self._reports:
+        if printed or note or call.ticket in self._reports or self._residue.is_busy:
             report = self._reporting()
             report.printed, report.files = printed, note
+            if self._residue.is_busy:
+                kind = self._kinds[call.kind]
+                self._residue.finish(call, kind, self._seconds, report, self._outputs)
             self._outputs.add(call.ticket, report.pieces())
         if (self._has_files and self._sandbox.saw_order) or (
             SCRATCH_MARK in call.arguments and self._may_name_scratch(call, note)
@@ -269,8 +290,8 @@ class Executor:
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
-        if _libraries:
-            self._guest.carried.before_task(program.encoded)
+        if _libraries or self._residue.is_busy:
+            self._residue.before_task()
         if program.has_finalizers:
             finalizers.begin_task()
         self._gauge.enter(measured=program.has_memory_limit)
@@ -292,7 +313,10 @@ class Executor:
                 with self._view.table:
                     self._stragglers.await_programs(program.name)
             if _libraries:
-                self._guest.carried.after_task(program.encoded, bool(program.caches))
+                with self._view.table:
+                    self._residue.after_task(program)
+                if self._residue.is_compared:
+                    self._versions.unstored.difference_update(self._running.outputs)
             if not self._guest.is_untouched():
                 self._is_touched = True
                 self._guest.after_task()
@@ -366,6 +390,8 @@ class Executor:
         finished = [self._written(group, at, matching) for at, group in enumerate(groups, 1)]
         for index, group in enumerate(finished):
             version = call.ticket + 1 + index
+            if self._residue.is_compared:
+                self._residue.note_output(version, group)
             try:
                 if apart or self._has_scratch or not self._versions.hand_on(version, group):
                     self._store_one(version, group, shared=version in self._versions.marked)

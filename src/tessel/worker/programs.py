@@ -32,7 +32,9 @@ class Program:
         self._code = code = load_code(kind.code)
         self.name, self.cores, self._digest = kind.name, kind.cores, kind.digest
         self.results, self.split, self.state = code.results, code.split, code.state
-        self.compared, self.encoded = code.compared, kind.code
+        self.compared = code.compared
+        #: Its functions and constants, in which each name follows its length.
+        self.encoded = b"".join([*code.recipes.values(), *filter(None, code.static.values())])
         self.ready = False
         self.function: Any = None
         #: A fast test that every static place holds its value, and that there are no new ones.

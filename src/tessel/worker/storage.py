@@ -210,6 +210,10 @@ class Outputs:
         self._blocks: dict[int, Part] = {}  # By the version whose recipe has them.
         self._stands_for: dict[int, tuple[int, int]] = {}  # Those versions' sizes and checksums.
 
+    def spare(self) -> "Outputs":
+        """Return a place for outputs that will be abandoned."""
+        return Outputs(self._folder)
+
     def add(self, version: int, buffers: Sequence[Buffer]) -> None:
         """Store the joined buffers as `version`. They may be changed once this returns."""
         if sum(map(len, buffers)) <= SMALL_BYTES:
@@ -229,6 +233,13 @@ class Outputs:
             if last == version and isinstance(content, Part):
                 return content
         return None
+
+    def checksum_of(self, version: int) -> int:
+        """Return that of a version that has just been added."""
+        content = next((each for at, each in reversed(self._added) if at == version), None)
+        if version in self._stands_for:
+            return self._stands_for[version][1]
+        return content.checksum if isinstance(content, Part) else checksum(content or b"")
 
     def add_blocks(self, version: int, blocks: Iterable[Buffer]) -> Part:
         """Store the new blocks of the recipe that comes next."""

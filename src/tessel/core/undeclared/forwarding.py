@@ -13,6 +13,7 @@ from tessel.core.columns import fill, gather
 from tessel.core.copies import Copies
 from tessel.core.graph import Graph
 from tessel.core.undeclared.order import Order
+from tessel.core.undeclared.priming import Priming
 from tessel.core.undeclared.reserve import Reserve
 from tessel.core.units import Plan
 from tessel.wire.tags import TOOK, WROTE, tag_of, to_carry, within
@@ -26,7 +27,7 @@ _FIRST_SWEEP = 65536
 class Forwarding:
     def __init__(self, graph: Graph, copies: Copies, order: Order) -> None:
         self._graph, self._copies, self._order = graph, copies, order
-        self.reserve = Reserve(graph, copies, order)
+        self.reserve, self.priming = Reserve(graph, copies, order), Priming(graph)
         self.last_writer = 0  #: A ticket.
         self.untracked: list[bytes] = []
         self._missed: set[int] = set()  # Kinds.
@@ -42,11 +43,12 @@ class Forwarding:
     def is_idle(self) -> bool:
         """Whether tasks may pass values straight to each other, with no files."""
         has_files = self.last_writer or self._extra or self._standing or self._order.sites
-        return not has_files and self.reserve.is_idle
+        has_starts = self.priming.by_task or self.priming.by_site
+        return not (has_files or has_starts) and self.reserve.is_idle
 
     def has_terms(self, task: int) -> bool:
         """Whether the script has said when the task must run, or what it must find."""
-        return task in self._extra or self._order.is_held(task)
+        return task in self._extra or task in self.priming.by_task or self._order.is_held(task)
 
     def note_miss(self, kind: int) -> None:
         (self._greedy if kind in self._missed else self._missed).add(kind)
@@ -68,6 +70,7 @@ class Forwarding:
 
     def retire(self) -> None:
         ticket, retired = self._graph.tasks.ticket, self._order.retired
+        self.priming.retire(retired)
         for task in [task for task in self._extra if ticket[task] < retired]:
             self._graph.release([blob for blob in self._extra.pop(task) if blob < 0])
 
@@ -104,6 +107,7 @@ class Forwarding:
         if revived:
             body.remade = [graph.tasks.ticket[task] for task in plan.tasks if task in revived]
         self.reserve.prepare(plan)
+        self.priming.prepare(plan, revived)
         if not self._order.last_user:
             return
         fill(graph.tasks.floor, plan.tasks, retired)

@@ -36,7 +36,8 @@ class Retiring:
         self, message: script.Retired | script.Redo | script.Distrust | script.Untrack
     ) -> None:
         match message:
-            case script.Retired(ticket, behind):
+            case script.Retired(ticket, behind, primers):
+                self._forwarding.priming.give_all(primers)
                 self._order.behind = behind
                 self._order.advance(ticket)
                 self._forwarding.retire()
@@ -67,7 +68,10 @@ class Retiring:
         if (request := self._request) is None or now < self._retry_at:
             return
         graph, producer = self._graph, self._graph.versions.producer
-        doomed = self._redo.with_readers([producer[ticket] for ticket in request.given])
+        priming = self._forwarding.priming
+        stale = [producer[ticket] for ticket in (*request.given, *request.starts)]
+        later = priming.begun(min(stale), request.stale_sites) if request.stale_sites else []
+        doomed = self._redo.with_readers(stale + later)
         # One that lineage is making again has to finish that first.
         self.stops_dispatch = doomed.isdisjoint(self._lineage.revived)
         if not (self.stops_dispatch and self._redo.stop_attempts(doomed, now)):
@@ -76,13 +80,16 @@ class Retiring:
         self._request, self.stops_dispatch = None, False
         for ticket, versions in request.given.items():
             self._forwarding.give(producer[ticket], versions)
+        for ticket, blob in request.starts.items():
+            priming.give(producer[ticket], blob)
+        priming.give_all(request.primers)
         for kind, blobs in request.standing.items():
             self._forwarding.give_all(kind, blobs)
         for kind in request.missing_kinds:
             self._forwarding.note_miss(kind)
         self._order.sites.update(request.ordered_sites)
         self._redo.take_back(doomed, self._deliveries.report_again(min(doomed)))
-        self._forwarding.reserve.trust.blame([producer[ticket] for ticket in request.given])
+        self._forwarding.reserve.trust.blame(stale)
         if request.ordered_sites:
             self._order.hold(range(min(doomed), graph.count))
         self._outbox.tell(script.Answer(request.request))

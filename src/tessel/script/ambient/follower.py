@@ -19,13 +19,16 @@ from tessel.script.ambient.uses import Uses
 from tessel.script.modes import Mode, Shape
 from tessel.script.printing.logs import Logs
 from tessel.script.printing.output import Output
+from tessel.script.residue.heir import Heir
 from tessel.script.sites import Site, Sites
 from tessel.values import codec
 
 
 class Follower:
-    def __init__(self, output: Output, sites: Sites, next_ticket: Callable[[], int]) -> None:
-        self._output, self._sites = output, sites
+    def __init__(
+        self, output: Output, sites: Sites, heir: Heir, next_ticket: Callable[[], int]
+    ) -> None:
+        self._output, self._sites, self._heir = output, sites, heir
         self._relays = Relays(output, Figures(output), next_ticket)
         for listener in Fills, Logs:
             listener(output)
@@ -54,7 +57,7 @@ class Follower:
         paths = (use for use in shape.paths if use.mode not in (Mode.READ_FILE, Mode.READ_DIR))
         has_writes = bool(shape.objects or list(paths))
         site.writes |= has_writes
-        return Homebound(site, sight, has_writes=has_writes)
+        return Homebound(site, sight, self._heir, has_writes=has_writes)
 
     def way(self, submit: Submit, site: Site) -> Submit:
         """Return the function that submits a site's calls with the state that they go on from."""
@@ -99,6 +102,7 @@ class Follower:
 
     def check(self) -> None:
         """Raise if the script and its tasks have parted ways."""
+        self._heir.after_sync()
         if self._output.objection is not None:
             with self._output.lock:  # A task's later events may withdraw an objection.
                 objection = self._output.objection

@@ -3,27 +3,31 @@
 One kind is a task that does nothing but change settings, which takes no time. The first call of
 a task that empties a log and sets it up stays too, or each worker would empty that again.
 
-The other may depend on state inside a compiled library. That cannot travel, and nothing shows
-whether a task reads it. So once the script has changed it, calls that name one of the library's
-functions stay at home, which is right in either case. So does a task that seems to set a library up
-for other code, or to have no input but its state.
+The other uses a compiled library that the script has changed, which no worker has. A task that
+seems to set a library up for other code, or to have no input but its state, stays too. That only
+saves trials (see `script.residue`), and serves state that cannot travel.
 """
 
+import ctypes
 import functools
 import os
 import re
+import sys
+from collections.abc import Iterable
 from pathlib import Path
-from types import FrameType
+from types import FrameType, ModuleType
 from typing import Any
 
 from tessel.ambient import compiled, elf, variables
 from tessel.script.ambient.foresight import Sight, words_in
-from tessel.script.ambient.relays import may_export
+from tessel.script.ambient.relays import library_files, may_export
 from tessel.script.engine import Engine
+from tessel.script.residue.heir import Heir
 from tessel.script.sites import Site
 from tessel.script.start.options import RunOptions
 from tessel.script.tasks import Task
 from tessel.values import hooks
+from tessel.values.modules import find_compiled
 
 _NO_LIBRARY, _ONCE = "none", "once"
 _logging: set[object] = set()  # Functions that have had their chance to set up a log.
@@ -33,14 +37,14 @@ _SETS_UP = re.compile(r"(.*_)?(init|set|seed|srand|config|load)", re.IGNORECASE)
 class Homebound:
     """One site's calls of one task."""
 
-    def __init__(self, site: Site, sight: Sight, has_writes: bool) -> None:
+    def __init__(self, site: Site, sight: Sight, heir: Heir, has_writes: bool) -> None:
         self._site, self._words, self._has_writes = site, sight.words, has_writes
-        self._sight = sight
-        self._count = 0
+        self._sight, self._heir = sight, heir
+        self._count, self._held = 0, _libraries_in(site.function, sight.words)
         self._used: list[compiled.Library] = []
-        # The task may load a library that the script has not.
-        files = [word for word in sight.words if word.endswith(".so") and os.path.isfile(word)]
+        files = library_files(sight)
         self.always = next((f for f in files if self._sets_up(elf.read(f).exports)), None)
+        self.always = self.always or heir.home_of(site)
         if sight.only_sets_up and not has_writes:
             self.always = _NO_LIBRARY
         if sight.starts_log and site.function not in _logging:
@@ -55,14 +59,16 @@ class Homebound:
         while self._count < len(compiled.LIBRARIES):
             library = compiled.LIBRARIES[self._count]
             self._count += 1
-            if library.functions & self._words:
+            if library.functions & self._words or library.name in self._held:
                 self._used.append(library)
                 if self._sets_up(library.functions):
                     self.always = library.name
                 elif has_no_input(self._sight, library.functions, self._has_writes):
                     first = library.name  # If it changes nothing, later calls need not stay.
-        changed = (library.name for library in self._used if library.is_changed())
-        return self.always or first or next(changed, None)
+        changed = (library.name for library in self._used if self._heir.is_changed(library))
+        if (reason := self.always or first or next(changed, None)) is None:
+            self._heir.expect(self._site, self._used)
+        return reason
 
     def run(self, task: Task, args: Any, kwargs: Any, caller: FrameType, library: str) -> Any:
         if library is not _NO_LIBRARY:
@@ -71,6 +77,7 @@ class Homebound:
                 f" state inside {library}. To run them in parallel, call it only in tasks, and"
                 " have each task set it up or seed it."
             )
+        self._heir.catch_up(self._used, f"{self._site.file}:{self._site.line}")
         before = variables.behind() if may_export(self._sight) and hooks.is_latest_job() else None
         try:
             return _engine().call(task, args, kwargs, caller)
@@ -98,6 +105,19 @@ def has_no_input(sight: Sight, functions: set[str], has_writes: bool) -> bool:
     named = functions & sight.words
     bare = sight.bare - {"random"}  # Every generator in Python has that method.
     return bool(named) and named <= bare and not (has_writes or _setters(named))
+
+
+def _libraries_in(function: object, words: Iterable[str]) -> set[str]:
+    """Return the names of the compiled libraries that are among a task's globals."""
+    found = set()
+    for value in map(getattr(function, "__globals__", {}).get, words):
+        if type(value).__name__ == "fortran" and (home := find_compiled(value)):
+            value = sys.modules[home[0]]
+        if type(value) is ModuleType or type(value) is ctypes.CDLL:
+            found.add(
+                os.path.basename(str(vars(value).get("__file__") or vars(value).get("_name")))
+            )
+    return found
 
 
 @functools.cache

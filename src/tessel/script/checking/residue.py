@@ -1,7 +1,8 @@
 """What tasks leave in the process: variables, the directory, and state in compiled libraries.
 
-Line by line a later task finds it, and on a worker it does not. Nothing shows whether compiled code
-or a program depends on it, so a line's first such calls are tried both with and without it.
+Nothing shows whether compiled code or a program depends on that, so calls are tried both with and
+without it: a line's first ones for variables, and all of them for libraries. A normal run tries
+only some (see `script.residue`).
 """
 
 import contextlib
@@ -27,6 +28,7 @@ from tessel.values import caches
 from tessel.values.modules import is_user_file
 
 _TRIALS_A_LINE = 2
+_FIX = "Have each task set up all that it needs, or do that in the script"
 _DIRECTORY = "=directory"  # No variable can have this name.
 _ELSEWHERE = ("warnings", "data", "variables")  # Tables that other rules cover.
 
@@ -42,6 +44,7 @@ class Residue:
         self._libraries: dict[compiled.Library, int] = {}  # With a checksum of what tasks left.
         self._scripts: set[compiled.Library] = set()  # Calls that use these run in the script.
         self._trials: Counter[tuple[str, int]] = Counter()
+        self._known: set[tuple[str, int]] = set()  # Lines that have been found to depend on it.
         compiled.watch()
         hooks.listen(dict.fromkeys(("subprocess.Popen", "os.system"), self._on_program))
 
@@ -51,17 +54,22 @@ class Residue:
         """Come before each call, and outside `watching`."""
         self._drop_overridden()
         line = caller.f_code.co_filename, caller.f_lineno
-        if not (self._left or self._libraries) or self._trials[line] >= _TRIALS_A_LINE:
+        count = self._trials[line]
+        if line in self._known or not (self._libraries or (self._left and count < _TRIALS_A_LINE)):
             return
         self._trials[line] += 1
         if not trials.is_possible(task):
             self._findings.note(f"not checked: whether {task.name} needs {self._describe()}")
         elif changed := trials.differences(call, paths, lambda: None, [self._undo]):
-            self._findings.fault(
+            problem = (
                 f"{task.name} gives another {' and '.join(changed[:3])} without {self._describe()},"
-                " which an earlier task left and a worker would not have. Have each task set up"
-                " all that it needs, or do that in the script"
+                " which an earlier task left"
             )
+            if self._left or count:
+                self._findings.fault(f"{problem} and a worker may not have. {_FIX}")
+            else:  # A normal run tries this call too.
+                self._findings.note(f"{problem}, so its calls may run in order. {_FIX}")
+            self._known.add(line)
 
     @contextlib.contextmanager
     def watching(self, task: Task, caller: FrameType, has_writes: bool) -> Iterator[None]:
@@ -111,8 +119,8 @@ class Residue:
             else:
                 EVERYTHING.apply([("variables", name, old)])
         for library in self._libraries:
-            for address, old_bytes, now in list(library.changes()):
-                ctypes.memmove(address, old_bytes, len(now))
+            for change in list(library.changes()):
+                ctypes.memmove(change.address, change.old, len(change.old))
             for part in library.changed_parts():
                 part.reset()
         for item in gc.get_objects() if self._libraries else ():  # One may have set a library up.

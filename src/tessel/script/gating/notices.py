@@ -146,7 +146,7 @@ def patching(owner: Any, name: str) -> Any:
     if owner is sys and name == "stdout":
         hooks.before_redirect()
     patches.note(owner, name)
-    return owner
+    return hooks.assigning(owner) if type(owner).__name__ == "fortran" else owner
 
 
 def filling(owner: Any, name: str) -> Any:

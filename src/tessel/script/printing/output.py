@@ -78,7 +78,7 @@ class Output:
         # The times from which output may be wrong, is wrong, and follows the objection.
         self._doubt = self._end = self._objected = math.inf
         self._withheld = Withheld()
-        self.site = 0  #: Of the task whose output is being shown.
+        self.ticket = self.site = 0  #: Of the task whose output is being shown.
         self._replayer: int | None = None  # The id of a thread.
         self._link = link
         self.lock = threading.RLock()
@@ -413,6 +413,7 @@ class Output:
             if first is None:
                 break
             ticket, self.site, pieces = printed.pop()
+            self.ticket = ticket
             if ticket in self._void:
                 continue
             self._reach(ticket, due)

@@ -10,6 +10,7 @@ import threading
 from collections import deque
 from collections.abc import Callable
 from itertools import islice
+from typing import TYPE_CHECKING
 
 import msgspec
 
@@ -22,9 +23,13 @@ from tessel.script.files.undeclared.writes import Writes
 from tessel.script.link import JobStopped, Link
 from tessel.script.threads import is_own_thread
 from tessel.values import untracked
+from tessel.values.report import read_report
 from tessel.values.uses import Uses
 from tessel.wire.script import MAX_USES_BYTES, Distrust, Report, Retired, Untrack
 from tessel.wire.tags import WROTE, tag_of
+
+if TYPE_CHECKING:
+    from tessel.script.residue.judge import Judge
 
 # The script's changes to files wait for a batch. Each large ticket in it holds a descriptor.
 _BATCH_TASKS, _BATCH_FETCHES, _BATCH_BYTES = 1024, 64, 256 * 2**20
@@ -59,6 +64,7 @@ class Retirer:
         self._distrusted: set[int] = set()  # Sites.
         self._waited_past = 0  # A ticket.
         self.behind = 0  #: The failure that is holding writes back, if any.
+        self.judge: Judge  #: Of what tasks leave in their process. It comes with the first call.
         untracked.listeners.append(self._untrack)
         for path in untracked.paths:
             self._untrack(path)
@@ -67,6 +73,9 @@ class Retirer:
         """Take a `Progress`, unless it can settle at once."""
         with self._changed:
             self._reported = settled
+            for report in reports:
+                if report.crash:
+                    self.judge.note_crash(report)
             if not self._is_busy and not any(report.uses for report in reports):
                 self._failures += (report.ticket for report in reports if report.failed)
                 return False
@@ -175,10 +184,13 @@ class Retirer:
         self._settle(settled, reports)
         with self._changed:
             self._link.settle(settled)
-            self._link.tell(Retired(settled))
+            self.judge.starts.send_retired(settled)
             self._is_busy = bool(self._queue) or self._reported > settled
         if stale:
             self._redo(stale)
+        elif self.judge.starts.takes_back:
+            self.judge.starts.send_redo()
+            self._go_back_to(settled)
 
     def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
         """Return how many tasks can retire together, and what the next one read that is stale."""
@@ -200,6 +212,9 @@ class Retirer:
                     return count, []
                 if stale := self._gifts.standing(task, stale):
                     return 0, stale
+            residue = read_report(task.report.data).residue
+            if residue and not self.judge.accepts(task.report, residue):
+                return count, []
             if task.uses.writes:
                 self._hints.saw_writer()
                 checker.add_writes(task)
@@ -212,10 +227,13 @@ class Retirer:
         with self._disk.lock:
             self._gifts.plan(first, stale, rest, Checker(self._past, self._written))
         self._gifts.send()
+        self._go_back_to(first.report.ticket)
+
+    def _go_back_to(self, ticket: int) -> None:
         with self._changed:
             self._queue.clear()
-            self._reported, self._is_busy = first.report.ticket, False
-            self._link.tell(Retired(first.report.ticket))
+            self._reported, self._is_busy = ticket, False
+            self._link.tell(Retired(ticket))
 
     def _load(self, tasks: list[Settled]) -> None:
         tasks = [task for task in tasks if task.report.uses and task.uses is None]

@@ -1,0 +1,13 @@
+def listed() -> bytes:
+    """Return three words for each live block: its start, its size, and whether it was adopted."""
+
+def adopt(start: int, size: int, /) -> None:
+    """Enter a block that exists already."""
+
+def allocate(size: int, /) -> int: ...
+def release(start: int, /) -> None: ...
+def hook_for(name: str, /) -> int:
+    """Return the address of what stands in for an imported function, or 0."""
+
+def set_new(address: int, /) -> None:
+    """Say where C++'s own `operator new` is."""

@@ -1,0 +1,145 @@
+"""A compiled library's variables, with the blocks that they lead to, and how those have changed."""
+
+import contextlib
+import ctypes
+import re
+from bisect import bisect_right
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from tessel.ambient import _blocks, elf, heap, runtimes
+from tessel.ambient.heap import PAGE, Heap
+
+#: Variables that the makers of extension modules add.
+_BOOKKEEPING = re.compile(r"__pyx_(?!v_)|.*(pybind11|nanobind|f2py_|_parser\b)")
+SPAN = 2**16  #: No change is larger.
+STATIC, OF_THREAD = "static", "thread"  #: Parts. Each block is one too.
+_THREADS_VARIABLES = "its thread's variables"
+_libc = ctypes.PyDLL(None)
+
+
+class Change(NamedTuple):
+    variable: str
+    part: str
+    offset: int  #: In that part.
+    address: int
+    old: bytes
+    new: bytes
+
+
+class Part(NamedTuple):
+    """Memory besides the static data, as it was at the mark."""
+
+    variable: str  #: The first that led to it.
+    start: int
+    data: bytes
+
+
+class Memory:
+    def __init__(self, file: elf.File, base: int, entry: int, *, is_module: bool) -> None:
+        """`entry` is the loader's for the library."""
+        self.base, self._file, self._entry, self._is_module = base, file, entry, is_module
+        # An extension module also counts references and caches objects, so only names count there.
+        cuts = {start & -4: None if is_module else f"{start:#x}" for start, _, _ in file.sections}
+        for _, start, size in file.variables:
+            cuts[start + size + 3 & -4] = None if is_module else f"{start + size:#x}"
+        self._sizes: dict[str, tuple[int, int]] = {}
+        for name, start, size in sorted(file.variables, key=lambda each: each[2]):
+            if not (is_module and _BOOKKEEPING.match(name)):
+                cuts[start & -4], self._sizes[name] = name, (base + start, size)
+        self._cuts = sorted(cuts)
+        self._names = [cuts[start] for start in self._cuts]
+        self.mark()
+
+    def mark(self) -> None:
+        """Compare with the present state from now on."""
+        self._fresh = dict(self._spans())
+        self.blocks: dict[str, Part] = {}  #: Those that were there, by a name that any process has.
+        self._thread = b""
+        if self._file.thread_data and not self._is_module:
+            self._thread = ctypes.string_at(self.start_of(OF_THREAD), len(self._file.thread_data))
+        seen: set[int] = set()
+        with Heap() as blocks:
+            for root in self._static_changes({}, blocks):
+                found = blocks.reachable(root.address, root.new, seen)
+                for index, (start, data) in enumerate(found):
+                    _blocks.adopt(start, len(data))
+                    self.blocks[f"{root.offset}.{index}"] = Part(root.variable, start, data)
+
+    def start_of(self, part: str) -> int:
+        if part == OF_THREAD:
+            return runtimes.thread_variables(self._entry)
+        return self.base if part == STATIC else self.blocks[part].start
+
+    def extent_of(self, variable: str) -> tuple[int, int]:
+        """Return the address and size of a variable that has a name."""
+        return self._sizes.get(variable, (0, 0))
+
+    def named(self, ending: str, address: int) -> list[str]:
+        """Return the variable that holds an address, or else those whose names end so."""
+        sizes = self._sizes.items()
+        holding = [name for name, (start, size) in sizes if 0 <= address - start < size]
+        return holding or [name for name in self._sizes if name.endswith(ending)]
+
+    def changes(self, blocks: Heap) -> Iterator[Change]:
+        """Yield those to all that was there at the mark, and still is."""
+        yield from self._static_changes(self._fresh, blocks)
+        parts = {name: part for name, part in self.blocks.items() if is_there(part, blocks)}
+        if self._thread:
+            parts[OF_THREAD] = Part(_THREADS_VARIABLES, self.start_of(OF_THREAD), self._thread)
+        for name, part in parts.items():
+            yield from changes_in(name, part, blocks)
+
+    def contents(self, blocks: Heap) -> Iterator[tuple[int, bytes]]:
+        """Yield the address and bytes of all that it has now."""
+        seen: set[int] = set()
+        for start, data in self._spans():
+            yield self.base + start, data
+            yield from blocks.reachable(self.base + start, data, seen)
+
+    def _static_changes(self, fresh: dict[int, bytes], blocks: Heap) -> Iterator[Change]:
+        for start, now in self._spans():
+            if now == (before := fresh.get(start) or bytes(len(now))):
+                continue
+            first, end = max(0, bisect_right(self._cuts, start) - 1), start + len(now)
+            last = bisect_right(self._cuts, end - 1)
+            edges = [start, *self._cuts[first + 1 : last], end]
+            for name, low, high in zip(self._names[first:last], edges, edges[1:], strict=False):
+                old, new = before[low - start : high - start], now[low - start : high - start]
+                if name and old != new and not (self._is_module and self._is_pythons(name, blocks)):
+                    yield Change(name, STATIC, low, self.base + low, old, new)
+
+    def _spans(self) -> Iterator[tuple[int, bytes]]:
+        """Yield the data. A model may have gigabytes, of which untouched pages are all zeros."""
+        for start, size, is_blank in self._file.sections:
+            first, end = start - start % PAGE, start + size + 3 & -4
+            touched = ctypes.create_string_buffer(b"\1" * len(range(first, end, PAGE)))
+            if is_blank and size > SPAN:
+                _libc.mincore(*map(ctypes.c_size_t, (self.base + first, end - first)), touched)
+            pages, at = touched.raw, 0
+            with contextlib.suppress(ValueError):
+                while True:
+                    span = first + pages.index(1, at) * PAGE // SPAN * SPAN
+                    low, at = max(start & -4, span), (span + SPAN - first) // PAGE
+                    yield low, ctypes.string_at(self.base + low, min(span + SPAN, end) - low)
+
+    def _is_pythons(self, variable: str, blocks: Heap) -> bool:
+        """Say whether a variable is a class, or an address that is none of the module's own."""
+        address, size = self._sizes[variable]
+        if size != 8:
+            return size > 16 and ctypes.c_size_t.from_address(address + 8).value == id(type)
+        word = ctypes.c_size_t.from_address(address).value
+        if not heap.HIGH <= word < heap.HIGHEST or 0 <= word - self.base < self._cuts[-1]:
+            return False
+        return blocks.is_object(word) or not (blocks.block_at(word) or blocks.foreign_size(word))
+
+
+def is_there(part: Part, blocks: Heap) -> bool:
+    return blocks.block_at(part.start) == (part.start, len(part.data), True)
+
+
+def changes_in(name: str, part: Part, blocks: Heap) -> Iterator[Change]:
+    for offset in range(0, len(part.data), SPAN):
+        old = part.data[offset : offset + SPAN]
+        if (new := blocks.read(part.start + offset, len(old)).ljust(len(old), b"\0")) != old:
+            yield Change(part.variable, name, offset, part.start + offset, old, new)

@@ -1,0 +1,46 @@
+"""The states that the script has said calls are to start from; see `values.residue`."""
+
+from collections.abc import Container
+
+from tessel.core.graph import Graph
+from tessel.core.tables import SENT
+from tessel.core.units import Plan
+
+
+class Priming:
+    def __init__(self, graph: Graph) -> None:
+        self._graph = graph
+        self.by_task: dict[int, int] = {}  #: Blobs. Each holds until its task has retired.
+        self.by_site: dict[int, int] = {}
+
+    def give(self, task: int, blob: int) -> None:
+        self._put(self.by_task, task, blob)
+
+    def give_all(self, primers: dict[int, int]) -> None:
+        for site, blob in primers.items():
+            self._put(self.by_site, site, blob)
+
+    def retire(self, retired: int) -> None:
+        for task in [task for task in self.by_task if self._graph.tasks.ticket[task] < retired]:
+            self._graph.release([self.by_task.pop(task)])
+
+    def begun(self, first: int, sites: Container[int]) -> list[int]:
+        """Return these sites' calls, from one task on, that may have had another start."""
+        tasks = self._graph.tasks
+        rows = range(first, self._graph.count)
+        return [task for task in rows if tasks.site[task] in sites and tasks.state[task] >= SENT]
+
+    def prepare(self, plan: Plan, revived: Container[int]) -> None:
+        """A task that is done has its start in its ticket."""
+        tasks = self._graph.tasks
+        for task in plan.tasks if self.by_task or self.by_site else ():
+            blob = self.by_task.get(task) or self.by_site.get(tasks.site[task])
+            if blob and task not in revived:
+                plan.body.starts[tasks.ticket[task]] = blob
+                plan.needed.add(blob)
+
+    def _put(self, table: dict[int, int], key: int, blob: int) -> None:
+        self._graph.blobs.acquire(blob)
+        if key in table:
+            self._graph.release([table[key]])
+        table[key] = blob

@@ -1,0 +1,12 @@
+"""What tasks leave in their process (see `values.residue`), handled as any other write.
+
+Line by line a call finds what all earlier ones left. Here it starts from nothing, and as it retires
+the script asks whether that mattered. If nothing shows yet, the call gets a *trial*: it is taken
+back, and runs again from the right state. If it then makes something else, its line's calls are
+*primed* with that state, or run in order if they keep changing it.
+
+judge   keeps the line-by-line state, and decides which calls run again
+habits  what trials have shown of each line
+starts  telling the master what calls are to start from
+heir    gives the script's own process that state, before it uses a library
+"""

@@ -1,0 +1,115 @@
+/* Hearing that the script is about to run a library's code, whatever has wrapped that library.
+ *
+ * An armed library's code cannot be executed. The fault makes it executable again, and calls Python
+ * before the library goes on. It is raised by the thread's own call, so that is as safe as any
+ * callback. A fault anywhere else goes to whoever had the signal before.
+ */
+#include <Python.h>
+#include <signal.h>
+#include <sys/mman.h>
+
+typedef struct {
+    char *start;
+    size_t size;
+    int is_armed;
+} Wire;
+
+enum { MOST_WIRES = 1024 };
+static Wire wires[MOST_WIRES];
+static int count;
+static PyObject *listener;
+static struct sigaction previous;
+
+static void set_armed(Wire *wire, int is_armed) {
+    wire->is_armed = is_armed;
+    mprotect(wire->start, wire->size, is_armed ? PROT_READ : PROT_READ | PROT_EXEC);
+}
+
+static int arm_again(void *wire) {
+    if (listener != NULL) {
+        set_armed(wire, 1);
+    }
+    return 0;
+}
+
+static int raise_later(void *error) {
+    PyErr_SetObject((PyObject *)Py_TYPE(error), error);
+    Py_DECREF(error);
+    return -1;
+}
+
+static void tell(Wire *wire) {
+    PyGILState_STATE lock = PyGILState_Ensure();
+    PyObject *kind, *value, *traceback;
+    PyErr_Fetch(&kind, &value, &traceback);
+    PyObject *answer = listener ? PyObject_CallFunction(listener, "n", wire - wires) : NULL;
+    if (answer == Py_False) {
+        Py_AddPendingCall(arm_again, wire);
+    } else if (answer != NULL && PyExceptionInstance_Check(answer)) {
+        Py_AddPendingCall(raise_later, Py_NewRef(answer));
+    }
+    Py_XDECREF(answer);
+    PyErr_Restore(kind, value, traceback);
+    PyGILState_Release(lock);
+}
+
+static void on_fault(int number, siginfo_t *about, void *context) {
+    int error = errno;
+    for (Wire *wire = wires; about->si_code == SEGV_ACCERR && wire < wires + count; wire++) {
+        if ((size_t)((char *)about->si_addr - wire->start) < wire->size) {
+            set_armed(wire, 0);
+            tell(wire);
+            errno = error;
+            return;
+        }
+    }
+    sigaction(SIGSEGV, &previous, NULL);
+    if (about->si_code <= 0) { /* It was sent, and so will not come again by itself. */
+        raise(SIGSEGV);
+    }
+}
+
+static PyObject *arm(PyObject *module, PyObject *args) {
+    int index;
+    unsigned long long start, size;
+    PyObject *callback;
+    if (!PyArg_ParseTuple(args, "iKKO", &index, &start, &size, &callback)) {
+        return NULL;
+    }
+    if (index < 0 || index >= MOST_WIRES) {
+        return PyErr_Format(PyExc_RuntimeError, "the script has loaded too many libraries");
+    }
+    Py_XSETREF(listener, Py_NewRef(callback));
+    struct sigaction own = {.sa_sigaction = on_fault, .sa_flags = SA_SIGINFO | SA_NODEFER}, last;
+    sigaction(SIGSEGV, &own, &last);
+    if (last.sa_sigaction != on_fault) {
+        previous = last;
+    }
+    if (!wires[index].is_armed) {
+        wires[index] = (Wire){(char *)start, size, 0};
+        count = Py_MAX(count, index + 1);
+        set_armed(&wires[index], 1);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *disarm(PyObject *module, PyObject *unused) {
+    for (Wire *wire = wires; wire < wires + count; wire++) {
+        if (wire->is_armed) {
+            set_armed(wire, 0);
+        }
+    }
+    Py_CLEAR(listener);
+    Py_RETURN_NONE;
+}
+
+static PyMethodDef functions[] = {
+    {"arm", arm, METH_VARARGS},
+    {"disarm", disarm, METH_NOARGS},
+    {NULL},
+};
+
+static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "tessel.script.residue._tripwire", NULL, -1,
+                                 functions};
+
+PyMODINIT_FUNC PyInit__tripwire(void) { return PyModule_Create(&definition); }

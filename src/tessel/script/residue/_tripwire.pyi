@@ -1,0 +1,9 @@
+from collections.abc import Callable
+
+def arm(index: int, start: int, size: int, listener: Callable[[int], object], /) -> None:
+    """Have the listener told the index once, before any code in these pages is run.
+
+    If it returns False they are armed again soon after, and if an exception, that is raised then.
+    """
+
+def disarm() -> None: ...

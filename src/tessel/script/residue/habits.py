@@ -1,0 +1,120 @@
+"""What trials have shown of the calls of one task from one line.
+
+It is kept in the ledger, so that a resumed run takes the calls that the last one took.
+"""
+
+import enum
+import functools
+import os
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+
+from tessel.values import pieces
+from tessel.values.residue import FRESH, Value, Variable
+
+ENOUGH_PASSES = 3  #: With as many values in a variable, the calls are taken not to read it.
+
+
+class Meeting(NamedTuple):
+    """A variable that a call did not find as it is line by line."""
+
+    variable: Variable
+    truth: Value
+    start: Value
+    end: Value
+
+    @property
+    def is_written(self) -> bool:
+        return self.start.digest != self.end.digest
+
+
+def unknown(last: Value) -> Value:
+    """Return a value that equals no other."""
+    return Value(int.from_bytes(os.urandom(8)), None, last.can_travel)
+
+
+def _overlaid(width: int, meeting: Meeting) -> Value:
+    _, truth, start, end = meeting
+    if not meeting.is_written or truth.digest == end.digest:
+        return truth
+    if truth.pieces is None or start.pieces is None or end.pieces is None:
+        return unknown(truth)
+    found = pieces.overlaid(truth.pieces, start.pieces, end.pieces, width)
+    return end if found == end.pieces else Value.of(found)
+
+
+class Way(enum.Enum):
+    """How a call's run from another start tells what it leaves line by line."""
+
+    REPLACES = enum.auto()
+    SETS_WORDS = enum.auto()  #: It leaves the rest as it finds it.
+    SETS_CELLS = enum.auto()
+
+
+_WAYS: dict[Way, Callable[[Meeting], Value]] = {
+    Way.REPLACES: lambda meeting: meeting.end,
+    Way.SETS_WORDS: functools.partial(_overlaid, 2),
+    Way.SETS_CELLS: functools.partial(_overlaid, 1),
+}
+
+
+def is_explained(meeting: Meeting, found: Value) -> bool:
+    """Say whether a call that left this from the true state only wrote, or left things alone."""
+    _, truth, start, end = meeting
+    if found.digest == end.digest or (found.digest == truth.digest and not meeting.is_written):
+        return True
+    if found.pieces is None or truth.pieces is None or start.pieces is None or end.pieces is None:
+        return False
+    return pieces.is_mixture(found.pieces, truth.pieces, start.pieces, end.pieces)
+
+
+class _Record(msgspec.Struct, array_like=True):
+    """Of the calls that change a variable, or of those that do not."""
+
+    ways: list[Way]  #: Those that have always been right.
+    passed: set[tuple[int, int]] = set()  #: Digests of the true value, and of the call's own.
+    is_overwritten: bool = False
+
+
+class Habits(msgspec.Struct, array_like=True):
+    records: dict[tuple[Variable, bool], _Record] = {}
+    is_ordered: bool = False
+
+    def has_passed(self, meeting: Meeting) -> bool:
+        record = self.records.get((meeting.variable, meeting.is_written))
+        return record is not None and (
+            record.is_overwritten
+            or len(record.passed) >= ENOUGH_PASSES
+            or (meeting.truth.digest, meeting.end.digest) in record.passed
+        )
+
+    def outcome(self, meeting: Meeting) -> Value | None:
+        """Return what a call leaves line by line, or None if only a trial can tell."""
+        if not self.has_passed(meeting):
+            return None
+        values = [
+            _WAYS[way](meeting) for way in self.records[meeting.variable, meeting.is_written].ways
+        ]
+        if len({value.digest for value in values}) == 1:
+            return values[0]
+        is_known = values and all(value.pieces is not None for value in values)
+        return None if is_known else unknown(meeting.truth)
+
+    def learn(self, meeting: Meeting, given: Value, found: Value | None) -> None:
+        """A trial has passed, and made one value of another. None differs in every run."""
+        record = self.records.setdefault((meeting.variable, meeting.is_written), _Record([*Way]))
+        if len(record.passed) < ENOUGH_PASSES:
+            record.passed.add((meeting.truth.digest, meeting.end.digest))
+        if found is None:
+            record.ways, record.is_overwritten = [Way.REPLACES], True
+            return
+        meeting = meeting._replace(truth=given)
+        record.ways = [way for way in record.ways if _WAYS[way](meeting).digest == found.digest]
+        is_new = meeting.is_written and meeting.truth.digest not in (found.digest, FRESH.digest)
+        record.is_overwritten |= is_new and found.digest == meeting.end.digest
+
+
+encode = msgspec.msgpack.Encoder().encode
+decode = msgspec.msgpack.Decoder(Habits).decode

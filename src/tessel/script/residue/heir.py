@@ -1,0 +1,212 @@
+"""The script's own process, which gets what tasks have left in a library before it uses that.
+
+Any use of the library's code waits for the calls that seem to reach it (see `_tripwire.c`). If
+another call turns out to have changed it, the job stops. Variables that the script reads in place,
+as through an array, are brought up to date by each sync that leaves no task unfinished.
+"""
+
+import atexit
+import os
+import sys
+from collections.abc import Iterable
+from types import FrameType
+from typing import Any
+
+from tessel.ambient import compiled, heap, images, keepers
+from tessel.script.gating import sources
+from tessel.script.link import Link
+from tessel.script.printing.output import Output
+from tessel.script.residue import _tripwire
+from tessel.script.residue.judge import Judge, home_note
+from tessel.script.sites import Site
+from tessel.script.threads import is_own_thread
+from tessel.values import hooks, residue
+from tessel.values.residue import State, Variable
+
+
+class _Copy:
+    """The script's, of one library."""
+
+    def __init__(self, library: compiled.Library) -> None:
+        self.library = library
+        self.writer = images.Writer(library.memory) if type(library) is compiled.Loaded else None
+        self.taken: State = {}  #: What it was last given,
+        self.found: State | None = None  #: and how it was after that.
+        self.awaited = 0  #: The last call that seems to reach it has this ticket, or a later one.
+        #: Whether the script has run its code since that was last asked. The collector runs some
+        #: of most extension modules' in any task, so what a worker sees of those proves nothing.
+        self.may_have_changed = self.can_tell = (
+            type(library) is compiled.Loaded and library.is_inert
+        )
+
+    def state(self) -> State:
+        state, library = keepers.Look([self.library]).state, self.library
+        return {v: value for v, value in state.items() if not _is_carried(library, v)}
+
+
+class Heir:
+    def __init__(self, link: Link, judge: Judge, output: Output) -> None:
+        self._link, self._judge, self._output = link, judge, output
+        self._copies: dict[compiled.Library, _Copy] = {}
+        self._offered: State = judge.state
+        self._is_closed = False
+        hooks.assigning = lambda owner: _Assignment(self, owner)
+        compiled.on_load.append(self._on_load)
+        atexit.register(self._close)
+        os.register_at_fork(before=self._before_fork, after_in_child=self._close)
+
+    def home_of(self, site: Site) -> str | None:
+        """Return the library for whose sake an earlier run has said that calls stay here."""
+        key = home_note(site)
+        return self._link.ready().notes[key].decode() if self._link.has_earlier_note(key) else None
+
+    def is_changed(self, library: compiled.Library) -> bool:
+        """Say whether the script has changed a library, other than by taking residue on."""
+        copy = self._copy(library)
+        if copy.found is None or library.was_called:
+            return library.is_changed()
+        return bool(residue.differing(copy.state(), copy.found))
+
+    def expect(self, site: Site, named: Iterable[compiled.Library]) -> None:
+        """A call is about to be submitted, whose code names these libraries."""
+        for library in compiled.LIBRARIES:
+            is_writer = any(site.number in self._judge.writers.get(h, ()) for h in library.holders)
+            if is_writer or library in named:
+                self._copy(library).awaited = self._link.next_ticket
+            elif self._copy(library).may_have_changed:
+                self._copy(library).may_have_changed = False
+                if self.is_changed(library):
+                    self._judge.changed_before.setdefault(library.name, self._link.next_ticket)
+        self._arm()
+
+    def catch_up(self, libraries: Iterable[compiled.Library], where: str) -> None:
+        """The script is about to use these."""
+        for copy in map(self._copy, libraries):
+            if copy.awaited >= self._link.settled:
+                self._output.drain_past_failure()
+            copy.may_have_changed = copy.can_tell
+            self._judge.used_before |= dict.fromkeys(copy.library.holders, self._link.next_ticket)
+            if (lost := self._take_on(copy)) is not None:
+                raise self._judge.refusal([], lost, f"the script, at {where},")
+
+    def after_sync(self) -> None:
+        if self._judge.state is not self._offered and self._link.settled >= self._link.next_ticket:
+            self._offered = self._judge.state
+            for library in compiled.LIBRARIES:
+                self._take_on(self._copy(library))
+
+    def assign(self, owner: Any, name: str, value: object) -> None:
+        """Set one of f2py's variables. That need not wait, since it replaces what tasks leave."""
+        _tripwire.disarm()
+        try:
+            setattr(owner, name, value)
+            address = getattr(getattr(getattr(owner, name), "ctypes", None), "data", 0)
+        finally:
+            self._arm()
+        for library in compiled.loaded():
+            for variable in library.memory.named(f"_MOD_{name}", address):
+                size = library.memory.extent_of(variable)[1]
+                if not variable.endswith(f"_MOD_{name}") and getattr(owner, name).nbytes < size:
+                    self.catch_up([library], _where(sys._getframe()))  # It is in a common block.
+                    setattr(owner, name, value)
+                self._override(self._copy(library), {Variable(library.name, variable)})
+
+    def _copy(self, library: compiled.Library) -> _Copy:
+        if library not in self._copies:
+            self._copies[library] = _Copy(library)
+        return self._copies[library]
+
+    def _take_on(self, copy: _Copy) -> Variable | str | None:
+        """Return what cannot be had, if anything."""
+        library = copy.library
+        if self._link.settled >= self._link.next_ticket:
+            self._judge.catch_up(self._link.next_ticket)
+        state = residue.held_by(self._judge.state, library.holders)
+        if not (news := residue.differing(state, copy.taken)):
+            return None
+        if lost := [
+            v for v, value in state.items() if value.pieces is None or not value.can_travel
+        ]:
+            return max(lost)
+        # What the script has set in place, it has set after the calls that left these.
+        own = set(residue.differing(copy.state(), copy.found or {}))
+        self._forget(copy, own)
+        wanted = {v: value for v, value in state.items() if v not in own}
+        if not keepers.give(library, wanted, copy.writer, reset=set(news) - own):
+            return library.name
+        library.was_called |= bool(own)
+        copy.taken, copy.found = state, copy.state()
+        if carried := {variable for variable in state if _is_carried(library, variable)}:
+            self._override(copy, carried)  # From now on, calls bring those along.
+            hooks.state_changed()
+        return None
+
+    def _override(self, copy: _Copy, variables: set[Variable]) -> None:
+        self._judge.overridden.append((self._link.next_ticket, variables.__contains__))
+        copy.taken = {v: value for v, value in copy.taken.items() if v not in variables}
+        copy.found = copy.found and {v: e for v, e in copy.found.items() if v not in variables}
+        self._forget(copy, variables)
+
+    def _forget(self, copy: _Copy, variables: set[Variable]) -> None:
+        for variable in variables if copy.writer else ():
+            assert copy.writer is not None
+            copy.writer.displaced.pop(variable.name, None)
+
+    def _arm(self) -> None:
+        for index, library in enumerate(() if self._is_closed else compiled.loaded()):
+            _tripwire.arm(index, library.code.start, len(library.code) * heap.PAGE, self._on_use)
+
+    def _on_load(self, library: compiled.Library) -> None:
+        """Any call so far may have loaded it too."""
+        self._copy(library).awaited = self._link.next_ticket - 1
+        self._arm()
+
+    def _on_use(self, index: int) -> bool | BaseException:
+        try:
+            if is_own_thread() or not (where := _where(sys._getframe().f_back, stop="tessel.")):
+                return False
+            self.catch_up([compiled.loaded()[index]], where)
+        except BaseException as error:
+            return error
+        return True
+
+    def _before_fork(self) -> None:
+        """A child cannot wait for anything."""
+        for copy in [] if self._is_closed else [*self._copies.values()]:
+            if copy.awaited >= self._link.settled:
+                self._output.drain()
+            self._take_on(copy)
+
+    def _close(self) -> None:
+        self._is_closed = True
+        _tripwire.disarm()
+
+
+class _Assignment:
+    """Stands for one of f2py's objects, in a statement that assigns to an attribute of it."""
+
+    def __init__(self, heir: Heir, owner: Any) -> None:
+        vars(self).update(_tessel_heir=heir, _tessel_owner=owner)
+
+    def __getattr__(self, name: str) -> Any:
+        self._tessel_heir.catch_up(compiled.loaded(), _where(sys._getframe()))
+        return getattr(self._tessel_owner, name)
+
+    def __setattr__(self, name: str, value: object) -> None:
+        self._tessel_heir.assign(self._tessel_owner, name, value)
+
+    def __delattr__(self, name: str) -> None:
+        delattr(self._tessel_owner, name)
+
+
+def _is_carried(library: compiled.Library, variable: Variable) -> bool:
+    return type(library) is compiled.Loaded and library.is_carried(variable.name)
+
+
+def _where(frame: FrameType | None, stop: str = "\0") -> str:
+    """Return the user's innermost line, or "" if a module whose name starts so comes first."""
+    while frame is not None and not sources.is_users(frame.f_code.co_filename):
+        if str(frame.f_globals.get("__name__")).startswith(stop):
+            return ""
+        frame = frame.f_back
+    return f"{frame.f_code.co_filename}:{frame.f_lineno}" if frame else "a thread"

@@ -1,0 +1,341 @@
+"""Whether each call, as it retires, has started from a state that was good enough."""
+
+import math
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from tessel.script.link import JobStopped, Link
+from tessel.script.residue import habits
+from tessel.script.residue.habits import Habits, Meeting
+from tessel.script.residue.starts import Starts
+from tessel.script.sites import Site, Sites
+from tessel.values import residue
+from tessel.values.residue import FRESH, Left, Start, State, Value, Variable
+from tessel.wire.script import Distrust, Report
+
+_NOTE = "residue."
+#: A line runs in order once it has needed this many primings, each after only a few calls.
+_MOST_PRIMINGS, _FEW_CALLS = 2, 4
+#: A trusted line gets a trial again after so many calls, and so many times as long as its last.
+_SAMPLE_CALLS, _SAMPLE_PAUSE = 32, 16
+#: Tickets stay until the job ends. Past this much residue, a trusted line's have only a little.
+_STORED_BYTES, _LITTLE_BYTES, _MOST_BYTES = 2**30, 2048, 2**30
+_MOST_ATTEMPTS = 12
+
+
+def home_note(site: Site) -> str:
+    """Return the key of the note that has a task's calls run in the script."""
+    return f"{_NOTE}home {site.name}"
+
+
+@dataclass
+class _Line:
+    note: str
+    habits: Habits
+    primer: Start = field(default_factory=Start)
+    primings: int = 0
+    since_priming: int = 0  #: Calls.
+    untried: int = 0  #: Calls that were taken on trust.
+    next_sample: tuple[int, float] = _SAMPLE_CALLS, 0.0  #: That count, and a time.
+    is_held: bool = False  #: Whether the master has been told to run it in order.
+
+
+class _Run:
+    """One attempt at a call."""
+
+    def __init__(self, report: Report, left: Left, known: list[State]) -> None:
+        """`known` may have the values that its ticket had no room for."""
+        self.report, self.left = report, left
+        self.start = {v: _filled(v, value, known) for v, value in left.start.state.items()}
+        self.end = self.start | {v: _filled(v, value, known) for v, value in left.changes.items()}
+
+    @property
+    def is_whole(self) -> bool:
+        return all(value.pieces is not None for value in self.end.values())
+
+    def meetings(self, truth: State) -> list[Meeting]:
+        return [
+            Meeting(v, truth.get(v, FRESH), self.start.get(v, FRESH), self.end.get(v, FRESH))
+            for v in residue.differing(truth, self.start)
+        ]
+
+    def unlike(self, other: "_Run") -> set[str]:
+        own, others = self.left.outputs or {}, other.left.outputs or {}
+        return {name for name in own | others if own.get(name) != others.get(name)}
+
+
+@dataclass
+class _Trial:
+    first: _Run
+    start: Start
+    is_exact: bool  #: Whether that is the state that the call has line by line.
+    began: float = field(default_factory=time.monotonic)
+    second: _Run | None = None  #: While the first is repeated, to see what differs in any case.
+
+
+class Judge:
+    def __init__(self, link: Link, sites: Sites) -> None:
+        self._link, self._sites, self.starts = link, sites, Starts(link)
+        #: As it is line by line, after the calls that have retired. It is replaced, not changed.
+        self.state: State = {}
+        self.writers: dict[str, set[int]] = {}  #: Sites, by holder.
+        #: By holder, the ticket before which the script has used it without waiting.
+        self.used_before: dict[str, int] = {}
+        self.changed_before: dict[str, int] = {}  #: The same, if it has changed it.
+        #: What the script has set for itself, each with the next call's ticket and a test.
+        self.overridden: deque[tuple[int, Callable[[Variable], bool]]] = deque()
+        self._samples: State = {}  # The last known value of each variable.
+        self._lines: dict[tuple[int, int], _Line] = {}
+        self._trial: _Trial | None = None
+        self._attempts, self._stored = (0, 0), 0
+        self._distrusted: set[int] = set()
+
+    def accepts(self, report: Report, data: bytes) -> bool:
+        """Take a call whose turn it is to retire. If it cannot, `starts` has it run again."""
+        left, site = residue.decode_left(data), self._sites.by_number[report.site]
+        self.catch_up(report.ticket)
+        if left.changes and report.site not in self._distrusted:  # It may get a trial at any time.
+            self._distrusted.add(report.site)
+            self._link.tell(Distrust(report.site))
+        line = self._line(left.code, site)
+        run = _Run(report, left, [self._samples, line.primer.state])
+        self._attempts = report.ticket, 1 + self._attempts[1] * (self._attempts[0] == report.ticket)
+        self._stored += len(data)
+        if left.unfit or self._attempts[1] > _MOST_ATTEMPTS:
+            raise self.refusal([site], (left.unfit or left.holders)[0])
+        for holder in left.ran:
+            if self.changed_before.get(holder, math.inf) <= report.ticket:
+                raise self.refusal([site], holder)
+        trial, self._trial = self._trial, None
+        if trial is None or trial.first.report.ticket != report.ticket:
+            self._review(line, run)
+        elif trial.second is None:
+            self._compare(line, trial, run)
+        else:
+            self._compare_again(line, trial, run)
+        return not self.starts.takes_back
+
+    def note_crash(self, report: Report) -> None:
+        """A trial may crash for want of what could not travel, which is no fault of the task's."""
+        trial, site = self._trial, self._sites.by_number[report.site]
+        if trial and trial.first.report.ticket == report.ticket and not trial.is_exact:
+            self._link.stop(
+                f"the task {site.name}, called at {site.file}:{site.line}, crashed with part of"
+                f" what earlier tasks have left in {trial.first.left.holders[0]}. Have each call"
+                " set up and close all that it needs"
+            )
+
+    def catch_up(self, ticket: int) -> None:
+        """All calls before this one have retired."""
+        while self.overridden and self.overridden[0][0] <= ticket:
+            is_set = self.overridden.popleft()[1]
+            self.state = {v: value for v, value in self.state.items() if not is_set(v)}
+
+    def refusal(self, sites: list[Site], what: object, user: str = "") -> JobStopped:
+        """Return an error that stops the job, whose next run then needs no state from workers."""
+        holder = what.holder if isinstance(what, Variable) else str(what)
+        writers = [self._sites.by_number[number] for number in self.writers.get(holder, ())]
+        for key in {home_note(site) for site in (*sites, *writers)}:
+            self._link.note(key, holder.encode())
+        user = user or f"the task {sites[0].name}, called at {sites[0].file}:{sites[0].line},"
+        return JobStopped(
+            f"{user} depends on what another process has left in {what}, and could not be given"
+            " that. Run the same command again, and the tasks that use it will run in the script,"
+            " one at a time. To run them in parallel, have each set up and close all that it needs"
+        )
+
+    def _line(self, code: int, site: Site) -> _Line:
+        if (key := (code, site.number)) not in self._lines:
+            note = f"{_NOTE}{code:x} {site.line}"
+            kept = self._link.ready().notes.get(note)
+            self._lines[key] = _Line(note, habits.decode(kept) if kept else Habits())
+        return self._lines[key]
+
+    def _truth(self, run: _Run) -> State:
+        return residue.held_by(self.state, run.left.holders)
+
+    def _review(self, line: _Line, run: _Run) -> None:
+        meetings, asked = run.meetings(self._truth(run)), run.left.start
+        needs_values = not run.is_whole and asked.most_bytes is None
+        if not meetings and not needs_values and _can_travel(run.start):
+            self._retire(line, run, {})
+            return
+        outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
+        is_trusted = bool(meetings) and None not in outcomes.values() and not line.habits.is_ordered
+        is_due = line.untried >= line.next_sample[0] and time.monotonic() >= line.next_sample[1]
+        if is_trusted and not (is_due and run.is_whole and run.report.floor >= 0):
+            line.untried += 1
+            self._retire(line, run, outcomes)
+        elif not run.is_whole and asked.most_bytes != _MOST_BYTES:
+            self.starts.run_again(run.report, Start(self._sample(run.start), _MOST_BYTES))
+        else:
+            self._try(line, run)
+
+    def _try(self, line: _Line, run: _Run) -> None:
+        truth = self._truth(run)
+        state = self._sample(truth)
+        is_exact = _can_travel(truth) and not residue.differing(state, truth)
+        is_repeated = any(not truth[v].can_travel for v in run.left.changes.keys() & truth.keys())
+        if is_repeated:  # It makes those for itself.
+            state = {v: value for v, value in state.items() if v not in run.left.changes}
+        is_behind = residue.differing(
+            run.start, residue.held_by(line.primer.state, run.left.holders)
+        )
+        if is_exact and (line.habits.is_ordered or is_behind or run.left.outputs is None):
+            self._prime(line, run, state)
+        elif line.habits.is_ordered:
+            raise self._refusal(run, truth)
+        elif run.left.outputs is None or (
+            is_repeated and _can_travel(state) and residue.differing(state, run.start)
+        ):
+            self._prime(line, run, state if _can_travel(state) else {})
+        else:
+            self._trial = _Trial(run, Start(state, _MOST_BYTES, is_repeated), is_exact)
+            self.starts.run_again(run.report, self._trial.start)
+
+    def _compare(self, line: _Line, trial: _Trial, second: _Run) -> None:
+        first = trial.first
+        if second.left.start.is_repeated != trial.start.is_repeated:  # It came second in its unit.
+            self._trial = trial
+            self.starts.run_again(first.report, trial.start)
+        elif not (first.unlike(second) or self._unexplained(trial, second)):
+            self._pass(line, trial, second, set())
+            if trial.is_exact:
+                self._retire(line, second, {})
+            else:
+                self._retire(line, first, self._outcomes(line, first))
+        elif trial.is_exact and not all(m.is_written for m in first.meetings(trial.start.state)):
+            self._fail(line, trial, second)  # It may read a setting, which a clock would hide.
+        else:
+            trial.second, self._trial = second, trial
+            self.starts.run_again(first.report, Start(self._sample(first.start), _MOST_BYTES))
+
+    def _compare_again(self, line: _Line, trial: _Trial, third: _Run) -> None:
+        """Whatever differs between two runs from one start, such as a time, proves nothing."""
+        first, second = trial.first, trial.second
+        assert second is not None
+        noisy = set(residue.differing(first.end, third.end))
+        if first.unlike(second) - first.unlike(third) or self._unexplained(trial, second) - noisy:
+            self._fail(line, trial, second)
+        else:
+            self._pass(line, trial, second, noisy)
+            self._retire(
+                line,
+                third,
+                self._outcomes(line, first) | {v: third.end.get(v, FRESH) for v in noisy},
+            )
+
+    def _unexplained(self, trial: _Trial, second: _Run) -> set[Variable]:
+        """Return the variables that a call has left otherwise because of what it found."""
+        first, state = trial.first, trial.start.state
+        if trial.start.is_repeated or not _can_travel(state):
+            return set()
+        meetings = (
+            Meeting(v, state.get(v, FRESH), first.start.get(v, FRESH), first.end.get(v, FRESH))
+            for v in residue.differing(first.end, second.end)
+        )
+        return {
+            meeting.variable
+            for meeting in meetings
+            if not habits.is_explained(meeting, second.end.get(meeting.variable, FRESH))
+        }
+
+    def _pass(self, line: _Line, trial: _Trial, second: _Run, noisy: set[Variable]) -> None:
+        for meeting in trial.first.meetings(self._truth(trial.first)):
+            variable, found = meeting.variable, second.end.get(meeting.variable, FRESH)
+            is_own = variable in noisy or (trial.start.is_repeated and meeting.is_written)
+            given = trial.start.state.get(variable, FRESH)
+            line.habits.learn(meeting, given, None if is_own else found)
+        now, line.primings = time.monotonic(), 0
+        line.next_sample = line.untried + _SAMPLE_CALLS, now + _SAMPLE_PAUSE * (now - trial.began)
+        self._link.note(line.note, habits.encode(line.habits))
+
+    def _outcomes(self, line: _Line, run: _Run) -> dict[Variable, Value | None]:
+        return {m.variable: line.habits.outcome(m) for m in run.meetings(self._truth(run))}
+
+    def _fail(self, line: _Line, trial: _Trial, second: _Run) -> None:
+        first, truth = trial.first, self._truth(trial.first)
+        if not trial.is_exact:
+            raise self._refusal(first, truth)
+        meetings, site = first.meetings(truth), self._sites.by_number[first.report.site]
+        built_on = [v for v in self._unexplained(trial, second) if v in second.left.changes]
+        variable = min(
+            built_on or (m.variable for m in meetings if not line.habits.has_passed(m)),
+            default=None,
+        )
+        line.primings = 1 + line.primings * (line.since_priming < _FEW_CALLS)
+        if built_on or variable is None or line.primings > _MOST_PRIMINGS:
+            line.habits.is_ordered = True
+            self._link.note(line.note, habits.encode(line.habits))
+            news = (
+                f"now runs in order, since it depends on what earlier calls have left in"
+                f" {variable or meetings[0].variable}. To avoid that, have each call set up all"
+                " that it needs"
+            )
+            if variable is None and line.untried:
+                raise JobStopped(
+                    f"the task {site.name}, called at {site.file}:{site.line}, {news}. Earlier"
+                    " calls were not checked for that. Run the same command again to check them"
+                )
+            self._link.on_notice(f"{site.name} ({site.file}:{site.line}) {news}")
+        self._prime(line, first, truth)
+
+    def _prime(self, line: _Line, run: _Run, state: State) -> None:
+        """Have a call and its line's later ones start from this state."""
+        is_ordered, site = line.habits.is_ordered, run.report.site
+        line.primer = Start(state, _MOST_BYTES if is_ordered else None)
+        line.since_priming, line.is_held = 0, is_ordered
+        self.starts.prime(site, line.primer)
+        self.starts.run_again(run.report, Start(state, _MOST_BYTES))
+        self.starts.take_back_later(site, in_order=is_ordered)
+
+    def _retire(self, line: _Line, run: _Run, outcomes: dict[Variable, Value | None]) -> None:
+        """`outcomes` are of the variables that the call did not find as they are line by line."""
+        changes = {v: run.end.get(v, FRESH) for v in run.left.changes}
+        changes |= {
+            v: habits.unknown(self.state.get(v, FRESH)) if value is None else value
+            for v, value in outcomes.items()
+        }
+        changes = {
+            v: changes[v] for v in changes if changes[v].digest != self.state.get(v, FRESH).digest
+        }
+        site, line.since_priming = self._sites.by_number[run.report.site], line.since_priming + 1
+        for holder in {variable.holder for variable in changes}:
+            self.writers.setdefault(holder, set()).add(site.number)
+            if run.report.ticket < self.used_before.get(holder, 0):
+                raise self.refusal([site], holder, f"the script, after {site.file}:{site.line},")
+        if changes:
+            self.state = {v: value for v, value in (self.state | changes).items() if value != FRESH}
+            self._samples |= {v: value for v, value in changes.items() if value.pieces is not None}
+            self._prime_ordered()
+        if self._stored > _STORED_BYTES and outcomes and line.primer.most_bytes is None:
+            line.primer = Start(line.primer.state, _LITTLE_BYTES)
+            self.starts.prime(site.number, line.primer)
+
+    def _prime_ordered(self) -> None:
+        for (_, site), line in self._lines.items():
+            if line.is_held and _can_travel(self.state):
+                line.primer = Start(self._sample(self.state), _MOST_BYTES)
+                self.starts.prime(site, line.primer)
+
+    def _sample(self, state: State) -> State:
+        """Put the last known value in place of each that is not known."""
+        found = {
+            v: self._samples.get(v, FRESH) if e.pieces is None else e for v, e in state.items()
+        }
+        return {variable: value for variable, value in found.items() if value != FRESH}
+
+    def _refusal(self, run: _Run, truth: State) -> JobStopped:
+        lost = [v for v, value in truth.items() if value.pieces is None or not value.can_travel]
+        return self.refusal([self._sites.by_number[run.report.site]], max(lost or truth))
+
+
+def _can_travel(state: State) -> bool:
+    return all(value.can_travel for value in state.values())
+
+
+def _filled(variable: Variable, value: Value, known: list[State]) -> Value:
+    same = (each[variable] for each in known if each.get(variable, FRESH).digest == value.digest)
+    return next(same, value) if value.pieces is None else value

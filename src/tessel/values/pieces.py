@@ -1,0 +1,80 @@
+"""Pieces of memory (see `values.residue`), and how the changes of two calls to one combine."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from tessel.values.residue import Piece, Pieces
+
+_CHANGED = np.uint64(2**32)
+
+
+def pack(cells: np.ndarray, changed: np.ndarray, links: dict[int, tuple[str, int]]) -> Piece:
+    """A *cell* is four bytes."""
+    return Piece(cells[changed].tobytes(), np.packbits(changed).tobytes().rstrip(b"\0"), links)
+
+
+def unpack(piece: Piece) -> tuple[np.ndarray, np.ndarray]:
+    """Return the positions of the changed cells, and their values."""
+    bits = np.unpackbits(np.frombuffer(piece.mask, np.uint8))
+    return np.flatnonzero(bits), np.frombuffer(piece.data, np.uint32)
+
+
+def overlaid(before: Pieces, start: Pieces, end: Pieces, width: int) -> Pieces:
+    """Return `before` with the changes from `start` to `end`, in words of `width` cells."""
+    result = {}
+    for key in before | start | end:
+        old, first, last = pieces = before.get(key), start.get(key), end.get(key)
+        if first == last:
+            last = old
+        elif first != old and old and last and old.mask and _covers(last, old, first):
+            pass
+        elif first != old and _are_memory(pieces):
+            olds, firsts, lasts = _spread(pieces)
+            is_new = (firsts != lasts).reshape(-1, width).any(axis=1).repeat(width)
+            cells = np.where(is_new, lasts, olds)
+            last = _gather(cells, (old.links if old else {}) | (last.links if last else {}))
+        if last is not None:
+            result[key] = last
+    return result
+
+
+def is_mixture(found: Pieces, before: Pieces, start: Pieces, end: Pieces) -> bool:
+    """Say whether each cell is as at the `end`, or as `before` where it is as at the `start`."""
+    for key in found | before | start | end:
+        own, old, first, last = pieces = tuple(p.get(key) for p in (found, before, start, end))
+        if own == last or (first == last and own == old):
+            continue
+        if not _are_memory(pieces):
+            return False
+        owns, olds, firsts, lasts = _spread(pieces)
+        if not ((owns == lasts) | ((firsts == lasts) & (owns == olds))).all():
+            return False
+    return True
+
+
+def _covers(last: Piece, old: Piece, first: Piece | None) -> bool:
+    return first is None and last.mask == old.mask
+
+
+def _are_memory(pieces: tuple[Piece | None, ...]) -> bool:
+    return all(piece.mask for piece in pieces if piece)
+
+
+def _spread(pieces: tuple[Piece | None, ...]) -> Iterator[np.ndarray]:
+    """Yield arrays of one length. A cell that has not changed is 0, and no other is."""
+    length = 8 * max(len(piece.mask) for piece in pieces if piece)
+    for piece in pieces:
+        cells = np.zeros(length, np.uint64)
+        if piece:
+            positions, values = unpack(piece)
+            cells[positions] = values + _CHANGED
+        yield cells
+
+
+def _gather(cells: np.ndarray, links: dict[int, tuple[str, int]]) -> Piece | None:
+    if not cells.any():
+        return None
+    data = (values := cells.astype(np.uint32)).tobytes()
+    kept = {word: links[word] for word in sorted(links) if np.uint64(word).tobytes() in data}
+    return pack(values, cells != 0, kept)

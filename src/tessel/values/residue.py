@@ -1,0 +1,96 @@
+"""*Residue*: what tasks leave in their process, in a form that another process can take on.
+
+A *holder*, such as a compiled library, has variables. A `State` has those that are not as they are
+in a new process. A call starts from such a state, by default the empty one, and its ticket says
+what it `Left`. The script judges whether that start was good enough; see `script.residue`.
+"""
+
+from typing import NamedTuple
+
+import msgspec
+from xxhash import xxh3_64_intdigest as hash64
+
+#: Where a pointer leads if no other process can have that: to an open file, say.
+NOWHERE = ""
+
+
+class Variable(NamedTuple):
+    holder: str
+    name: str
+
+    def __str__(self) -> str:
+        return f"`{self.name}` in {self.holder}" if self.name else self.holder
+
+
+class Piece(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    data: bytes
+    #: Of memory: a bit for each four bytes, set if they have changed. `data` has only those.
+    mask: bytes = b""
+    #: The words of `data` that stand for pointers, each with its target and an offset in that.
+    links: dict[int, tuple[str, int]] = {}
+
+
+#: By the name of a part of the variable, such as a block that it leads to, and an offset in that.
+Pieces = dict[tuple[str, int], Piece]
+
+
+class Value(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    digest: int
+    pieces: Pieces | None = None  #: None if only the digest is known.
+    can_travel: bool = True
+
+    @classmethod
+    def of(cls, pieces: Pieces) -> "Value":
+        if not pieces:
+            return FRESH
+        targets = (target for piece in pieces.values() for target, _ in piece.links.values())
+        return cls(hash64(encode(sorted(pieces.items()))), pieces, NOWHERE not in targets)
+
+    @property
+    def size(self) -> int:
+        return sum(len(piece.data) + len(piece.mask) for piece in (self.pieces or {}).values())
+
+    def bare(self) -> "Value":
+        return self if self == FRESH else Value(self.digest, None, self.can_travel)
+
+
+FRESH = Value(0, {})  #: As in a new process.
+State = dict[Variable, Value]
+
+
+class Start(msgspec.Struct, array_like=True):
+    """What the script asks of a call."""
+
+    state: State = {}
+    most_bytes: int | None = None  #: Of values in its ticket. By default that goes by its duration.
+    #: It is to run twice in one process, since what it leaves cannot travel. The second run counts.
+    is_repeated: bool = False
+
+
+class Left(msgspec.Struct, array_like=True):
+    code: int  #: The digest of its task's.
+    holders: list[str]  #: Those that it used.
+    ran: list[str]  #: Those of them whose code it is known to have run.
+    start: Start  #: With only those holders' variables.
+    changes: State
+    #: A digest of each thing that it made. It has none if it neither got nor left anything.
+    outputs: dict[str, int] | None
+    #: The holders that could not take on their start.
+    unfit: list[str]
+
+
+encode = msgspec.msgpack.Encoder().encode
+decode_start = msgspec.msgpack.Decoder(Start).decode
+decode_left = msgspec.msgpack.Decoder(Left).decode
+
+
+def size_of(state: State) -> int:
+    return sum(value.size for value in state.values())
+
+
+def held_by(state: State, holders: set[str] | list[str]) -> State:
+    return {variable: value for variable, value in state.items() if variable.holder in holders}
+
+
+def differing(one: State, other: State) -> list[Variable]:
+    return [v for v in one | other if one.get(v, FRESH).digest != other.get(v, FRESH).digest]

@@ -1,0 +1,152 @@
+"""What a call starts from and leaves in its process, for its ticket; see `values.residue`."""
+
+import contextlib
+import marshal
+from collections.abc import Iterator
+from itertools import islice
+from typing import Any
+
+from xxhash import xxh3_64_intdigest as hash64
+
+from tessel.ambient.carried import Carried
+from tessel.values import codec, residue
+from tessel.values.errors import CannotTravel
+from tessel.values.modules import is_user_class
+from tessel.values.report import TaskReport, read_report
+from tessel.values.residue import FRESH, Left, Start, State
+from tessel.values.uses import Uses
+from tessel.wire.work import Body, Call, Kind
+from tessel.worker.programs import Program
+from tessel.worker.storage import Inputs, Outputs
+
+#: By default a ticket has room for this many bytes of values, and these more for each second.
+_BYTES, _BYTES_A_SECOND, _MOST_BYTES = 4 * 2**20, 8 * 2**20, 2**30
+#: A result or a text is digested in up to this many parts, so that a clock in one hides no other.
+_MOST_PARTS = 32
+
+
+class Residue:
+    """Of the running call."""
+
+    def __init__(self, carried: Carried) -> None:
+        self._carried = carried
+        self._start = Start()
+        self._holders: set[str] = set()
+        self._end: State = {}
+        self._parts: dict[int, dict[str, int]] = {}  # By version.
+        self.is_busy = False  #: Whether the call needs `finish`.
+        self.is_compared = False  #: Whether its outputs need digests, and so have to be stored.
+
+    def begin(self, call: Call, body: Body, inputs: Inputs) -> None:
+        if (start := start_of(call, body, inputs)) is not None:
+            start.is_repeated = self._carried.has_kept
+            self._start, self.is_busy = start, True
+            self._carried.start = {v: e for v, e in start.state.items() if e.pieces is not None}
+
+    def before_task(self) -> None:
+        if self._carried.start.keys() != self._start.state.keys():
+            # It is done, and runs again. The master then stops the job, which a resume mends.
+            raise RuntimeError("the state from which this task first ran is no longer stored")
+        self._carried.before_task()
+
+    def after_task(self, program: Program) -> None:
+        self._holders, end = self._carried.after_task(program.encoded, bool(program.caches))
+        self._end = residue.held_by(end, self._holders)
+        self.is_compared = bool(self._holders and (self._end or self.is_busy))
+        self.is_busy |= bool(self._holders)
+
+    def note_output(self, version: int, group: list[Any]) -> None:
+        parts = [*islice(_parts_of(group[0], "", set()), _MOST_PARTS + 1)]
+        if 1 < len(parts) <= _MOST_PARTS:
+            with contextlib.suppress(CannotTravel):  # Storing it will say so.
+                self._parts[version] = {name: codec.fingerprint(part) for name, part in parts}
+
+    def finish(
+        self, call: Call, kind: Kind, seconds: float, report: TaskReport, outputs: Outputs
+    ) -> None:
+        start, unfit = self._start, self._carried.unfit
+        if self._holders:
+            state = residue.held_by(start.state, self._holders)
+            changes = {v: self._end.get(v, FRESH) for v in residue.differing(state, self._end)}
+            room = start.most_bytes
+            room = (
+                min(_BYTES + int(_BYTES_A_SECOND * seconds), _MOST_BYTES) if room is None else room
+            )
+            if residue.size_of(changes) > room:
+                changes = {variable: value.bare() for variable, value in changes.items()}
+            if residue.size_of(state) > min(room, _BYTES):
+                state = {variable: value.bare() for variable, value in state.items()}
+            made = dict(self._digests(call, report, outputs)) if self.is_compared else None
+            start = Start(state, start.most_bytes, start.is_repeated)
+            report.uses = report.uses or Uses()  # So that its results wait until it has retired.
+            report.residue = residue.encode(
+                Left(
+                    kind.digest,
+                    sorted(self._holders),
+                    self._carried.ran,
+                    start,
+                    changes,
+                    made,
+                    unfit,
+                )
+            )
+        self.forget()
+
+    def forget(self) -> None:
+        self._start, self._holders, self._end, self._parts = Start(), set(), {}, {}
+        self._carried.start, self._carried.unfit = {}, []
+        self.is_busy = self.is_compared = False
+
+    def _digests(
+        self, call: Call, report: TaskReport, outputs: Outputs
+    ) -> Iterator[tuple[str, int]]:
+        for index, version in enumerate(call.outputs):
+            parts = self._parts.get(version) or {"": outputs.checksum_of(version)}
+            yield from ((f"{index}{name}", digest) for name, digest in parts.items())
+        lines = _shown(report.printed).splitlines(keepends=True)
+        lines[_MOST_PARTS:] = [b"".join(lines[_MOST_PARTS:])]
+        yield from ((f"line {at}", hash64(line)) for at, line in enumerate(lines))
+        if report.failure:
+            yield "failure", hash64(repr(report.failure[1:4]).encode(errors="replace"))
+        for write in report.uses.writes if report.uses else ():
+            yield f"{write.deed} {write.name!r}", write.sight.digest
+
+
+def start_of(call: Call, body: Body, inputs: Inputs) -> Start | None:
+    if call.ticket in body.starts:
+        return residue.decode_start(inputs.read(body.starts[call.ticket]))
+    if call.ticket in body.given.get(call.ticket, ()):  # It is done, and runs again.
+        left = read_report(Uses.load(inputs.read(call.ticket))[1]).residue
+        if left and (first := residue.decode_left(left)).outputs is not None:
+            return Start(first.start.state, first.start.most_bytes)
+    return None
+
+
+def _parts_of(value: Any, name: str, seen: set[int]) -> Iterator[tuple[str, Any]]:
+    """Yield the shape of a small container or object, and then the same for what it holds."""
+    cls: Any = type(value)
+    is_plain = cls.__base__ is object and cls.__dictoffset__ and is_user_class(cls)
+    table = vars(value) if is_plain else value
+    is_container = type(table) in (list, dict) or issubclass(type(table), tuple)
+    if not is_container or len(table) > _MOST_PARTS or id(value) in seen:
+        yield name, value
+        return
+    seen.add(id(value))
+    items = table.items() if isinstance(table, dict) else enumerate(table)
+    yield f"{name}.", (cls.__name__, [*table] if isinstance(table, dict) else len(table))
+    for at, (_, item) in enumerate(items):
+        yield from _parts_of(item, f"{name}.{at}", seen)
+
+
+def _shown(printed: bytes) -> bytes:
+    """Return a call's text, but for what it printed as it filled a cache, which another may not."""
+    text, depth = [], 0
+    for piece in marshal.loads(printed) if printed else ():
+        if type(piece) is not tuple:
+            text += [piece] * (not depth)
+        elif piece[0] == "log" and not depth:
+            records = (fields.get("msg") for fields in (piece[-2], *piece[-1]))
+            text += (f"{message}\n".encode(errors="replace") for message in records)
+        else:
+            depth += (piece[0] == "filling") - (piece[0] == "filled")
+    return b"".join(text)

@@ -1,0 +1,95 @@
+"""A model's state outlives the workers, nodes and runs that made it."""
+
+import os
+import signal
+import subprocess
+
+import psutil
+import pytest
+
+from tests.support.clusters import running_cluster
+from tests.support.scripts import ORACLE, SCRIPT, write_files
+
+SOURCE = """
+#include <stdlib.h>
+static int co2 = 280, work[2000], *heat;
+int pick(int value) { return co2 = value; }
+int builds_on_the_last(int member) { return *(heat = heat ?: calloc(9, 4)) += member + co2; }
+int stands_alone(int m) { for (int i = 0; i < 2000; i++) work[i] = m + 1; return *work; }
+int reads_a_choice(int member) { return co2 + stands_alone(member); }
+"""
+ENSEMBLE = """
+import ctypes, os, sys, time
+from tessel import sync, task, untracked
+model, notes = ctypes.CDLL("./model.so"), untracked(sys.argv[1])
+@task
+def prepare(co2):
+    return model.pick(co2)
+@task
+def run(member):
+    with open(f"{{notes}}/runs", "a") as file:
+        print(member, os.getpid(), file=file)
+    while member == 12 and not os.path.exists(f"{{notes}}/go"):
+        time.sleep(0.01)
+    return model.{routine}(member)
+prepare(560)
+results = [run(member) for member in range(16)]
+sync(results[:12])
+open(f"{{notes}}/synced", "w").close()
+print(sync(results), model.pick(0), model.builds_on_the_last(0))
+"""
+ROUTINES = "builds_on_the_last", "reads_a_choice", "stands_alone"
+
+
+class Study:
+    """A job that is held at its thirteenth member."""
+
+    def __init__(self, folder, routine):
+        self.folder, self.notes = folder / "work", folder / "notes"
+        write_files(self.folder, {"model.c": SOURCE, SCRIPT: ENSEMBLE.format(routine=routine)})
+        command = ["cc", "-shared", "-fPIC", "model.c", "-o", "model.so"]
+        subprocess.run(command, cwd=self.folder, check=True)
+        write_files(self.notes, {"go": ""})
+        self.expected = ORACLE.run(self.folder, args=[self.notes]).stdout
+        for name in "go", "runs", "synced":
+            (self.notes / name).unlink()
+
+    def start(self, cluster):
+        return cluster.runner.start(self.folder, args=[self.notes])
+
+    def hold(self, running):
+        running.wait_for((self.notes / "synced").exists, "the first members")
+        running.wait_for(lambda: psutil.pid_exists(dict(self.runs()).get(12, -1)), "the next one")
+
+    def runs(self):
+        lines = (self.notes / "runs").read_text().splitlines()
+        return [tuple(map(int, line.split())) for line in lines]
+
+    def finish(self, running):
+        (self.notes / "go").touch()
+        outcome = running.finish()
+        assert (outcome.status, outcome.stdout) == (0, self.expected), str(outcome)
+
+
+@pytest.mark.parametrize("routine", ROUTINES)
+def test_a_resume_goes_on_from_the_state_and_repeats_no_trial(routine, cluster, tmp_path):
+    study = Study(tmp_path, routine)
+    with study.start(cluster) as running:
+        study.hold(running)
+        running.kill()
+    before = len(study.runs())
+    with study.start(cluster) as running:
+        study.finish(running)
+    assert min(member for member, _ in study.runs()[before:]) >= 12
+
+
+@pytest.mark.parametrize("routine", ROUTINES[:2])
+def test_a_node_dies_with_its_workers(routine, tmp_path):
+    study = Study(tmp_path, routine)
+    with running_cluster(tmp_path / "cluster", nodes=3) as cluster, study.start(cluster) as running:
+        study.hold(running)
+        worker = dict(study.runs())[12]
+        ancestors = {each.pid for each in psutil.Process(worker).parents()}
+        (node,) = (each["pid"] for each in cluster.status()["nodes"] if each["pid"] in ancestors)
+        os.kill(node, signal.SIGKILL)
+        study.finish(running)
