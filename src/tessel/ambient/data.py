@@ -1,4 +1,4 @@
-"""The settings of any library: the plain data that its setters can reach.
+"""The plain data that a setter can reach, for the standard library, NumPy, and what tasks leave.
 
 Most of what changes in a library's globals is caches and counters, which mean nothing. A setting is
 what a *setter* stores, so nothing is watched until the user's code comes to one. Its code then says
@@ -23,6 +23,7 @@ import types
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from tessel.ambient.installed.steps import taken
 from tessel.ambient.tables import ABSENT, Table, differs, store
 from tessel.values import hooks
 from tessel.values._guard import Guard
@@ -39,7 +40,7 @@ SETTER = re.compile(
 OWN = re.compile(
     r"(tessel|os|posix|sys|_?warnings|logging|atexit|_?signal|threading|asyncio|gc|faulthandler"
     r"|resource|_?locale|_?decimal|copyreg|_?random|_?ctypes|multiprocessing|joblib|IPython|tqdm"
-    r"|numpy\.(random|_core)|pandas\._config|xarray\.core\.options|donfig|numcodecs\.registry"
+    r"|numpy\.(random|_core)|pandas\._config|xarray\.core\.options|donfig"
     r"|matplotlib(?!\.dates)|numba)\b|.*threads$"
 )
 #: A flag that says "done" must never reach a process that has not done it.
@@ -321,10 +322,16 @@ def _read(guard: Guard) -> dict[Path, Any]:
     return dict(leaf for root in list(_roots) for leaf in _leaves(root, guard))
 
 
+def _is_changed(_: Any, path: Path, value: Any) -> bool:
+    """A worker that has taken a library's steps no longer has it as it was."""
+    has_steps = any(step.package == path[0].partition(".")[0] for step in taken)
+    return (has_steps and value is not ABSENT) or differs(value, _fresh.get(path, ABSENT))
+
+
 TABLE = Table(
     "sys",
     lambda _: _read(Guard()),
     _write,
-    lambda _, path, value: differs(value, _fresh.get(path, ABSENT)),
+    _is_changed,
     lambda _, guard: _read(guard),
 )

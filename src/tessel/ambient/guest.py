@@ -23,6 +23,9 @@ from tessel.ambient.binding import Binding
 from tessel.ambient.carried import Carried
 from tessel.ambient.generators import GENERATORS
 from tessel.ambient.handed import Taken
+from tessel.ambient.installed import results
+from tessel.ambient.installed.replayer import Replayer
+from tessel.ambient.installed.steps import Step
 from tessel.ambient.standard_input import Bait
 from tessel.ambient.tables import ABSENT, Snapshot
 from tessel.values import codec, errors, hooks, origin, threads
@@ -38,23 +41,25 @@ _ADVICE = (
 
 
 class Guest:
-    def __init__(self, enter_directory: Callable[[str], None]) -> None:
+    def __init__(self, enter_directory: Callable[[str], None], discard: Callable[[], None]) -> None:
+        """`discard` drops what has been printed and written since the last task."""
         self.state: bytes | None = None  #: The one in force.
         self.cores = 1
-        self._threads = threads.chosen_in(origin.environment)
+        self._threads: dict[str, int] | None = threads.chosen_in(origin.environment)
         #: Says whether the last task left nothing for `after_task` to deal with.
         self.is_untouched: Callable[[], bool] = bool
         self._holds: Callable[[], bool] = bool
-        self._enter_directory = enter_directory
+        self._enter_directory, self._discard = enter_directory, discard
         self._script_seeded: tuple[str, ...] = ()
         self._before: Snapshot = {}
         self._modules = 0
         self._streams: list[tuple[str, Any, bytes]] = []  # Generators put into libraries.
         self._taken: Taken | None = None
-        self.carried = Carried()
+        self.carried, self.replayer = Carried(), Replayer()
         self._input = Bait()
         self._binding = Binding()
         exits.watch()
+        hooks.inspect_object = results.inspect
         self.after_imports()
 
     def after_imports(self) -> None:
@@ -68,7 +73,10 @@ class Guest:
         if wanted != self.state or cores != self.cores:
             if self._taken is not None:  # Its task never began.
                 self._taken.put_away()
-            contents = state.apply(wanted, cores, self._enter_directory)
+            contents = state.decode(wanted)
+            if self.replayer.is_behind(steps := list(map(Step._make, contents.steps))):
+                self._take_steps(steps, contents, cores)
+            state.apply(contents, cores, self._enter_directory)
             self._taken = Taken(contents.handed) if contents.handed else None
             for name in contents.watched:
                 _watch(name)
@@ -96,6 +104,14 @@ class Guest:
                 self._threads = contents.threads
                 threads.limit(threads.loaded_pools(), self._threads, cores)
         self.state, self.cores = wanted, cores
+
+    def _take_steps(self, steps: list[Step], contents: state.Contents, cores: int) -> None:
+        """They may read the rest of the state, and change it, so it is applied before and after."""
+        state.apply(contents._replace(patches=[]), cores, self._enter_directory)
+        self.replayer.catch_up(steps)
+        self._discard()
+        self.after_imports()
+        self._threads = None
 
     def after_task(self) -> None:
         if (taken := self._taken) is not None:

@@ -1,9 +1,8 @@
 """The tables of libraries: what the user's code sets in any, and those known by name.
 
-A known table has what `ambient.data` could not find: options that are assigned to and not set,
-registries of the user's own classes, and settings that are older than the import of Tessel. Options
-are compared at each call, since `with` blocks change them unseen. A registry is read again only
-after the user's code has named one of `SETTERS`.
+These are the standard library's registries, and the options that tasks change too. Other libraries
+need no table; see `ambient.installed`. Options are compared at each call, since `with` blocks
+change them unseen. A registry is read again only after the user's code has named one of `SETTERS`.
 """
 
 import ctypes
@@ -17,9 +16,8 @@ from tessel.ambient.tables import ABSENT, Table, Tables, differs, keep_all, stor
 from tessel.values.modules import is_user_module
 
 SETTERS = frozenset(
-    """setlocale traps set_int_max_str_digits register_dialect register_codec pickle colormaps
-    register_adapter register_converter add_representer add_multi_representer add_constructor
-    add_multi_constructor addLevelName captureWarnings setLogRecordFactory
+    """setlocale traps set_int_max_str_digits register_dialect pickle colormaps
+    register_adapter register_converter addLevelName captureWarnings setLogRecordFactory
     handlers propagate disabled patch fesetround""".split()  # noqa: SIM905
 )
 #: Each process chooses these for itself.
@@ -85,7 +83,6 @@ def _locales(locale: Any) -> dict[int, str]:
     return {kind: locale.setlocale(kind) for kind in kinds}
 
 
-#: Their names and order are in the fingerprints of stored calls.
 _KNOWN = {
     "pandas": Table(
         "pandas._config.config",
@@ -158,18 +155,8 @@ _KNOWN = {
         lambda sys, _, value: value != sys.int_info.default_max_str_digits,
     ),
     "copyreg": _plain("copyreg", "dispatch_table", _is_users),
-    "numcodecs": _plain("numcodecs.registry", "codec_registry", _is_users),
     **{
         f"sqlite3 {name}": _plain("sqlite3", name, _is_users) for name in ("adapters", "converters")
-    },
-    **{
-        f"yaml {path}": _plain("yaml", path, _is_users)
-        for owners, kind in (
-            (("Dumper", "SafeDumper"), "representers"),
-            (("Loader", "FullLoader", "SafeLoader", "UnsafeLoader"), "constructors"),
-        )
-        for owner in owners
-        for path in (f"{owner}.yaml_{kind}", f"{owner}.yaml_multi_{kind}")
     },
     "mimetypes": media.TABLE,
     "rounding": Table(

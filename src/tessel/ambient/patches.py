@@ -1,11 +1,9 @@
-"""What the user's code has put into libraries: assigned attributes, accessors and settings.
+"""What the user's code has put into libraries: assigned attributes, and tables' entries.
 
 The user's modules are never imported on workers, so these travel as part of the process's state.
 """
 
-import contextlib
 import copy
-import re
 import sys
 import types
 from typing import Any
@@ -21,12 +19,6 @@ from tessel.values.patches import displaced, replaced
 #: library's object; a key; and its value.
 Patch = tuple[Any, Any, Any]
 
-_ACCESSOR_HOSTS = {
-    "xarray": ("DataArray", "Dataset", "DataTree"),
-    "pandas": ("DataFrame", "Series", "Index"),
-}
-#: Such a function gives the one object that holds its library's settings.
-_GETTER = re.compile(r"get_?(config|settings)")
 _NEVER = ("sys", "tessel")
 #: The places that the user's code has assigned to, with what the library had there.
 _assigned: dict[tuple[Any, str], Any] = {}
@@ -92,6 +84,18 @@ def _note_on_object(owner: Any, name: str) -> None:
         hooks.state_changed()
 
 
+def follows(owner: Any, name: str) -> bool:
+    """Say whether an assignment to this attribute, which has been noted, travels as a patch."""
+    is_noted = any(each is owner for (_, key), each in _on_objects.items() if key == name)
+    return is_noted or any(each is owner for each, key in _assigned if key == name)
+
+
+def has_table(table: Any) -> bool:
+    """The same for the contents of a dict, list or set."""
+    is_table = type(table) in (dict, list, set)
+    return is_table and any(vars(owner).get(name) is table for owner, name in _assigned)
+
+
 def _is_fortran(owner: Any) -> bool:
     return type(owner).__name__ == "fortran"
 
@@ -104,21 +108,19 @@ def _home_of(owner: Any) -> tuple[str, str] | None:
             for name, value in [*getattr(sys.modules.get(module), "__dict__", {}).items()]:
                 if value is owner:
                     return module, name
-                with contextlib.suppress(TypeError):
-                    if _GETTER.fullmatch(name) and value() is owner:
-                        return module, f"{name}()"
     return None
 
 
 def _object_at(home: tuple[str, str]) -> Any:
     """Return None if this process has had no use for its library."""
-    found = getattr(sys.modules.get(home[0]), home[1].removesuffix("()"), None)
-    return found() if found and home[1].endswith("()") else found
+    return getattr(sys.modules.get(home[0]), home[1], None)
 
 
 def find() -> list[Patch]:
-    from tessel.values.marks import Apply  # Not earlier: it imports NumPy.
+    return assigned() + list(filter(can_travel, TABLES.changes()))
 
+
+def assigned() -> list[Patch]:
     found: list[Patch] = [
         (owner, name, value)
         for (owner, name), old in _assigned.items()
@@ -127,14 +129,7 @@ def find() -> list[Patch]:
     for (home, name), owner in _on_objects.items():
         if (value := getattr(owner, name, ABSENT)) is not ABSENT:
             found.append((home, name, value))
-    for package, names in _ACCESSOR_HOSTS.items():
-        namespace = getattr(sys.modules.get(package), "__dict__", {})
-        for host in filter(None, map(namespace.get, names)):
-            for name, value in vars(host).items():
-                is_accessor = type(value).__name__.endswith("Accessor")
-                if is_accessor and is_user_class(getattr(value, "_accessor", object)):
-                    found.append((host, name, Apply(type(value), name, value._accessor)))
-    return [patch for patch in found + TABLES.changes() if can_travel(patch)]
+    return [patch for patch in found if can_travel(patch)]
 
 
 def carries(symbol: str, address: int, size: int) -> bool:

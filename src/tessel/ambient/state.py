@@ -19,6 +19,7 @@ from tessel.ambient import (
     variables,
     warned,
 )
+from tessel.ambient.installed import steps
 from tessel.ambient.tables import Change, Snapshot, Tables
 from tessel.ambient.variables import differences
 from tessel.values import allocation, codec, hooks, imports, origin, threads
@@ -55,6 +56,7 @@ class Contents(NamedTuple):
     unseen: dict[str, str | None]  #: Variables that compiled code has set.
     handed: dict[str, Any]
     threads: dict[str, int]  #: The user's numbers, by library.
+    steps: list[tuple[Any, ...]]  #: The fields of each.
 
 
 def make_guard() -> Guard:
@@ -74,11 +76,14 @@ def current() -> State:
     return _state
 
 
-def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) -> Contents:
-    """Give this process a script's state."""
+def decode(encoded: bytes) -> Contents:
     patches.undo()
     variables.undo_unseen()
-    wanted: Contents = codec.decode(encoded)[0]
+    return codec.decode(encoded)[0]  # type: ignore[no-any-return]
+
+
+def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) -> None:
+    """Give this process a script's state, but for its steps."""
     imports.load_libraries(wanted.libraries)
     variables.watch(wanted.watched)
     data.adopt(wanted.roots)
@@ -93,7 +98,6 @@ def apply(encoded: bytes, cores: int, enter_directory: Callable[[str], None]) ->
     logs.restore(*wanted.loggers)
     logged_warnings.watch()
     warned.forward(wanted.is_recording)
-    return wanted
 
 
 def limit_numba_threads(cores: int) -> None:
@@ -121,6 +125,7 @@ def _capture() -> State:
         dict(variables.unseen),
         handed.current,
         threads.in_force(origin.environment),
+        list(map(tuple, steps.taken)),
     )
     variables.watch(contents.watched)
     logged_warnings.watch()
@@ -128,8 +133,9 @@ def _capture() -> State:
         encoding = codec.Encoding([contents])
     except CannotTravel as error:
         raise error.within("the state of the process: ") from None
+    found_code = [*encoding.encoder.found, *(key for s in steps.taken for key in s.definitions)]
     digest = codec.fingerprint(_meaning(contents, own))
-    return State(b"".join(encoding.pieces()), digest, encoding.encoder.found, make_guard())
+    return State(b"".join(encoding.pieces()), digest, found_code, make_guard())
 
 
 def _meaning(contents: Contents, own: Snapshot) -> Meaning:
@@ -145,6 +151,7 @@ def _meaning(contents: Contents, own: Snapshot) -> Meaning:
     effects += [
         ("handed", *item) for item in contents.handed.items() if item[0] != handed.VARIABLES
     ]
+    effects += [("step", step.kind, step.data) for step in steps.taken]
     if origin.is_reusable and (umask := own["interpreter", "umask"]) != _USUAL_UMASK:
         effects.append(("interpreter", "umask", umask))
     if origin.is_reusable:

@@ -16,7 +16,8 @@ from tessel.ambient.compiled import LIBRARIES
 from tessel.ambient.generators import untouched
 from tessel.script import native
 from tessel.script._calling import place_of
-from tessel.script.ambient.homebound import Homebound
+from tessel.script.ambient.homebound import _NO_LIBRARY, Homebound
+from tessel.script.ambient.installed.homes import Homes
 from tessel.script.containers import Search
 from tessel.script.declared.reads import may_raise
 from tessel.script.declared.widening import Widening
@@ -50,7 +51,7 @@ from tessel.values import builtin, hooks
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
 from tessel.values.errors import CannotTravel
-from tessel.values.nodes import ATOMS
+from tessel.values.nodes import ATOMS, UNPASSED
 
 if TYPE_CHECKING:
     from tessel.script.waits import Waiter
@@ -191,7 +192,7 @@ class Caller:
         self._require_kept = Form(self._packer.task(require_kept), 1, Shape({}))
         self._assign = Form(self._packer.task(assign), 1, Shape.writing_first(Mode.WRITE))
         self._labels, self._open_files, self._output = Labels(link), open_files, output
-        self._helpers, self._has_noticed = 0, False
+        self._helpers, self._has_noticed, self._homes = 0, False, Homes()
         self._suspects: set[int] = set()  # Results that may take an array's operators over.
         link.on_dropped.append(self._suspects.difference_update)
         self._trusted: set[Site] = set()  # Those whose `+=` has been seen to keep the array.
@@ -229,11 +230,14 @@ class Caller:
                 kwargs = kwargs | more if more else kwargs
             submit, site = line.submit, line.site
             try:
-                ticket, written, must_wait = submit(args, kwargs)
+                sent = self._homes.send(submit, site, task, args, kwargs, caller, is_helper)
             except CannotTravel as error:
                 if not is_helper:
                     self._stop_if_caught(error, site, caller)
                 raise
+            if callable(sent):
+                return sent(functools.partial(self._run_here, line, task, args, kwargs, caller))
+            ticket, written, must_wait = sent
             if line.is_usual:
                 result = make_future(ticket + 1)
             else:
@@ -251,6 +255,11 @@ class Caller:
         if line.operands is not None and native.real_type(value) is np.ndarray:
             self._trusted.add(site)
         return value
+
+    def _run_here(self, line: Line, task: Task, args: Any, kwargs: Any, caller: FrameType) -> Any:
+        kwargs = {name: item for name, item in kwargs.items() if not name.startswith(UNPASSED)}
+        args, kwargs = self._waiter.sync((args, kwargs), paths=True)
+        return line.home.run(task, args, kwargs, caller, _NO_LIBRARY)
 
     def _widen(
         self,

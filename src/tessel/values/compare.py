@@ -9,20 +9,23 @@ import collections
 import contextlib
 import functools
 import inspect
+import sys
 from collections.abc import Container, Iterable
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from tessel.values import arrays, codec, definitions, reducers
 from tessel.values.caches import is_stream, parts
+from tessel.values.catalog import catalog
 from tessel.values.encoder import in_order
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
 
 _ABSENT = object()
+_BAGS = "types", "argparse"  # Their classes hold the user's own attributes.
 
 
 def difference(old: Any, new: Any, foreign: Container[int] = ()) -> str | None:
@@ -37,6 +40,7 @@ class _Comparison:
     def __init__(self, foreign: Container[int]) -> None:
         self._foreign = foreign
         self._seen: dict[tuple[int, int], tuple[Any, Any]] = {}
+        self._in_private = False  # Whether it is inside a private attribute of a library's object.
 
     def values(self, old: Any, new: Any) -> str | None:
         cls = type(old)
@@ -79,6 +83,8 @@ class _Comparison:
         return self._first((f"[{i}]", *pair) for i, pair in enumerate(zip(old, new, strict=True)))
 
     def _entries(self, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
+        if self._in_private:
+            new = {key: item for key, item in new.items() if key in old or not _is_of_code(key)}
         if self._items(list(old), list(new)) is not None:
             return next((f"[{key!r}]" for key in old.keys() ^ new.keys()), "")
         return self._first(
@@ -120,11 +126,16 @@ class _Comparison:
         return self._first(pairs)
 
     def _named(self, cls: type, old: dict[Any, Any], new: dict[Any, Any]) -> str | None:
-        return self._first(
-            (f".{name}", old.get(name, _ABSENT), new.get(name, _ABSENT))
-            for name in old | new
-            if not is_cache(cls, str(name), old.get(name)) or _is_stream(cls, old, new, name)
-        )
+        outer = self._in_private
+        is_librarys = not is_user_class(cls) and cls.__module__ not in _BAGS
+        for name in old | new:
+            if not is_cache(cls, str(name), old.get(name)) or _is_stream(cls, old, new, name):
+                self._in_private = is_librarys and (outer or str(name).startswith("_"))
+                found = self.values(old.get(name, _ABSENT), new.get(name, _ABSENT))
+                self._in_private = outer
+                if found is not None:
+                    return f".{name}{found}"
+        return None
 
     def _reduced(self, old: Any, new: Any) -> str | None:
         before, after = (_settle(reducers.reduce(value)) for value in (old, new))
@@ -148,6 +159,13 @@ def _settle(reduction: Any) -> Any:
     return arguments, {} if state is None else state, list(items or ()), list(pairs or ())
 
 
+def _is_of_code(key: Any) -> bool:
+    """What a library notes under a module's name or a class is the same for whichever task."""
+    if type(key) is str:
+        return key in sys.modules or any(key == each.split(":")[0] for each in catalog.objects)
+    return isinstance(key, type | FunctionType | CodeType)
+
+
 def _is_stream(cls: type, old: dict[Any, Any], new: dict[Any, Any], name: Any) -> bool:
     """A generator in a `cached_property` is no cache: each worker would start it anew."""
     return name not in old and is_user_class(cls) and any(map(is_stream, parts(new.get(name))))
@@ -159,7 +177,7 @@ def is_cache(cls: type, name: str, before: Any) -> bool:
         return True
     if is_user_class(cls) and not (issubclass(cls, np.ma.MaskedArray) and name == "_fill_value"):
         return False
-    if cls.__module__ in ("types", "argparse"):  # Bags for the user's own attributes.
+    if cls.__module__ in _BAGS:
         return False
     if cls.__module__.startswith("matplotlib.") and name in ("_isinit", "_cid_gen"):
         return True  # A colormap makes its table at first use, and pickling moves that counter.

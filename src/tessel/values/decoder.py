@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, hooks, nodes, reducers
+from tessel.values import arrays, finalizers, hooks, nodes, reducers
 from tessel.values.catalog import catalog
 from tessel.values.encoder import METHOD_TYPES, ArrayTable, Encoder
 from tessel.values.errors import CannotTravel, TaskMisuse
@@ -145,6 +145,8 @@ class Decoder:
             value = _require_class(self.targets[number], cls)
         else:
             value = object.__new__(cls)
+            if hooks.in_worker or finalizers.is_sparing:
+                reducers.spare(value)
         self.objects[number] = value
         names = object.__getattribute__(value, "__dict__")
         names.clear()
@@ -157,6 +159,8 @@ class Decoder:
     def _object(self, node: Node) -> Any:
         number = self._reserve()
         value = self.value(node[1])(*(arguments := self.each(node[2])))
+        if hooks.in_worker or finalizers.is_sparing or self.targets.get(number, value) is not value:
+            reducers.spare(value)
         before = None
         withheld: dict[str, bytes | None] = {}
         if number in self.targets and value is not self.targets[number]:

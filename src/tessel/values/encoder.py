@@ -44,6 +44,13 @@ _START_RECORDER: Node = nodes.APPLY, (nodes.IMPORTED, "tessel.values.recorder", 
 _all_strings = {str}.issuperset
 
 
+class _Bare:
+    """Stands for an object as its class would pickle it."""
+
+    def __init__(self, value: Any) -> None:
+        self.value = value
+
+
 class _Handlers(dict[type, "Handler"]):
     def __missing__(self, cls: type) -> "Handler":
         handler = self[cls] = _choose_handler(cls)
@@ -102,6 +109,9 @@ class Encoder(Walker):
         self.numbers[id(value)] = self.numbers[id(mark)]
         self.sealed.append((range(0), value))  # Keeps its id in use.
         return node
+
+    def _bare(self, mark: _Bare, key: int) -> Node:
+        return self._object(mark, key, reducers.reduce(mark.value))
 
     def _slot(self, slot: Slot, key: int) -> Node:
         return nodes.SLOT, slot.index
@@ -186,8 +196,14 @@ class Encoder(Walker):
         if (function := definitions.task_function(value)) is not value:
             return self.node(function)
         first = len(self.objects) + 1
-        plain = reducers.is_plain(type(value))
-        node = self._user_instance(value, key) if plain else self._object(value, key)
+        if hooks.in_worker:
+            reducers.spare(value)  # It lives on where it goes.
+        if mending := hooks.inspect_object(self, value):
+            node = self._object(value, key, (mending[0], (_Bare(value), mending[1])))
+        elif reducers.is_plain(type(value)):
+            node = self._user_instance(value, key)
+        else:
+            node = self._object(value, key)
         self.sealed.append((range(first, len(self.objects)), value))
         return node
 
@@ -344,6 +360,7 @@ _USUAL: dict[type, Handler] = {
     Slot: Encoder._slot,
     **dict.fromkeys([set, frozenset], Encoder._set),
     Apply: Encoder._apply,
+    _Bare: Encoder._bare,
     Blank: Encoder._blank,
     Recorder: Encoder._recorder,
     **dict.fromkeys([np.float64, np.int64, np.int32, np.bool_], Encoder._scalar),

@@ -5,11 +5,12 @@ task makes and drops. Copies of arguments and results become garbage between tas
 is collected before a task starts, and whatever dies from then until its end is the task's own.
 """
 
+import functools
 import gc
 import io
 import sys
-from collections.abc import Callable, Collection
-from contextlib import suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any
 
 _BUFFERED = io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom
@@ -21,6 +22,8 @@ _ARCHIVES = (  # Outermost first, each with its attribute for the file.
     ("lzma", "LZMAFile", "_fp"),
 )
 _MOST_COLLECTIONS = 8  # A finalizer may make more garbage, even for ever.
+_spared: set[int] = set()
+is_sparing = False
 
 
 def flush_open_files() -> None:
@@ -66,6 +69,36 @@ class Finalizer:
     def __get__(self, instance: object, owner: type) -> Callable[..., Any]:
         method: Callable[..., Any] = self.function.__get__(instance, owner)
         return method if Finalizer.is_due or instance is None else lambda: None
+
+
+def spare(value: Any) -> None:
+    """Have `__del__` do nothing for this one object, whose class is a library's."""
+    _hold_back(next(each for each in type(value).__mro__ if "__del__" in vars(each)))
+    _spared.add(id(value))
+
+
+@contextmanager
+def sparing() -> Iterator[None]:
+    """What is decoded meanwhile is a copy, as it always is in a worker."""
+    global is_sparing
+    outer, is_sparing = is_sparing, True
+    try:
+        yield
+    finally:
+        is_sparing = outer
+
+
+@functools.cache
+def _hold_back(cls: Any) -> None:
+    original, spared = cls.__del__, _spared
+
+    def finalize(self: Any) -> None:
+        if id(self) in spared:
+            spared.remove(id(self))
+        else:
+            original(self)
+
+    cls.__del__ = finalize
 
 
 def begin_task() -> None:

@@ -50,6 +50,10 @@ state_changed: Callable[[], None] = lambda: None  # noqa: E731
 #: Returns what to assign to, in place of one of f2py's objects.
 assigning: Callable[[Any], Any] = lambda owner: owner  # noqa: E731
 
+#: Told of each library's object that an encoder meets. It may return a function, with further
+#: arguments, that mends a copy of the object.
+inspect_object: Callable[[Any, Any], tuple[Any, Any] | None] = lambda encoder, item: None  # noqa: E731
+
 #: Told of bytes that Tessel holds during a task, which do not count against its `memory`.
 set_aside: Callable[[int], None] = lambda size: None  # noqa: E731
 

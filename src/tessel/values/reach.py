@@ -275,7 +275,9 @@ class Reach:
             if _first_values.get(place, value) is not value:
                 _changing.add(place)
             if _stranded.get(place, (ABSENT,))[0] is value is not ABSENT:
-                self._add_static(place, Apply(places.Stranded, _stranded[place][1]))
+                self._add_static(
+                    place, _by_name(value) or Apply(places.Stranded, _stranded[place][1])
+                )
             elif (
                 place in _changing
                 or not self._is_static(value, owner, name)
@@ -388,6 +390,19 @@ def strand(place: PlaceKey, value: Any, error: CannotTravel) -> str:
     message = str(error.within(places.describe(catalog.objects[place[0]], place[1])))
     _stranded[place] = value, message
     return message
+
+
+def _by_name(value: Any) -> Apply | None:
+    """An object that a library holds need not travel, since a worker's copy is kept like it."""
+    package = str(type(value).__module__).partition(".")[0]
+    for name, module in (
+        sorted(sys.modules.items()) if package not in sys.stdlib_module_names else ()
+    ):
+        if type(module) is ModuleType and not (is_user_module(module) or name.startswith("tessel")):
+            for key, item in vars(module).items():
+                if item is value:
+                    return Apply(getattr, module, key)
+    return None
 
 
 def _frozen_by(compiled: Any, *kinds: type) -> dict[str, str]:

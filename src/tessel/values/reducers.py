@@ -25,7 +25,7 @@ from typing import Any, TypeVar
 import cloudpickle
 import numpy as np
 
-from tessel.values import arrays, caches, foreign, handles
+from tessel.values import arrays, caches, finalizers, foreign, handles
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import by_class, find_compiled, find_import, is_user_class
 
@@ -63,6 +63,22 @@ def is_plain(cls: type) -> bool:
 def is_transparent(cls: type) -> bool:
     """Return whether an instance of `cls` travels as its attributes and its items."""
     return _reducer(cls) is _reduce_instance
+
+
+def spare(value: Any) -> None:
+    """Keep a library's `__del__` from running for a copy, or for an object that has been copied.
+
+    A class with rules of its own for pickling expects copies, which may open things of their own.
+    """
+    if _has_librarys_finalizer(type(value)):
+        finalizers.spare(value)
+
+
+@by_class
+def _has_librarys_finalizer(cls: type) -> bool:
+    owner = next((each for each in cls.__mro__ if "__del__" in vars(each)), None)
+    is_python = owner is not None and not owner.__flags__ & IMMUTABLE_TYPE
+    return bool(owner and is_python and not is_user_class(owner) and is_transparent(cls))
 
 
 def items(value: Any) -> list[Any]:

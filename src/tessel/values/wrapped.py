@@ -5,6 +5,7 @@ import sys
 from collections.abc import Container
 from typing import Any
 
+from tessel.values import tensors
 from tessel.values.errors import CannotTravel
 
 
@@ -58,6 +59,19 @@ def reduce_quantity(quantity: Any) -> Any:
     return quantity.__reduce_ex__(4)
 
 
+def reduce_geometry(geometry: Any) -> Any:
+    """Add the grid that it is snapped to. Snapping it anew would reorder its points."""
+    reduction = geometry.__reduce_ex__(4)
+    grid = float(sys.modules["shapely"].get_precision(geometry))
+    return (_snapped, (*reduction, grid)) if grid else reduction
+
+
+def _snapped(maker: Any, arguments: tuple[Any, ...], grid: float) -> Any:
+    geometry = maker(*arguments)
+    return sys.modules["shapely"].set_precision(geometry, grid, mode="pointwise")
+
+
+_GEOMETRIES = ("Point", "LineString", "Polygon", "MultiPoint", "MultiLineString", "MultiPolygon")
 _INDEXES = {
     "base": "Index",
     "range": "RangeIndex",
@@ -72,4 +86,6 @@ RULES = {
     **dict.fromkeys(["pandas.DataFrame", "pandas.core.frame.DataFrame"], reduce_frame),
     **dict.fromkeys(["pandas.Series", "pandas.core.series.Series"], reduce_frame),
     **dict.fromkeys(["pint.Quantity", "pint.Unit"], reduce_quantity),
+    **{f"shapely.geometry.{name.lower()}.{name}": reduce_geometry for name in _GEOMETRIES},
+    **dict.fromkeys(tensors.NAMES, tensors.reduce),
 }

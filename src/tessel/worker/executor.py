@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from tessel.ambient import compiled
 from tessel.ambient.guest import Guest
+from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.values import (
     blanks,
     caches,
@@ -79,14 +80,14 @@ class Executor:
         self._outputs: Outputs
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
-        self._guest = Guest(self._view.enter_directory)
+        self._guest = Guest(self._view.enter_directory, self._discard)
         self._residue = Residue(self._guest.carried)
         self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
 
     @property
     def is_spent(self) -> bool:
         """Whether no more tasks may run in this process; see `ambient.carried`."""
-        return self._guest.carried.is_spent
+        return self._guest.carried.is_spent or self._guest.replayer.is_spent
 
     def define(self, number: int, kind: Kind) -> None:
         self._kinds[number] = kind
@@ -119,14 +120,17 @@ class Executor:
         if len(calls) > 1 and body.seconds >= WORTH_KEEPING_SECONDS:
             inputs.pin()  # Only now does the view pass over their folders.
         seconds = outputs.seconds
-        failed, passable, carried = False, None, self._guest.carried
+        failed, passable = False, None
         try:
             for index, call in enumerate(calls):
-                if failed or carried.is_spent or self._sandbox.must_stop or not may_start(index):
+                if failed or self.is_spent or self._sandbox.must_stop or not may_start(index):
                     break
                 if body.starts or body.remade:
                     self._residue.begin(call, body, inputs)
-                failed = self._run_call(call)
+                try:
+                    failed = self._run_call(call)
+                except GoneTooFar:
+                    break
                 if failed and not (self._kinds[call.kind].retries or outputs.is_doubtful):
                     passable = passable or body.passable()
                     if not (failed := call.ticket not in passable):
@@ -159,6 +163,11 @@ class Executor:
             self._bound.unbind()
         self._arguments = self._bound = None
 
+    def _discard(self) -> None:
+        self._capture.take()
+        if self._view_state[0]:
+            self._sandbox.forget()
+
     def _run_call(self, call: Call) -> bool:
         """Run one call, store its outputs and its report, and return whether it failed."""
         self._seconds = 0.0
@@ -169,7 +178,7 @@ class Executor:
         failed = False
         try:
             self._attempt(call)
-        except (CorruptInput, NodeFault):
+        except (CorruptInput, NodeFault, GoneTooFar):
             raise
         except BaseException as error:
             self._fail(call, errors.raised[0] if errors.raised else error)
@@ -294,6 +303,8 @@ class Executor:
             self._residue.before_task()
         if program.has_finalizers:
             finalizers.begin_task()
+        if (replayer := self._guest.replayer).needs_tasks:
+            replayer.before_task(program.names, [*program.values(), function, args, kwargs])
         self._gauge.enter(measured=program.has_memory_limit)
         began = _clock()
         try:
@@ -304,6 +315,8 @@ class Executor:
         finally:
             self._seconds = _clock() - began
             self._gauge.leave()
+            if replayer.needs_tasks:
+                replayer.after_task()
             may_have_started = self._seconds > MIN_SECONDS
             if may_have_started or _thread._count():
                 may_have_started |= self._stragglers.await_joined(program.name)

@@ -7,6 +7,7 @@ so a task can never see a value that was meant for another.
 import functools
 import linecache
 import os
+import sys
 from collections.abc import Callable, Iterator
 from types import ModuleType
 from typing import Any
@@ -67,6 +68,16 @@ class Program:
         others = [place[:2] for place in self._static if type(place[0]) is not Namespace]
         self._others_hold = places.make_guard(others, ())
         setup.require_same_packages()
+
+    @functools.cached_property
+    def names(self) -> bytes:
+        """Has every name that its code uses, and not the rest of its files' text."""
+        return b"".join(filter(None, [*self._code.recipes.values(), *self._code.static.values()]))
+
+    def values(self) -> list[Any]:
+        """Return what its places hold now, and the libraries that it imports."""
+        held = (definitions.read(*place[:2]) for place in (*self._static, *self.dynamic))
+        return [*held, *map(sys.modules.get, self._code.libraries)]
 
     def bind(self) -> None:
         """Fill the static places."""

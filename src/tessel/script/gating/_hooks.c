@@ -155,6 +155,10 @@ static PyObject *reaches_stand_ins(PyObject *module, PyObject *args) {
     return found < 0 ? NULL : PyBool_FromLong(found);
 }
 
+static PyObject *unchecked(PyObject *module, PyObject *item) {
+    return Py_NewRef(Py_IS_TYPE(item, &CallType) ? ((Call *)item)->function : item);
+}
+
 static PyObject *begin(PyObject *module, PyObject *unused) {
     has_begun = 1;
     Py_RETURN_NONE;
@@ -164,6 +168,7 @@ static PyMethodDef functions[] = {
     {"forget", forget, METH_O},
     {"holds_stand_ins", holds_stand_ins, METH_O},
     {"reaches_stand_ins", reaches_stand_ins, METH_VARARGS},
+    {"unchecked", unchecked, METH_O},
     {"begin", begin, METH_NOARGS},
     {NULL},
 };

@@ -4,6 +4,7 @@ class Hook:
     def __getitem__(self, item: Any, /) -> Any: ...
 
 callee: Hook
+deep: Hook
 
 FUTURE: int
 TRAP: int
@@ -27,6 +28,9 @@ def holds_stand_ins(item: object, /) -> bool:
 
 def reaches_stand_ins(item: object, or_text: bool, /) -> bool:
     """The same, but it never gives up on what is deep or has cycles. Text may be a path."""
+
+def unchecked(item: Any, /) -> Any:
+    """Return the function behind what `callee` gave."""
 
 def begin() -> None:
     """From now on stand-ins and pending paths may exist."""

@@ -14,12 +14,14 @@ from types import CodeType, FrameType
 from typing import Any
 
 from tessel.ambient import variables, workdir
+from tessel.script.ambient.installed import hooks as library_hooks
 from tessel.script.files.hooks import unwatched
 from tessel.script.gating import (
     _hooks,
     addresses,
     code_cache,
     empties,
+    library_calls,
     looks,
     notices,
     originals,
@@ -39,11 +41,14 @@ has_script = False
 
 def put_hooks(tree: ast.AST, imported: Collection[str], module: ast.Module | None = None) -> None:
     """Rewrite a tree in place. Its compiled code then needs `bind`."""
+    places = library_calls.Places(tree, imported, is_whole=module is not None)
     addresses.add_hooks(tree)
     empties.add_hooks(tree, imported)
     notices.add_notices(tree, imported)
     looks.add_looks(tree, imported)
+    places.hook_operands()
     rewrite(tree, imported, module)
+    places.hook_calls()
 
 
 def bind(code: CodeType) -> CodeType:
@@ -57,7 +62,7 @@ def _bound(constant: object) -> object:
     name = hook_name(constant)
     if name is None:
         return constant
-    homes = _hooks, notices, looks, addresses, empties
+    homes = _hooks, notices, looks, addresses, empties, library_hooks
     return next(vars(home)[name] for home in homes if name in vars(home))
 
 

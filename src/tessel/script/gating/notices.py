@@ -16,7 +16,9 @@ from collections.abc import Collection, Iterator
 from typing import Any
 
 from tessel.ambient import data, patches
+from tessel.ambient.installed import packages
 from tessel.ambient.libraries import SETTERS
+from tessel.script.ambient.installed.hooks import decorating
 from tessel.script.gating import kinds, originals
 from tessel.script.gating.syntax import calling, fields, nodes_of, placed, root_name
 from tessel.values import hooks
@@ -30,6 +32,7 @@ _CACHING = {
 def add_notices(tree: ast.AST, imported: Collection[str]) -> None:
     setters = SETTERS.intersection(imported)
     nodes = nodes_of(tree)
+    called = {node.func for node in nodes if isinstance(node, ast.Call)}
     possible_setters = list(_possible_setters(nodes, imported))
     for node in nodes:
         if isinstance(node, ast.Call) and _may_call_after_notice(node, imported):
@@ -56,7 +59,8 @@ def add_notices(tree: ast.AST, imported: Collection[str]) -> None:
             decorators[:] = [calling("decorator", decorator) for decorator in decorators]
     for node in possible_setters:
         if isinstance(node, ast.Attribute):
-            node.value = calling("setting", node.value, placed(ast.Constant(node.attr), node))
+            hook = "setting" if node in called else "passing_setter"
+            node.value = calling(hook, node.value, placed(ast.Constant(node.attr), node))
         else:
             node.func = calling("setter", node.func)
 
@@ -127,13 +131,20 @@ def changing(item: Any) -> Any:
 
 
 def setter(function: Any) -> Any:
-    data.notice(function)
+    if not packages.of(function):  # Those are watched by `library_calls`.
+        data.notice(function)
     return function
 
 
 def setting(owner: Any, name: str) -> Any:
     if type(owner) is types.ModuleType or data.SETTER.fullmatch(name):
-        data.notice(data.attribute(owner, name))
+        setter(data.attribute(owner, name))
+    return owner
+
+
+def passing_setter(owner: Any, name: str) -> Any:
+    """Nothing sees the calls of one that is passed on, as to `map`."""
+    data.notice(data.attribute(owner, name))
     return owner
 
 
@@ -162,12 +173,10 @@ def filling_imported(table: Any) -> Any:
 
 def decorator(function: Any) -> Any:
     package = kinds.package_of(function)
-    if package in ("xarray", "pandas"):  # It may register an accessor.
-        hooks.state_changed()
     if package == "numba":
         return lambda decorated: function(originals.restore(decorated))
     if type(function) is types.FunctionType and function.__code__ in _CACHING:
         from tessel.values import caches
 
         return functools.partial(caches.decorate, function)
-    return function
+    return decorating(function)

@@ -17,6 +17,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.ambient.installed.wholeness import is_opaque
 from tessel.script import _births, native
 from tessel.script.gating import addresses, sources
 from tessel.script.renaming import flats, pointers
@@ -133,10 +134,10 @@ def _is_lent(member: object, blocks: Container[int]) -> bool:
     if not is_array(member):
         return False
     owner = [owner_of(member)]
-    return (
-        not (is_array(owner[0]) or id(owner[0]) in blocks)
-        and sys.getrefcount(owner[0]) > _BUFFER_REFERENCES
-    )
+    if is_array(owner[0]) or id(owner[0]) in blocks:
+        return False
+    # A library's object may share its memory with others, as a tensor does.
+    return sys.getrefcount(owner[0]) > _BUFFER_REFERENCES or is_opaque(type(owner[0]))
 
 
 def _is_over_a_file(member: object) -> bool:

@@ -8,28 +8,33 @@ from typing import Any
 
 from tessel.ambient import compiled, data, patches
 from tessel.ambient.generators import GENERATORS, watchers
+from tessel.script.ambient.installed import early
 from tessel.script.gating import loader, sources
 from tessel.script.gating.notices import changed_table
 
 
 def catch_up(script: ast.Module, next_line: int) -> None:
-    for module in loader.users_modules():
+    modules = loader.users_modules()
+    for module in sorted(modules, key=lambda module: module.__name__ == "__main__"):
         if loader.is_gated(module):
             continue
         if module is sys.modules["__main__"]:
             nodes = [node for node in _run_at_import(script) if node.lineno < next_line]
+            body = [statement for statement in script.body if statement.lineno < next_line]
         else:
-            nodes = list(_run_at_import(sources.tree_of(str(module.__file__))))
+            body = (tree := sources.tree_of(str(module.__file__))).body
+            nodes = list(_run_at_import(tree))
         for node in nodes:
             if isinstance(node, ast.Attribute) and isinstance(node.ctx, ast.Store):
-                patches.note(_find(node.value, vars(module)), node.attr, is_done=True)
+                patches.note(early.find(node.value, vars(module)), node.attr, is_done=True)
             elif table := changed_table(node):
-                patches.note_contents(_find(table.value, vars(module)), table.attr)
+                patches.note_contents(early.find(table.value, vars(module)), table.attr)
             elif isinstance(node, ast.Call):
-                data.notice(function := _find(node.func, vars(module)), is_done=True)
+                data.notice(function := early.find(node.func, vars(module)), is_done=True)
                 compiled.note_call(getattr(node.func, "attr", "") or getattr(node.func, "id", ""))
                 if node.args or node.keywords:
                     _note_if_seeding(function)
+        early.catch_up(body, vars(module), str(module.__file__), is_sure=True)
         names = vars(module)  # It may have imported `seed` by name.
         names |= {name: watchers[id(item)] for name, item in names.items() if id(item) in watchers}
 
@@ -48,10 +53,3 @@ def _run_at_import(parent: ast.AST) -> Iterator[Any]:
             yield node
         if not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
             yield from _run_at_import(node)
-
-
-def _find(node: ast.expr, names: dict[str, Any]) -> Any:
-    """Look up a dotted name without running any code."""
-    if isinstance(node, ast.Attribute):
-        return data.attribute(_find(node.value, names), node.attr)
-    return names.get(node.id) if isinstance(node, ast.Name) else None

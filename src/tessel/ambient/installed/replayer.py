@@ -1,0 +1,179 @@
+"""A worker's side: it takes the script's steps, and refuses a task that draws from a `Stream`.
+
+A step cannot be undone, but for a `with` block. A worker that has gone too far for a call is spent.
+"""
+
+import contextlib
+import dataclasses
+import functools
+import os
+import signal
+import sys
+import warnings
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from tessel.ambient import patches
+from tessel.ambient.installed import outside, packages, ways
+from tessel.ambient.installed.steps import CALL, ENTER, EXIT, Step
+from tessel.ambient.installed.streams import Reading, Stream
+from tessel.ambient.installed.surveys import Survey, packages_among
+from tessel.ambient.libraries import TABLES
+from tessel.values import codec, errors
+
+_TEST_SECONDS = 60
+
+
+class GoneTooFar(Exception):
+    """This worker has taken a step that a call must not find."""
+
+
+@dataclasses.dataclass
+class _Seeding:
+    step: Step
+    function: Any
+    again: Callable[[], Any]
+    stream: Stream
+    first: Reading = dataclasses.field(default_factory=dict)  #: After the last step.
+    last: Reading = dataclasses.field(default_factory=dict)  #: Before the running task.
+
+
+class Replayer:
+    def __init__(self) -> None:
+        self.is_spent = False
+        self.needs_tasks = False  #: Whether `before_task` and `after_task` have anything to do.
+        self._taken: list[Step] = []
+        self._managers: list[Any] = []  # Of the open blocks. None if one could not be entered.
+        self._entered: list[Any] = []
+        self._failures: dict[int, str] = {}  # By position.
+        self._seedings: dict[bytes, _Seeding] = {}
+        self._drawn: _Seeding | None = None
+        self._has_seeded = False
+
+    def is_behind(self, wanted: list[Step]) -> bool:
+        """Say whether there are blocks to leave or steps to take."""
+        pairs = zip(self._taken, wanted, strict=False)
+        shared = next((at for at, (one, other) in enumerate(pairs) if one[:2] != other[:2]), None)
+        shared = min(len(self._taken), len(wanted)) if shared is None else shared
+        if any(step.kind != ENTER for step in self._taken[shared:]):
+            self.is_spent = True
+            raise GoneTooFar
+        return shared < max(len(self._taken), len(wanted))
+
+    def catch_up(self, wanted: list[Step]) -> None:
+        options = TABLES.capture()  # They travel as they are now, and so must not change here.
+        while [step[:2] for step in wanted[: len(self._taken)]] != [s[:2] for s in self._taken]:
+            self._failures.pop(len(self._taken) - 1, None)
+            self._taken.pop()
+            self._leave()
+        for step in wanted[len(self._taken) :]:
+            try:
+                with outside.forbidden():
+                    self._take(step)
+            except Exception as error:
+                if step.is_sure:
+                    self._failures[len(self._taken)] = f"{type(error).__name__}: {error}"
+            finally:
+                patches.undo()
+            self._taken.append(step)
+        changed = ((name, key) for name, key, _ in TABLES.diff(options) if name != "data")
+        TABLES.apply([(*place, options[place]) for place in changed if place in options])
+        self._mark()
+        self.needs_tasks = bool(self._failures or self._seedings)
+
+    def _take(self, step: Step) -> None:
+        if step.kind == EXIT:
+            return self._leave()
+        if step.kind == ENTER:
+            self._managers.append(None)
+            self._entered.append(None)
+        way, found = codec.decode(step.data)[0]
+        patches.apply(found)
+        if step.kind == CALL and step.may_seed:
+            return self._seed(step, way)
+        result = ways.follow(way, self._entered)
+        if step.kind == ENTER:
+            self._entered[-1], self._managers[-1] = type(result).__enter__(result), result
+
+    def _leave(self) -> None:
+        self._entered.pop()
+        if (manager := self._managers.pop()) is not None:
+            with contextlib.suppress(Exception), outside.forbidden():
+                type(manager).__exit__(manager, None, None, None)
+
+    def _seed(self, step: Step, way: ways.Way) -> None:
+        function, (args, kwargs) = ways.follow(way[:-1], self._entered), way[-1][1]
+        seed, key = functools.partial(function, *args, **kwargs), repr(way[:-1]).encode()
+        if known := self._seedings.get(key):
+            stream, older = known.stream, known.stream.held()
+            seed()
+            stream.seeded_again(older)
+        else:
+            survey = Survey([step.package])
+            seed()
+            stream = Stream(survey.changes(), survey.objects)
+        self._seedings[key] = _Seeding(step, function, seed, stream, stream.read())
+
+    def before_task(self, code: bytes, values: list[Any]) -> None:
+        """`code` has the names that the task uses, and `values` all that it is given."""
+        used = packages.used_by(packages_among(values)) if self._failures else ()
+        for at, problem in self._failures.items():
+            if (step := self._taken[at]).package in used:
+                raise errors.TaskMisuse(
+                    f"{step.line} changes {step.package}, and fails when a worker does the same"
+                    f" ({problem}). Make that change inside the task"
+                )
+        self._drawn, self._has_seeded = None, False
+        names = (getattr(each.function, "__name__", "") for each in self._seedings.values())
+        if any(name.encode() in code for name in names):
+            sys.setprofile(self._await_seeding)
+
+    def _await_seeding(self, frame: FrameType, event: str, compiled: Any) -> None:
+        """A task that seeds before it draws does not depend on the stream."""
+        if event == "call" or event == "c_call":
+            called = frame.f_code if event == "call" else compiled
+            for each in self._seedings.values():
+                if called == getattr(each.function, "__code__", each.function):
+                    sys.setprofile(None)
+                    self._has_seeded, self._drawn = True, self._moved()
+                    return
+
+    def after_task(self) -> None:
+        if sys.getprofile() == self._await_seeding:
+            sys.setprofile(None)
+        if (drawn := self._drawn if self._has_seeded else self._moved()) is not None:
+            test = functools.partial(drawn.stream.is_reset_by, drawn.again, drawn.last, drawn.first)
+            if _in_a_fork(test):
+                errors.misuse(
+                    f"the task draws from a generator of {drawn.step.package}, which"
+                    f" {drawn.step.line} has seeded, and tasks that run at once cannot share one"
+                    " stream. Pass each task a seed, and seed the generator in it"
+                )
+        if drawn or self._has_seeded:
+            self._mark()
+
+    def _mark(self) -> None:
+        for seeding in self._seedings.values():
+            seeding.stream.mark()
+            seeding.last = seeding.stream.read()
+
+    def _moved(self) -> _Seeding | None:
+        return next((each for each in self._seedings.values() if each.stream.moved()), None)
+
+
+def _in_a_fork(test: Callable[[], bool]) -> bool:
+    """Return what a test gives, and keep what it changes or prints from this process."""
+    with warnings.catch_warnings(action="ignore"):  # About other threads.
+        child = os.fork()
+    if not child:
+        try:
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(_TEST_SECONDS)  # One of those may have held a lock.
+            for descriptor in 1, 2:
+                os.dup2(os.open(os.devnull, os.O_WRONLY), descriptor)
+            with outside.forbidden():
+                os._exit(test())
+        finally:
+            os._exit(0)
+    return os.waitpid(child, 0)[1] != 0

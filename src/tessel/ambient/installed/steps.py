@@ -1,0 +1,20 @@
+"""The steps that the script has taken, as each call carries them."""
+
+from typing import NamedTuple
+
+#: Kinds of step. A `with` block that has ended leaves none, unless there were others inside it.
+CALL, ENTER, EXIT = "call", "enter", "exit"
+
+
+class Step(NamedTuple):
+    kind: str
+    data: bytes  #: Encoded: the way to what it calls and on through that call, and the patches.
+    package: str
+    line: str  #: For messages.
+    definitions: tuple[str, ...] = ()  #: Keys of the user's functions and classes in it.
+    is_sure: bool = True  #: False if it was given data, and may only have filled a cache.
+    may_seed: bool = False
+
+
+#: In the script. Whoever changes it calls `hooks.state_changed`.
+taken: list[Step] = []

@@ -1,0 +1,112 @@
+"""The script's steps so far, and the libraries in which no worker can follow it."""
+
+import dataclasses
+import functools
+from collections.abc import Callable
+from types import CodeType
+from typing import Any
+
+from tessel.ambient import patches
+from tessel.ambient.installed import steps
+from tessel.ambient.installed.steps import ENTER, EXIT, Step
+from tessel.ambient.installed.streams import Stream
+from tessel.ambient.installed.ways import Way
+from tessel.values import hooks
+from tessel.values.errors import CannotTravel
+
+_MOST_STEPS = 1000  # Each call carries them all, and a new worker takes them all.
+MOST_BYTES = 16 * 2**20
+
+
+@dataclasses.dataclass(eq=False)
+class Seeded:
+    """A generator, or so it seems, with what the running call has done to it."""
+
+    package: str
+    line: str
+    stream: Stream
+    can_hear: bool  #: Whether a worker can see a task seed it.
+    has_seeded: bool = False
+    drew_first: bool = False
+
+
+@dataclasses.dataclass(eq=False)
+class Block:
+    """An open `with`. One that seemed to change nothing counts once a step is taken inside it."""
+
+    step: Step
+    at: int | None = None  #: Its position among the steps.
+    value: Any = None
+
+
+#: By package, why a worker's copy cannot be made like the script's: a sentence and a remedy.
+unmatched: dict[str, str] = {}
+seeded: dict[int, Seeded] = {}  #: By the id of what is known of the function that seeds.
+#: For each function of the user's that a library's context manager decorates, that block.
+decorated: dict[CodeType, list[Step]] = {}
+#: Each tests that a library still finds in an argument what a worker would.
+lent: list[tuple[Step, Callable[[], bool]]] = []
+#: It is not empty once any of those is not.
+needs_a_look: list[None] = []
+blocks: list[Block] = []
+
+
+def encode(kind: str, way: Way, package: str, line: str, **details: bool) -> Step:
+    from tessel.values import codec  # Not earlier: it imports NumPy.
+
+    encoding = codec.Encoding([(way, patches.assigned())])
+    if sum(map(len, pieces := encoding.pieces())) > MOST_BYTES:
+        raise CannotTravel("it is too large")
+    return Step(kind, b"".join(pieces), package, line, tuple(encoding.encoder.found), **details)
+
+
+def add(step: Step) -> None:
+    if len(steps.taken) >= _MOST_STEPS or sum(len(s.data) for s in steps.taken) > MOST_BYTES:
+        return give_up(step.package, f"{step.line} changes it too often. Do that inside the task")
+    for block in blocks:
+        if block.at is None:
+            block.at = len(steps.taken)
+            steps.taken.append(block.step)
+    steps.taken += [step] * (step.kind != ENTER)
+    hooks.state_changed()
+
+
+def enter(step: Step, *, counts: bool) -> Block:
+    blocks.append(block := Block(step))
+    if counts:
+        add(step)
+    return block
+
+
+def leave(block: Block) -> None:
+    is_innermost = blocks[-1] is block
+    blocks.remove(block)
+    if block.at is None:
+        return
+    if not is_innermost:
+        problem = f"the block at {block.step.line} ends out of turn. Move it into the task"
+        give_up(block.step.package, problem)
+    elif block.at == len(steps.taken) - 1:
+        steps.taken.pop()
+    else:
+        steps.taken.append(block.step._replace(kind=EXIT, data=b""))
+    hooks.state_changed()
+
+
+def lend(step: Step, values: list[Any]) -> None:
+    """A library has kept these, so the script can change it through them."""
+    from tessel.values import codec
+
+    def look() -> int | None:
+        try:
+            return codec.fingerprint(values)
+        except CannotTravel:
+            return None
+
+    lent.append((step, functools.partial(lambda first: look() == first, look())))
+    needs_a_look[:] = [None]
+
+
+def give_up(package: str, reason: str) -> None:
+    unmatched.setdefault(package, reason)
+    needs_a_look[:] = [None]

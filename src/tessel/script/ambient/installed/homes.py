@@ -1,0 +1,187 @@
+"""Calls that run in the script, since a worker's copy of a library would not do for them."""
+
+import functools
+import itertools
+import sys
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from tessel.ambient.installed import packages, steps, surveys, wholeness
+from tessel.script.ambient.installed import history, subclasses
+from tessel.script.ambient.installed.objects import Doubt, Trial, doubt_about
+from tessel.script.sites import Site
+from tessel.script.submit import Submit, Submitted
+from tessel.script.tasks import Task
+from tessel.values import definitions, hooks
+from tessel.values.encoder import Encoder
+from tessel.values.program import Program
+from tessel.values.reach import Reach
+
+Run = Callable[[], Any]
+
+
+class Homes:
+    def __init__(self) -> None:
+        #: For a task's code and a generator, whether the task draws from it without seeding it.
+        self._draws: dict[tuple[object, history.Seeded], bool] = {}
+        self._passed: set[tuple[object, Trial | None]] = set()  # With a task's code.
+        self._packing: tuple[Site, Any, Any] | None = None  # A call's site and arguments.
+        self._met: set[int] = set()  # Sites.
+        hooks.inspect_object = self._inspect
+
+    def send(
+        self,
+        submit: Submit,
+        site: Site,
+        task: Task,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        caller: FrameType,
+        is_helper: bool,
+    ) -> Submitted | Callable[[Run], Any]:
+        """Submit a call, or else return what is to run it in the script."""
+        if is_helper:
+            return submit(args, kwargs)
+        if site.number not in self._met:
+            self._met.add(site.number)
+            subclasses.look()
+        blocks = None
+        if history.needs_a_look:
+            if settle := self._choose(site, _program_of(task), (args, kwargs)):
+                return settle
+            blocks = _enter_decorators(caller)
+        self._packing = site, args, kwargs
+        try:
+            return submit(args, kwargs)
+        except Doubt as doubt:
+            carried = _carried(_program_of(task), site.function, (args, kwargs))
+            return functools.partial(self._settle, site, carried, str(doubt), doubt.trial)
+        finally:
+            self._packing = None
+            while blocks:
+                history.leave(blocks.pop())
+
+    def _inspect(self, encoder: Encoder, value: Any) -> tuple[Any, Any] | None:
+        if not wholeness.is_foreign(type(value)):
+            return None
+        repairs, lost = wholeness.losses(value)
+        if self._packing is not None and encoder.parts:  # Other encoders only look at values.
+            site, args, kwargs = self._packing
+            if lost:
+                raise Doubt(
+                    f"the pickle of a {type(value).__name__} that they get loses its `{lost[0]}`."
+                    " To run them in parallel, make it in the task"
+                )
+            is_argument = any(value is each for each in (*args, *kwargs.values()))
+            has_passed = functools.partial(self._has_passed, site)
+            if doubt := doubt_about(value, len(encoder.parts) == 1, is_argument, has_passed):
+                raise doubt
+        return (wholeness.repair, repairs) if repairs else None
+
+    def _has_passed(self, site: Site, trial: Trial) -> bool:
+        return (_code_of(site), trial) in self._passed
+
+    def _settle(self, site: Site, carried: Any, reason: str, trial: Trial | None, run: Run) -> Any:
+        """Run a call in the script, and learn whether the next one must."""
+        would_do = trial and trial(carried)
+        result = run()
+        if would_do and would_do(result):
+            self._passed.add((_code_of(site), trial))
+        else:
+            _advise(site, reason)
+        return result
+
+    def _choose(self, site: Site, program: Program, values: Any) -> Callable[[Run], Any] | None:
+        _check_lent()
+        key = _code_of(site)
+        doubted = [each for each in history.seeded.values() if self._draws.get((key, each), True)]
+        if not (doubted or history.unmatched):
+            return None
+        used = packages.used_by(_packages_in(program, site.function, values))
+        if package := min(used.intersection(history.unmatched), default=""):
+            reason = f"they use {package}, and {history.unmatched[package]}"
+            return functools.partial(self._settle, site, None, reason, None)
+        doubted = [each for each in doubted if each.package in used]
+        return functools.partial(self._try, site, key, doubted) if doubted else None
+
+    def _try(self, site: Site, key: object, doubted: list[history.Seeded], run: Run) -> Any:
+        """A task's first call shows whether it goes on with a stream, or can run anywhere."""
+        for each in doubted:
+            each.stream.mark()
+            each.has_seeded = each.drew_first = False
+        result = run()
+        for each in history.seeded.values():
+            if each not in doubted:  # The task's own way of seeding.
+                self._draws.setdefault((key, each), not each.can_hear)
+            elif self._draws.get((key, each)) or _has_drawn(each):
+                self._draws[key, each] = True
+                _advise(
+                    site,
+                    f"they draw from a generator that {each.line} has seeded. To run them in"
+                    " parallel, pass each a seed, and seed the generator in the task",
+                )
+            else:
+                self._draws[key, each] = False
+        return result
+
+
+def _enter_decorators(caller: FrameType) -> list[history.Block]:
+    """Have the blocks open that the decorators of the calling functions have entered."""
+    wanted: list[steps.Step] = []
+    frame = caller if history.decorated else None
+    while frame is not None:
+        wanted[:0] = history.decorated.get(frame.f_code, ())
+        frame = frame.f_back
+    return [history.enter(step, counts=True) for step in wanted]
+
+
+def _program_of(task: Task) -> Program:
+    assert task.prepared is not None
+    return task.prepared.packed.program
+
+
+def _code_of(site: Site) -> object:
+    return getattr(site.function, "__code__", site)
+
+
+def _advise(site: Site, reason: str) -> None:
+    site.advise_if_repeated(
+        f"calls of {site.name} run in the script, one at a time, since {reason}."
+    )
+
+
+def _has_drawn(seeded: history.Seeded) -> bool:
+    if seeded.has_seeded:
+        return seeded.drew_first or not seeded.can_hear
+    return seeded.stream.moved()
+
+
+def _check_lent() -> None:
+    for step, is_same in history.lent:
+        if step.package not in history.unmatched and not is_same():
+            history.give_up(
+                step.package,
+                f"what {step.line} gave it has changed since. To run them in parallel, make that"
+                " call after the change",
+            )
+
+
+def _carried(program: Program, function: Any, values: Any) -> list[Any]:
+    if not program.is_current():
+        program.refresh()
+    return [*itertools.starmap(definitions.read, program.reach.dynamic.values()), function, values]
+
+
+def _packages_in(program: Program, function: Any, values: Any) -> set[str]:
+    """Return those that a call's code names, and those of the objects that it carries."""
+    found = surveys.packages_among(_carried(program, function, values))
+    return found | _named_by(program.reach, len(sys.modules))
+
+
+@functools.lru_cache(maxsize=64)
+def _named_by(reach: Reach, module_count: int) -> set[str]:
+    code = b"".join(filter(None, [*reach.static.values(), *reach.recipes.values()]))
+    loaded = filter(packages.is_surveyed, {name.partition(".")[0] for name in [*sys.modules]})
+    imported = {name.partition(".")[0] for name in reach.libraries}
+    return {name for name in loaded if name in imported or name.encode() in code}

@@ -1,0 +1,117 @@
+"""The libraries' objects that a call carries, and for which a copy might not do."""
+
+import contextlib
+import sys
+from collections.abc import Callable
+from typing import Any
+
+from tessel.ambient.installed import packages, surveys, wholeness
+from tessel.script.gating import loader, sources
+from tessel.values import codec, compare, finalizers, reducers, tensors
+from tessel.values.errors import CannotTravel
+
+#: It gets all that a call carries, before that runs in the script. What it returns says, given the
+#: result, whether copies would have done.
+Trial = Callable[[Any], Callable[[Any], bool]]
+
+
+class Doubt(Exception):
+    """Ends the packing of a call. Its text is why that must run in the script, and a remedy."""
+
+    def __init__(self, reason: str, trial: Trial | None = None) -> None:
+        super().__init__(reason)
+        self.trial = trial
+
+
+def doubt_about(
+    value: Any, is_written: bool, is_whole_argument: bool, has_passed: Callable[[Trial], bool]
+) -> Doubt | None:
+    name = type(value).__name__
+    if tensors.is_tensor(value):
+        return _doubt_about_tensor(value, is_written, has_passed)
+    if is_written and _cannot_be_filled(value, is_whole_argument):
+        return Doubt(f"they write a {name}, which lies in compiled code. {_RETURN_IT}")
+    home = None if is_written else packages.held_objects().get(id(value))
+    if home and not has_passed(_try_reading) and any(value is each for each in _imported_objects()):
+        reason = f"they change {home}. To run them in parallel, make such an object in the task"
+        return Doubt(reason, _try_reading)
+    return None
+
+
+_RETURN_IT = "To run them in parallel, have each return a new one"
+
+
+def _cannot_be_filled(value: Any, is_whole_argument: bool) -> bool:
+    """A part can be replaced, unless it has memory that something else may view."""
+    if not wholeness.is_opaque(type(value)):
+        return not reducers.is_transparent(type(value)) and _lends_a_part(value)
+    try:
+        return is_whole_argument or not memoryview(value).readonly
+    except (TypeError, ValueError, BufferError):
+        return False
+
+
+def _lends_a_part(value: Any) -> bool:
+    """Say whether something else holds a compiled part, which a sync would replace."""
+    parts = [
+        each for each in reducers.attributes(value).values() if wholeness.is_opaque(type(each))
+    ]
+    return any(count > 3 for count in map(sys.getrefcount, parts))  # The value, the list, the call.
+
+
+def _may_change(item: Any) -> bool:
+    return bool(type(item).__dictoffset__) and wholeness.is_foreign(type(item))
+
+
+def _imported_objects() -> list[Any]:
+    """Return those that are globals of the user's too."""
+    held = packages.held_objects()
+    modules = {sys.modules["__main__"], *loader.users_modules()}
+    return [
+        item
+        for module in modules
+        for item in [*vars(module).values()]
+        if id(item) in held and _may_change(item)
+    ]
+
+
+def _try_reading(_: Any) -> Callable[[Any], bool]:
+    """An object that fills a cache does so in the first call, and one that counts in each."""
+    copies = []
+    for value in _imported_objects():
+        with contextlib.suppress(CannotTravel), finalizers.sparing():
+            copies.append((codec.decode(b"".join(codec.Encoding([value]).pieces()))[0], value))
+    return lambda _: all(compare.difference(*pair) is None for pair in copies)
+
+
+def _doubt_about_tensor(
+    tensor: Any, is_written: bool, has_passed: Callable[[Trial], bool]
+) -> Doubt | None:
+    if tensors.has_graph(tensor) or (is_written and tensor.grad_fn is not None):
+        return Doubt("they get a tensor that has a graph. To run them in parallel, detach() it")
+    if is_written and not tensors.is_alone(tensor):
+        return Doubt(f"they write a tensor that shares its memory. {_RETURN_IT}")
+    if is_written or not tensor.requires_grad or has_passed(_try_gradients):
+        return None
+    reason = (
+        "gradients pass between them and the script. To run them in parallel, have each return"
+        " detached values, and the gradients from torch.autograd.grad"
+    )
+    # Without these words a worker refuses a gradient, if there is one after all.
+    is_likely = any("backward" in text or ".grad" in text for text in sources.texts.values())
+    return Doubt(reason, _try_gradients) if is_likely else None
+
+
+def _try_gradients(values: Any) -> Callable[[Any], bool]:
+    def gradients() -> list[int]:
+        leaves = (each for each in _tensors_in(values) if each.is_leaf and each.requires_grad)
+        return [codec.fingerprint(leaf.grad) for leaf in leaves]
+
+    before = gradients()
+    return lambda result: (
+        gradients() == before and not any(map(tensors.has_graph, _tensors_in(result)))
+    )
+
+
+def _tensors_in(value: Any) -> list[Any]:
+    return list(filter(tensors.is_tensor, surveys.reachable([value])))

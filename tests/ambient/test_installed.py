@@ -1,0 +1,58 @@
+"""Installed libraries that the script changes, or whose objects a pickle does not hold whole."""
+
+import importlib.util
+import re
+import shutil
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import pytest
+
+from tests.support.cases import Case, check_case, lines_named, read_table
+from tests.support.scripts import PYTHON, SCRIPT, assert_same, run_with_oracle
+
+HERE = Path(__file__).with_name("installed")
+
+
+def cases(*tables):
+    found = [case for table in tables for case in read_table(HERE / f"{table}.txt")]
+    return pytest.mark.parametrize("case", found, ids=lambda case: case.name)
+
+
+@pytest.fixture(scope="session")
+def site(tmp_path_factory):
+    """A folder in which two made-up libraries are installed."""
+    folder = tmp_path_factory.mktemp("installed") / "site-packages"
+    folder.mkdir()
+    shutil.copy(HERE / "planet.py", folder)
+    module = folder / f"dial{sysconfig.get_config_var('EXT_SUFFIX')}"
+    headers = f"-I{sysconfig.get_path('include')}"
+    subprocess.run(["cc", "-shared", "-fPIC", headers, HERE / "dial.c", "-o", module], check=True)
+    return folder
+
+
+@cases("steps", "objects")
+def test_made_up_library(case, site, cluster, tmp_path):
+    script = f"import sys; sys.path.append({str(site)!r})\n{case.files[SCRIPT]}"
+    case = Case(case.name, case.files | {SCRIPT: script})
+    runner = PYTHON if case.marked("by python") else cluster.runner
+
+    expected, actual = run_with_oracle(runner, tmp_path, case.files)
+
+    assert expected.status == 0, str(expected)
+    if allowed := case.marked("stops here"):
+        assert actual.status != 0 and allowed & lines_named(actual.stderr), str(actual)
+        assert expected.stdout.startswith(actual.stdout), str(actual)
+        return
+    assert_same(expected, actual)
+    if sent := re.search(r"# sent: (\d+)", script):
+        assert actual.report["submitted"] == int(sent[1]), str(actual)
+
+
+@cases("real")
+def test_real_library(case, tmp_path, request):
+    library = case.name.removeprefix("real/").partition("-")[0]
+    if importlib.util.find_spec(library) is None:
+        pytest.skip(f"{library} is not installed")
+    check_case(case, "cluster", tmp_path, request)
