@@ -77,7 +77,7 @@ def test_an_interrupt_at_the_end_is_too_late(moment, runner, work):
 def test_a_kill_at_the_end_leaves_a_job_that_resumes_or_refuses(moment, runner, work, tmp_path):
     env = {"TESSEL_HOME": str(tmp_path / "home")}
     assert runner.run(work, stdin=f"{moment} {signal.SIGKILL:d}", env=env).status != 0
-    is_committed = moment in ("exit", "last-handler")
+    is_committed = moment != "before"
     for _ in range(1 + is_committed):
         outcome = runner.run(work, env=env)
         assert outcome.files["balance"][1] == b"0++"

@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.commands import wait_until
 from tests.support.scripts import ORACLE, SCRIPT, assert_same, read_files, write_files
+from tests.support.stores import stores_of
 
 PRELUDE = """
 import os, shutil, time
@@ -120,7 +121,7 @@ hold()
         (work.parent / "hold").unlink()
         outcome = running.finish()
     assert "ValueError: no" in outcome.stderr
-    assert set(outcome.files) == {SCRIPT, "first", "written"}
+    assert set(outcome.files) == {SCRIPT, "first"}
 
 
 def test_files_go_on_appearing_after_a_failure_that_the_script_survives(cluster, work):
@@ -261,8 +262,8 @@ Path("../late").unlink(missing_ok=True)
     write_files(work, {"../late": "", "../pause": ""})
 
     def is_staged():
-        home = os.walk(os.environ["TESSEL_HOME"])
-        found = [Path(top, name) for top, _, names in home for name in names]
+        walks = (each for store in stores_of(work) for each in os.walk(store))
+        found = [Path(top, name) for top, _, names in walks for name in names]
         return any(path.name.isdigit() and path.read_bytes()[:5] == b"ahead" for path in found)
 
     with start(cluster, work, lines) as running:
@@ -293,7 +294,7 @@ for name in "abcd":
         barrier()
     hold(untracked("../hold-" + name))
 """
-    for names in "bc", "b":  # Only a version that was shown is still stored for the next run.
+    for names in "bc", "a":  # Only a version that was synced is still stored for the next run.
         for name in names:
             (work.parent / f"hold-{name}").touch()
         with start(cluster, work, lines) as running:

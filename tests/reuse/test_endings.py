@@ -16,4 +16,4 @@ def test_a_kill_as_a_job_is_kept_leaves_one_that_resumes_or_refuses(moment, tmp_
     assert EMBEDDED.run(work, stdin=f"{moment} {signal.SIGKILL:d}", **how).status != 0
     outcome = EMBEDDED.run(work, **how)
     assert outcome.files["balance"][1] == b"0++++"
-    assert (outcome.status == 0) if moment != "last-handler" else "has finished" in outcome.stderr
+    assert (outcome.status == 0) if moment == "before" else "has finished" in outcome.stderr

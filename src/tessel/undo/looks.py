@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 
 from tessel.undo import files, plans, stores
 from tessel.undo.jobs import LoggedRun, State
-from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
 from tessel.undo.seals import Seal
 
 REMOVED = "removed"  #: In a run's folder: the leftovers' paths that its tasks have removed.
@@ -15,7 +15,7 @@ REMOVED = "removed"  #: In a run's folder: the leftovers' paths that its tasks h
 def has_edited_input(run: LoggedRun, seal: Seal) -> bool:
     """Whether a stranger has changed something that a run saw. Ask before that run is undone."""
     records = run.records()
-    touched = changed_paths(records)
+    touched = changed_paths(records) | {run.entry.script}  # That is known by its content.
     for look in _looks(records):
         status = files.status_of(os.path.realpath(look.path))
         if look.a == Look.LISTED and status:
@@ -56,6 +56,26 @@ def removed_by(run: LoggedRun) -> set[str]:
     """Return the paths that a run or its tasks made, and then removed."""
     by_tasks = map(run.relocate, files.load(f"{run.folder}/{REMOVED}") or ())
     return {*by_tasks, *(each.path for each in run.records() if each.kind == Kind.GONE)}
+
+
+def overtaken(run: LoggedRun) -> list[str]:
+    """Return the files whose update a run never made, though it went on to later work.
+
+    That is a change of something that it had looked at, such as a marker or another such file.
+    """
+    records = run.records()
+    seen = {each.path for each in _looks(records)}
+    moves = [each for each in records if each.kind == Kind.MOVED]
+    returned = {each.path for each in moves if stores.is_inside(each.path)}
+    waiting = {each.path: each for each in moves if each.other in returned}
+    found, pending = list[str](), list[str]()
+    for each in records:
+        if each is waiting.get(each.path):
+            pending += [each.path] * (each.path in seen)
+        elif each.kind in CHANGES and each.path in seen and each.path not in waiting:
+            found += pending
+            pending.clear()
+    return found
 
 
 def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]] | None:

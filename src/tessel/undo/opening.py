@@ -22,7 +22,7 @@ from tessel.undo import (
 from tessel.undo.choices import Choice, Notify, Refused
 from tessel.undo.jobs import Entry, Index, Job, LoggedRun, locked
 from tessel.undo.records import Head, Record
-from tessel.undo.running import ENDING, Run
+from tessel.undo.running import ENDING, FINISHING, Run
 from tessel.wire.removal import remove
 
 
@@ -83,7 +83,7 @@ def discard(job: Job, notify: Notify) -> None:
     """Give a job up. Its files stay as they are, and its originals and leftovers are saved."""
     with observer.paused(), refusing():
         if finding.find(job):
-            with _opened(job, Choice(fresh=True), None, notify):
+            with _opened(job, Choice(fresh=True, undo=True), None, notify):
                 pass
         flags.take_down(job)
 
@@ -113,6 +113,8 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
             if (index := Index.load(folder)) and not index.is_finished:
                 _end_last_run(index)
                 index = Index.load(folder)  # It may have finished instead.
+            if index and not index.is_finished:
+                _settle_doubt(index, expected)
             if index and (index.is_finished or choice.fresh):
                 _close(index, choice, notify)
             else:
@@ -146,6 +148,19 @@ def _end_last_run(index: Index) -> None:
     for run in index.logged()[-1:]:
         if files.exists(run.log.file):
             survivors.end(run)
+
+
+def _settle_doubt(index: Index, expected: str | None) -> None:
+    """A run was cut off just before its commit. It has finished, unless its ledger is there."""
+    if (has_updates := files.load(note := f"{index.folder}/{FINISHING}")) is None:
+        return
+    if expected and expected.startswith(index.id):
+        remove(note)
+        return files.sync_names([note])
+    if has_updates:
+        files.store(f"{index.folder}/{ENDING}.{index.id}.0", None)
+    index.is_finished = True
+    return index.save()
 
 
 def _close(index: Index, choice: Choice, notify: Notify) -> None:

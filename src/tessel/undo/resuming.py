@@ -15,7 +15,7 @@ from tessel.undo import (
     seals,
     tidying,
 )
-from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused
+from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.records import CHANGES, IS_AHEAD, Head
 from tessel.undo.saving import Saver
@@ -68,6 +68,13 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         if earlier := better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
+    if choice.fresh and not choice.undo and run.log[IS_AHEAD] and (late := looks.overtaken(run)):
+        run.log[IS_AHEAD] = 0
+        raise Refused(
+            f"the stopped run had yet to update {named(late)}, and its later work is on disk. To"
+            " undo that run, leave out --fresh. To start from the files as they are, give the same"
+            " command again"
+        )
     if not choice.fresh and run.log[IS_AHEAD]:
         run.log[IS_AHEAD] = 0
         raise Refused(

@@ -34,6 +34,7 @@ from tessel.undo.steps import Steps
 
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
 _AGAIN = 99  # The status by which a script asks a batch system to submit it again.
+FINISHING = "finishing"  #: It is there from when the files are complete until the commit.
 
 
 class Run:
@@ -204,6 +205,11 @@ class Run:
             " stopped run left them. To go on from them, add --keep. To do without, add --undo"
         )
 
+    def expect_commit(self) -> None:
+        """The ledger is about to end. A later run that has no token then completes the commit."""
+        with observer.paused():
+            files.store(f"{self.folder}/{FINISHING}", self._sync_results())
+
     def withdraw_if_idle(self) -> bool:
         """If a resumed run has changed nothing, put the last one's files back, and end it."""
         with observer.paused():
@@ -225,14 +231,9 @@ class Run:
             return
         with observer.paused(), self._lock, locked(self.folder):
             self._require_current()
-            records = self._logged.log.records()
-            updates = [each for each in records if each.kind in DESTRUCTIVE | {Kind.ROWS}]
-            results = {e.other if e.kind == Kind.MOVED else e.path for e in updates}
-            files.sync(
-                [*results, *map(os.path.dirname, results)]
-            )  # Their originals are about to go.
+            has_updates = self._sync_results()
             ending = f"{self.folder}/{ENDING}.{self._index.id}.{os.getpid()}"
-            if updates or self._head[Head.GAVE_UP]:
+            if has_updates:
                 Path(ending).touch()
             self._index.is_finished = self._is_over = True
             self._index.save()
@@ -256,6 +257,7 @@ class Run:
             if not self._is_current():
                 return
             observer.sync()
+            Path(self.folder, FINISHING).unlink(missing_ok=True)
             self._sum_up()
             if reason := room.explain(self._logged):
                 self._notify(f"{reason}. It can only be resumed with --keep")
@@ -272,6 +274,13 @@ class Run:
         if self._removed:
             files.store(f"{self.log_folder}/{looks.REMOVED}", sorted(self._removed))
         neighbours.warn(self._logged, self._notify)
+
+    def _sync_results(self) -> bool:
+        """Their originals are about to go. Return whether the run has updated any file."""
+        updates = [e for e in self._logged.log.records() if e.kind in DESTRUCTIVE | {Kind.ROWS}]
+        results = {e.other if e.kind == Kind.MOVED else e.path for e in updates}
+        files.sync([*results, *map(os.path.dirname, results)])
+        return bool(updates or self._head[Head.GAVE_UP])
 
     def _note_exit(self, status: int, has_progressed: bool) -> None:
         self._logged.entry.status = status

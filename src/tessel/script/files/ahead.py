@@ -10,7 +10,8 @@ import ast
 import os
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from traceback import walk_stack
 
 from tessel.script.files.disk import Disk
@@ -61,14 +62,19 @@ class Ahead:
         self._disk.before_change()
         if os.path.isfile(path):
             self._disk.siblings.before_update(path)
-        if self._run.keeps and self._is_behind():
-            self._catch_up()
-        if not self._has_run_ahead and self._is_behind():
-            self._set_ahead(True)
+        self._wait_if_keeping()
+        self._note_if_ahead()
         if self._released >= (ticket := self._link.next_ticket):
             self._run.mark(0)  # Until the next call, there is nothing to go back to.
         elif _is_cleaning_up():
             self._spared.append((path, 0, ticket))
+
+    @contextmanager
+    def keeping_step(self) -> Iterator[None]:
+        """The block puts some tasks' files on disk, which may get ahead of earlier tasks'."""
+        self._wait_if_keeping()
+        yield
+        self._note_if_ahead()
 
     def saw_open(self, path: str) -> None:
         if not is_untracked(path):
@@ -113,6 +119,14 @@ class Ahead:
 
     def saw_all_published(self) -> None:
         self._set_ahead(False)
+
+    def _wait_if_keeping(self) -> None:
+        if self._run.keeps and self._is_behind():
+            self._catch_up()
+
+    def _note_if_ahead(self) -> None:
+        if not self._has_run_ahead and self._is_behind():
+            self._set_ahead(True)
 
     def _set_ahead(self, is_ahead: bool) -> None:
         self._has_run_ahead = is_ahead

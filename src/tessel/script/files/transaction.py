@@ -158,6 +158,9 @@ class Transaction:
         self._flush()
         with self.refusing():
             self.run.prepare_commit()
+            if self._link and self.run.has_changes:
+                self.before_change()
+                self.run.expect_commit()
 
     def commit(self, *, leaves_job: bool = False) -> None:
         """`leaves_job` says that the run had no cluster, where its job may still be unfinished."""

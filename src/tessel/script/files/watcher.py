@@ -7,6 +7,7 @@ import re
 import sys
 import threading
 from collections.abc import Callable, Iterable
+from contextlib import nullcontext
 from functools import partial
 from os import readlink
 from typing import Any
@@ -172,7 +173,9 @@ class Watcher:
             return False  # Without the lock, so that other threads' files don't wait for a sync.
         with self._lock:
             needed = [path for each in involved for path in self._needed(each, depth)]
-            self._publisher.publish(needed)
+            is_scratch = all(path.startswith(self._scratch.root) for path in needed)
+            with nullcontext() if is_scratch else self._ahead.keeping_step():
+                self._publisher.publish(path for path in needed if path in table.entries)
         return bool(needed)
 
     def _needed(self, path: str, depth: int) -> list[str]:
