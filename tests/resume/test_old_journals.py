@@ -111,7 +111,7 @@ class TestLastRelease:
     def test_markers_that_stand_leave_it_to_its_release(self, earlier, tmp_path):
         lines = 'if not os.path.exists("done"):\n    os.system("sh -c \'echo >> out\'")\n'
         job = OldJob(
-            earlier, tmp_path, lines + '    step("state"); Path("done").touch()\nbarrier()'
+            earlier, tmp_path, lines + '    step("state"); Path("done").touch()\nbarrier()\n' + ROWS
         )
         job.assert_refused("Finish it on that release")
         job.assert_right(job.run_on_its_release())

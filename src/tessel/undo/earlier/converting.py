@@ -22,6 +22,7 @@ from tessel.undo.records import Kind, Record
 from tessel.wire.removal import remove
 
 _AS_THEY_ARE = "go on from the files as they are now with --keep"
+_EXIT_NS = 10**9  # How long after its seal a run may have closed its files.
 
 
 class Ledger(NamedTuple):
@@ -54,7 +55,9 @@ def convert(job: Job, title: str, ledger: Ledger | None, choice: Choice, notify:
         own[-1].directory = journals.directory_of(own[-1], ledger.notes if ledger else {})
         conversion = _Conversion(own[-1], job.directory, choice)
         conversion.check(is_alone=len(own) == 1)
-        doubts = _doubt(marks, notify)
+        doubts = _doubt(marks, notify)._replace(kept=choice.kept_paths)
+        if own[-1].is_sealed and doubts.until_ns:
+            doubts = doubts._replace(until_ns=os.lstat(own[-1].file).st_mtime_ns + _EXIT_NS)
         opening.adopt(job, partial(conversion.records, doubts.since_ns or time.time_ns()))
         _remove(own[-1])
         flag.take_down()
@@ -234,10 +237,11 @@ def _remove(journal: Journal) -> None:
     known += [f"{stash}/{name}" for stash in journal.stashes for name in fixtures]
     os.unlink(journal.file)
     home = os.path.dirname(journal.file)
-    for path in filter(None, [*known, f"{home}/lock"]):
+    entries = journal.entries()
+    for path in filter(None, [*known, *map(str, entries), f"{home}/lock"]):
         with suppress(OSError):
             remove(path)
-    for folder in *journal.stashes, home:
+    for folder in *journal.stashes, home, *map(os.path.dirname, entries):
         with suppress(OSError):
             os.rmdir(folder)
 

@@ -14,6 +14,7 @@ class Doubts(NamedTuple):
     since_ns: int = 0  #: That release may have changed any file whose time is between these.
     until_ns: int = 0
     paths: Sequence[str] = ()  #: It has changed these.
+    kept: Sequence[str] = ()  #: The user has vouched for these.
 
     def save(self, job_folder: str) -> None:
         if any(self):
@@ -31,5 +32,5 @@ def repeated(run: LoggedRun) -> list[str]:
         for each in records
         if each.kind == Kind.LOOK and each.a in (Look.READ, Look.UPDATED) and each.b > 0
         if doubts.since_ns <= each.c <= doubts.until_ns or files.is_within(each.path, doubts.paths)
-        if files.is_within(each.path, changed)
+        if files.is_within(each.path, changed) and not files.is_within(each.path, doubts.kept)
     ]

@@ -44,7 +44,7 @@ class Journal:
         self.states: dict[str, list[str]] = defaultdict(list)  #: Of the others; see `state_of`.
         self.stashes: list[str] = []
         self.litter: list[str] = []
-        self.has_markers = self.has_spent_inputs = self.has_finished = False
+        self.has_markers = self.has_spent_inputs = self.has_finished = self.is_sealed = False
         self._steps: set[tuple[str, str]] = set()
         for line in lines.split(b"\n"):
             with suppress(ValueError):  # A power cut leaves half lines, and runs of zeros.
@@ -71,8 +71,14 @@ class Journal:
 
     def is_shared(self, path: str) -> bool:
         """Whether another job has added to a file meanwhile."""
-        home, name = Path(self.file).parent, xxhash.xxh3_64_hexdigest(os.fsencode(path))
-        return (home.parent / f"{name}.appenders" / f"{home.name}.mixed").exists()
+        return any(
+            entry.suffix for entry in self.entries(xxhash.xxh3_64_hexdigest(os.fsencode(path)))
+        )
+
+    def entries(self, name: str = "*") -> list[Path]:
+        """Return the files by which jobs that changed one path knew of each other."""
+        home = Path(self.file).parent
+        return list(home.parent.glob(f"{name}.appenders/{home.name}*"))
 
     def _apply(self, kind: str, path: Any = "", detail: Any = "") -> None:
         if kind in _STEPS:
@@ -114,6 +120,8 @@ class Journal:
                 self.has_markers = detail is not False
             case "work":
                 self.has_spent_inputs = True
+            case "sealed":
+                self.is_sealed = True
             case "finished":
                 self.has_finished = True
 
@@ -142,7 +150,8 @@ def in_ledger(notes: Mapping[str, bytes]) -> Journal | None:
 
 def has_receipts(notes: Mapping[str, bytes]) -> bool:
     """Whether the job has overwritten an input. That is all that 0.1.0 told its ledger."""
-    return any(value for key, value in notes.items() if key.startswith(_RECEIPTS))
+    is_first_release = not any(key.startswith(_LINES) for key in notes)
+    return is_first_release and any(notes[key] for key in notes if key.startswith(_RECEIPTS))
 
 
 def directory_of(journal: Journal, notes: Mapping[str, bytes]) -> str:
