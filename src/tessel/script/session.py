@@ -25,7 +25,7 @@ from tessel.script.link import DEFAULT_WINDOW_BYTES, JobStopped, Link
 from tessel.script.printing.output import Output
 from tessel.script.printing.progress import Progress
 from tessel.script.sites import Sites
-from tessel.script.start import exits
+from tessel.script.start import exits, half_written
 from tessel.script.start.options import RunOptions
 from tessel.values.errors import TaskMisuse
 from tessel.values.report import read_report
@@ -236,19 +236,21 @@ class Session(engine.Engine):
             summary = self._end_job(is_success(error) or not self.is_resumable)
         except BaseException as late:
             error = _after(error, late)
-        if not self._is_finished and self.is_resumable:
+        # `tessel graph` leaves a job only if a later run has files to put back.
+        is_spare = self._is_for_graph and not self._transaction.run.has_changes
+        finished = self._is_finished or is_spare or not self.is_resumable
+        if not finished:
             try:
                 self._transaction.stop(error, has_progressed=bool(summary and summary.executed))
             except JobStopped as refusal:
                 error = refusal
         with contextlib.ExitStack() as cleanup:
-            finished = self._is_finished or not self.is_resumable
             cleanup.callback(self._progress.close, finished)
             if self._waiter is not None:
                 cleanup.callback(self._waiter.objects.close)
             keep = self._is_finished and summary is not None and summary.is_kept
             if self._embedded:
-                cleanup.callback(self._stop_embedded, self._embedded, finished, keep)
+                cleanup.callback(self._embedded.stop, discard=finished and not keep, keep=keep)
             if finished:
                 cleanup.callback(self._transaction.commit)
             if self._embedded and self._is_finished:  # A listed job must still have its log.
@@ -260,11 +262,6 @@ class Session(engine.Engine):
             except OSError as trouble:  # Another status would have a finished job run again.
                 self._link.on_notice(f"cannot write {self._report}: {trouble.strerror}")
         return error
-
-    def _stop_embedded(self, embedded: Embedded, finished: bool, keep: bool) -> None:
-        """`tessel graph` leaves a job only if a later run has files to put back."""
-        is_spare = self._is_for_graph and not self._transaction.run.has_changes
-        embedded.stop(discard=(finished and not keep) or is_spare, keep=keep)
 
     def _close_output(self, error: BaseException | None) -> None:
         """Raise if any of it could not be written. Python would find that out too late."""
@@ -413,7 +410,9 @@ class Session(engine.Engine):
         """From here on tasks run inline, and nothing pending can be had."""
 
         def refuse(*_: object, **__: object) -> Any:
-            raise RuntimeError(f"a task's result or write was never synced, and {reason}")
+            error = RuntimeError(f"a task's result or write was never synced, and {reason}")
+            half_written.note_refusal(error)
+            raise error
 
         self._link.fetch = refuse  # type: ignore[method-assign]
         self._failures.may_stand = False

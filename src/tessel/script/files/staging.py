@@ -15,6 +15,7 @@ from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISGID, S_ISREG
 
 from tessel import undo
+from tessel.script.files import inheritance, rights
 from tessel.script.files.dates import set_times
 from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
@@ -34,6 +35,7 @@ class StagedTree(tree.Tree):
         super().__init__(staged.tail)
         self.path, self.checksum = os.fsdecode(staged.path), staged.checksum
         self.is_lent = staged.is_lent
+        self.must_copy = staged.is_lent
         self.is_dropped = False
 
     @property
@@ -53,7 +55,7 @@ class StagedTree(tree.Tree):
         time_ns: int | None = None,
         relink: Callable[[str, str], str] | None = None,
     ) -> None:
-        if self.is_lent:
+        if self.must_copy:
             shutil.copy(self.path, path)
         else:
             try:
@@ -78,7 +80,7 @@ class Staging:
         self._link, self._disk = link, disk
         self._asked: dict[int, str] = {}  # Their staging folders, by version.
         self.written: dict[int, StagedTree] = {}  #: The small ones, by version.
-        self._by_kind: dict[tuple[int, int, bytes], str] = {}
+        self._by_kind: dict[tuple[int, int, bytes, bytes], str] = {}
         self._by_folder: dict[str, str] = {}
 
     def ask(self, paths: dict[int, str], *, is_due: bool = False) -> None:
@@ -162,9 +164,7 @@ class Staging:
         return ""
 
 
-def _kind_of(folder: str) -> tuple[int, int, bytes]:
+def _kind_of(folder: str) -> tuple[int, int, bytes, bytes]:
     """Return what a file that is made in a folder takes from it."""
-    status, acl = lstat(folder), b""
-    with suppress(OSError):
-        acl = os.getxattr(folder, "system.posix_acl_default")
-    return status.st_dev, status.st_gid if status.st_mode & S_ISGID else -1, acl
+    group = status.st_gid if (status := lstat(folder)).st_mode & S_ISGID else -1
+    return status.st_dev, group, rights.default_list(folder), inheritance.of(folder)
