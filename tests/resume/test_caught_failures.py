@@ -1,4 +1,4 @@
-"""A failure that the script has seen stands on a resume, unless the run ended with an error."""
+"""A failure that the script has seen stands on a resume, until a run gets no further."""
 
 import shutil
 
@@ -129,7 +129,7 @@ def test_it_does_not_if_the_script_calls_that_handler_itself(cluster, tmp_path):
     handler = "\n    signal.signal(signal.SIGTERM, give_up := lambda *_: sys.exit(3))"
     stop = "    if forcing != 1.5:\n        give_up(signal.SIGTERM, None)"
     job = job_with(handler + CATCHES["at the call"] + REST + stop, cluster, tmp_path)
-    assert job.run()[0].status == 3
+    assert [job.run()[0].status for _ in range(2)] == [3, 3]
     assert resume(job)["download"] == 1
 
 
@@ -137,13 +137,35 @@ def test_it_does_not_if_the_script_calls_that_handler_itself(cluster, tmp_path):
     "end", ["sys.exit(2)", "os._exit(2)", "os.abort()", "raise ValueError", "grid('x')"]
 )
 @pytest.mark.parametrize("kills", [0, 1])
-def test_a_run_that_ends_with_an_error_has_it_tried_again(end, kills, cluster, tmp_path):
+def test_a_second_run_that_fails_no_further_on_has_it_tried_again(end, kills, cluster, tmp_path):
     ending = f"    if forcing != 1.5:\n        {end}"
     job = job_with(CATCHES["at the call"] + REST + ending, cluster, tmp_path)
-    for _ in range(kills):
-        job.stop_part_way()
-    assert job.run()[0].status
+    job.stop_part_way() if kills else job.run()
+    if kills and "grid" in end:
+        assert job.run()[0].status  # This one has made a further call.
+    outcome, ran = job.run()
+    assert outcome.status and not ran["download"], str(outcome)
+    assert "the next will try download" in outcome.stderr
     assert resume(job) == {"download": 1, "member": 1}
+
+
+@pytest.mark.parametrize("end", ["raise ValueError", "sync(task(lambda: 1 / (not is_down()))())"])
+def test_it_stands_after_another_error(end, cluster, tmp_path):
+    job = job_with(
+        CATCHES["at the call"] + REST + f"    if is_down():\n        {end}", cluster, tmp_path
+    )
+    assert job.run()[0].status
+    assert not resume(job)
+    first, later = (job.control / "seen").read_text().splitlines()
+    assert later == first
+
+
+@pytest.mark.parametrize("handler", ["raise", "sys.exit(2)", "os._exit(2)", "raise KeyError"])
+def test_a_failure_that_ends_the_run_is_tried_again_at_once(handler, cluster, tmp_path):
+    source = CATCHES["at the call"].replace("forcing = str(error)", handler)
+    job = job_with(source + REST, cluster, tmp_path)
+    assert job.run()[0].status
+    assert resume(job)["download"] == 1
 
 
 def test_a_failure_that_the_script_never_saw_is_tried_again(cluster, tmp_path):

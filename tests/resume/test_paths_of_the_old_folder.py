@@ -12,7 +12,7 @@ SOURCE = """
 
     @tessel.task
     def write(namelist: tessel.WriteFile):
-        Path(namelist).write_text(os.path.abspath("co2"))
+        Path(namelist).write_text(" " * (2**20 - 3) + os.path.abspath("co2"))
 
     @tessel.task
     def link(run: tessel.WriteDir):
@@ -21,7 +21,7 @@ SOURCE = """
 
     @tessel.task
     def model(namelist: tessel.ReadFile):
-        return Path(Path(namelist).read_text()).read_text()
+        return Path(Path(namelist).read_text().strip()).read_text()
 
     @tessel.task
     def follow(run: tessel.ReadDir):
@@ -54,3 +54,28 @@ def test_only_a_move_makes_such_tasks_run_again(folder, cluster, tmp_path):
     co2 = (tmp_path / folder / "co2").read_text()
     assert (first, outcome.stdout.split()) == (["280"] * 4, [co2] * 4 + [drawn]), str(outcome)
     assert bool(outcome.report["executed"]) == (folder == "copy")
+
+
+PACKED = """
+    import gzip, os, tessel
+
+    pack = tessel.task(lambda: gzip.compress(os.fsencode(os.path.abspath("co2 ")) * 9))
+    model = tessel.task(lambda packed: open(gzip.decompress(packed).split()[0]).read())
+    print(tessel.sync(model(pack())))
+"""
+
+
+@pytest.mark.parametrize(("choice", "co2"), [("redo", "560"), ("take", "280")])
+def test_a_use_of_the_old_folder_is_asked_about(choice, co2, cluster, tmp_path):
+    def run(folder, *options):
+        return cluster.runner.run(tmp_path / folder, options=["--reuse", *options])
+
+    write_files(tmp_path / "old", {SCRIPT: PACKED, "co2": "280"})
+    assert run("old").stdout == "280\n"
+    write_files(tmp_path / "copy", {SCRIPT: PACKED, "co2": "560"})
+    asked = run("copy", "--moved-from", "../old")
+    assert (asked.status, asked.stdout, "--old-results" in asked.stderr) == (1, "", True), str(
+        asked
+    )
+    for options in ["--old-results", choice], []:
+        assert (outcome := run("copy", *options)).stdout == f"{co2}\n", str(outcome)

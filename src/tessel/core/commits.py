@@ -22,6 +22,7 @@ from tessel.core.graph import Graph
 from tessel.core.hosts import Host
 from tessel.core.ledger import Done, Ledger
 from tessel.core.lineage import Lineage
+from tessel.core.repeats import Repeats
 from tessel.core.step import Outbox
 from tessel.core.tables import DONE, RAN
 from tessel.core.underway import Underway
@@ -52,6 +53,7 @@ class Commits:
     ) -> None:
         self._underway, self._outbox = underway, outbox
         self.executed = 0
+        self._repeats = Repeats(graph, outbox)
         self._graph, self._copies, self._ledger, self._lineage = graph, copies, ledger, lineage
         self._makers: dict[int, Unit] = {}  # By extent, until the unit is done.
         self._open: dict[int, _Open] = {}  # By pack.
@@ -106,6 +108,7 @@ class Commits:
         if unit.stage is Stage.SQUASHED:
             return
         unit.stage, outcome = Stage.RAN, message.outcome
+        self._repeats.on_ran(unit.tasks, self._lineage.revived, went_outside=outcome.went_outside)
         if outcome.failed or outcome.raised:
             raised = set(gather(self._graph.versions.producer, outcome.raised))
             raised.update(unit.tasks[-1:] if outcome.failed else ())
@@ -170,7 +173,7 @@ class Commits:
         """Whatever had not reached the partner is gone."""
         if pack.number in self._open:
             for unit in list(self._open[pack.number].mirroring):
-                self.squash(unit)
+                self.lose(unit)
 
     def awaits_repair(self, pack: int) -> bool:
         """Whether a unit that has run cannot be done until this pack has another copy."""
@@ -207,8 +210,12 @@ class Commits:
                 self._on_pack_change(pack)
             self._review_bases()
 
-    def squash(self, first: Unit) -> None:
-        """Discard an attempt, and every attempt that read from it. Their tasks will run again."""
+    def lose(self, unit: Unit) -> None:
+        """Squash an attempt that a fault has ended, or has taken the outputs of."""
+        self._repeats.on_lost(self.squash(unit))
+
+    def squash(self, first: Unit) -> list[int]:
+        """Discard an attempt, and all that read from it. Return their tasks, which run again."""
         graph, doomed, tasks = self._graph, [first], []
         while doomed:
             unit = doomed.pop()
@@ -230,6 +237,7 @@ class Commits:
             if task in self._lineage.revived:
                 self._lineage.set_checked(task, False)
         graph.end_attempt(tasks)
+        return tasks
 
     def _tie(self, unit: Unit, bases: dict[int, list[int]]) -> bool:
         """Give a unit's recipes their bases. Return False if an input is stored otherwise now."""
@@ -325,7 +333,7 @@ class Commits:
             copies, cut_off = len(holders), all(host.cut_off for host in holders)
             short = unit.stage is Stage.RAN or copies < 2
             if not copies or (short and (cut_off or pack.failures >= _REPAIR_ATTEMPTS)):
-                self.squash(unit)
+                self.lose(unit)
             elif copies >= 2 and not unit.mirroring and (pack.sealed or unit.stage is Stage.STORED):
                 unit.stage = Stage.STORED
                 self._record_if_able(unit)

@@ -211,7 +211,7 @@ class Dispatcher:
         elif not self._may_retry(first):
             self._commits.crashed(unit, message.detail + message.remains)
             return
-        self._commits.squash(unit)
+        self._commits.lose(unit)
 
     def doubt(self, extent: int) -> None:
         """Have an extent's copies checked, which is possible once its pack is sealed."""
@@ -224,7 +224,7 @@ class Dispatcher:
     def abandon(self, host: Host) -> None:
         """Run elsewhere whatever the host has."""
         for unit in [unit for unit in self.units.values() if unit.host is host]:
-            self._commits.squash(unit)
+            self._commits.lose(unit)
 
     def _on_killed(self, host: Host, unit: Unit, message: Returned, now: float) -> bool:
         """Return whether the unit's one task is to blame, and has failed."""

@@ -188,8 +188,8 @@ class Master:
                 graph.last_raised = {graph.versions.producer[ticket] for ticket in tickets}
                 self._raised_at = graph.count
                 self._answer(request, when_durable=self.resume.note_seen(tickets))
-            case script.Retry(request):
-                self._answer(request, when_durable=self.resume.retry_failures())
+            case script.Retry(request, caught):
+                self._answer(request, when_durable=self.resume.retry_failures(caught))
 
     def on_attached(self, host: Host, message: nodes.Attached) -> None:
         self.roster.join(host, message, self._history, self.now)
@@ -375,6 +375,7 @@ class Master:
     def _report_progress(self) -> None:
         task, reports = self.deliveries.reports(self.now)
         progress = script.Progress(self.graph.tasks.ticket[task], reports, self._released())
+        progress.length = self.ledger.length
         last = self._progress
         if reports or (progress.settled, progress.released) != (last.settled, last.released):
             self._progress, self._reported_at = progress, self.now

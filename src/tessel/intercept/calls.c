@@ -262,6 +262,8 @@ int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     return at_address(NEXT(bind), socket, address.__sockaddr__, size);
 }
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
+    if (is_viewing() && address.__sockaddr__ && address.__sockaddr__->sa_family != AF_UNIX)
+        note_outing();
     return OBSERVED(at_address(NEXT(connect), socket, address.__sockaddr__, size), connect, socket,
                     address.__sockaddr__, size);
 }

@@ -31,6 +31,7 @@ typedef struct {
     int32_t wants;       /* See `stand_ins.c`. */
     uint32_t denials;    /* See `locks.c`. */
     uint32_t home;       /* The worker's; see `home`. */
+    uint32_t outings;    /* Whether the unit has connected, or changed an untracked path. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
@@ -307,6 +308,10 @@ void tessel_view_keep(void) {
 int tessel_view_fault(void) { return table->fault; }
 
 void tessel_view_retain(int change) { table->retaining += change; }
+
+void note_outing(void) { table->outings = 1; }
+
+unsigned tessel_view_take_outings(void) { return __atomic_exchange_n(&table->outings, 0, __ATOMIC_ACQ_REL); }
 
 unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
 

@@ -24,7 +24,7 @@ from tessel.core.master import Master, Spool
 from tessel.core.step import Step
 from tessel.launch.network import is_loopback, own_address
 from tessel.launch.resources import peak_memory
-from tessel.master import variables
+from tessel.master import moves, variables
 from tessel.master.dialer import Dialer
 from tessel.master.folders import temporary_folder
 from tessel.master.loans import Loans
@@ -204,7 +204,10 @@ class MasterProcess:
         environment = start.setup.environment | start.job.software
         verdict = variables.compare(environment, job.id, master.notes)
         self._salt, self._environment, notes, notice = verdict
-        master.ledger.batch.notes.update(notes)
+        folders, salt = moves.settle(start.job, master.notes)
+        self._salt ^= salt
+        master.notes.update(folders)
+        master.ledger.batch.notes.update(notes | folders)
         if notice:
             self._notify(notice)
         self._loans = Loans(master, job.epoch, self._folder, self._request_advance)
@@ -224,7 +227,9 @@ class MasterProcess:
             for piece in script.note_pieces(key, value):
                 self.to_script(piece)
         folder = str(self._folder)
-        self.to_script(script.Ready(job.id, name, job.epoch, {}, folder, job.since, self._salt))
+        self.to_script(
+            script.Ready(job.id, name, job.epoch, {}, folder, job.since, self._salt, job.length)
+        )
         while self._early:
             self._on_script(self._early.pop(0))
         await self._tick_forever(master, max(start.window // 4, _MIN_MAPPED_BYTES))

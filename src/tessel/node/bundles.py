@@ -171,6 +171,7 @@ def _merge(pieces: list[tuple[list[int], Finished]]) -> Finished:
             Piece(tickets, outcome.busy_seconds, outcome.ended, outcome.pid)
             for (tickets, _), outcome in zip(pieces, outcomes, strict=True)
         ],
+        went_outside=any(outcome.went_outside for outcome in outcomes),
         rooted=[version for outcome in outcomes for version in outcome.rooted],
         placed=[ticket for outcome in outcomes for ticket in outcome.placed],
         raised=[ticket for outcome in outcomes for ticket in outcome.raised],

@@ -42,6 +42,14 @@ class StderrPipe:
         self._held.append(action)
         self._advance()
 
+    def add(self, text: bytes) -> None:
+        """Send what the pipe held, or some words of the node's own."""
+        if not self._is_abandoned:
+            if not self._unshown:
+                self._waiting_since = self._loop.time()
+            self._unshown.append(len(text))
+            self._send(text)
+
     def on_shown(self) -> None:
         self._stalled, self._waiting_since = self.stalled_seconds, self._loop.time()
         self._unshown.popleft()
@@ -73,11 +81,8 @@ class StderrPipe:
             data = os.read(self._descriptor, _READ_BYTES)
         except BlockingIOError:
             return
-        if data and not self._is_abandoned:
-            if not self._unshown:
-                self._waiting_since = self._loop.time()
-            self._unshown.append(len(data))
-            self._send(data)
+        if data:
+            self.add(data)
         self._is_ended = not data
         self._watch()
         if self._is_ended:

@@ -23,6 +23,7 @@ from tessel.node.folders import make_pool_folder
 from tessel.node.memory import count_oom_kills, helpers_bytes, private_bytes, updated_bytes
 from tessel.node.session import Session
 from tessel.node.stderr import StderrPipe
+from tessel.node.stillness import Stillness
 from tessel.node.stopwatch import Sampler, Stopwatch, is_stopped, turns
 from tessel.store.parts import remove_files
 from tessel.wire import gauge, template
@@ -58,6 +59,7 @@ class _Worker:
     has_crashed: bool = False  # Its files are being kept, and its unit is then returned.
     stopped_looks: int = 0  # In a row,
     stopped_turns: bytes = b""  # and with these. A limiter such as `cpulimit` lets it run between.
+    stillness: Stillness = field(default_factory=Stillness)
 
     def seems_stopped_for_good(self) -> bool:
         """Take one more look."""
@@ -390,6 +392,16 @@ class WorkerPool:
         for worker in list(self._by_unit.values()):
             if worker.seems_stopped_for_good():
                 self._lose(worker, Cause.KILLED, "was stopped by a signal")
+            elif worker.pid and worker.kind and (reading := worker.read_gauge()).is_in_task:
+                self._tell_if_still(worker, worker.kind, reading.turns)
+
+    def _tell_if_still(self, worker: _Worker, kind: Kind, turns: int) -> None:
+        if worker.stillness.is_news(worker.pid, turns, self._loop.time()):
+            self._pipes[-1].add(
+                f"tessel: {kind.name}, or a task after it, has used no CPU for ten minutes (process"
+                f" {worker.pid} on {socket.gethostname()}). If it is blocked, kill that process to"
+                " have it run again, or give it a timeout\n".encode()
+            )
 
     def _retire_idle(self) -> None:
         for worker in list(self._idle):

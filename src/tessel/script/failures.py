@@ -1,7 +1,7 @@
 """Tasks' exceptions, on their way to the script.
 
 A failure is *seen* once it has been raised in the script. The earliest one that has not comes out
-of the next barrier, or ends the run. One that is seen *stands* if the run is then cut short: the
+of the next barrier, or ends the run. One that is seen *stands*, unless the run ends with it: the
 resume gets it too, and so takes the same branch.
 
 A handler gets a failure only from its own call, or from a sync or barrier that the script asked
@@ -133,11 +133,13 @@ class Failures:
                 self.raised.append(ticket)
         raise self._errors[ticket].with_traceback(None)
 
-    def retry_on_resume(self) -> None:
-        """The run ends with an error, of which any failure that it has caught may be the cause."""
+    def retry_on_resume(self, ending: BaseException | None) -> None:
+        """The run ends with this error. The failures that the script has got past may stand."""
         if self._reports or self._errors:
+            causes = {id(each) for each in _with_causes(ending, sys.exception())}
+            lasting = self._errors.keys() - self._fatal - self._stray
             with suppress(JobStopped):
-                self._link.retry()
+                self._link.retry([each for each in lasting if id(self._errors[each]) not in causes])
 
     def is_from_task(self, error: BaseException) -> bool:
         return isinstance(error, _Unseen) or any(error is one for one in [*self._errors.values()])
@@ -235,6 +237,16 @@ class Failures:
         log = log_of(split.failures[0])
         wait(max(ticket for ticket, logs in split.logs.items() if logs[0] <= log))
         return self._reports[min(split.failures, key=log_of)]
+
+
+def _with_causes(*errors: BaseException | None) -> list[BaseException]:
+    found = [error for error in errors if error is not None]
+    for error in found:  # The list grows as it is read.
+        inner = error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+        for cause in error.__cause__, error.__context__, *inner:
+            if cause is not None and not any(cause is known for known in found):
+                found.append(cause)
+    return found
 
 
 def _error_and_log(report: Report) -> tuple[BaseException | None, int]:

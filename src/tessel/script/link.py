@@ -113,8 +113,9 @@ class Link(Batch):
         self._on_progress, self._before_blocking = on_progress, before_blocking
         self._before_waiting, self._layers_of = before_waiting, layers_of
         self.is_reusable = keep > 0
-        #: Both are called on a background thread.
+        #: These three are called on a background thread.
         self.on_snapshot: Callable[[Snapshot], None] = lambda snapshot: None
+        self.on_recorded: Callable[[int], None] = lambda length: None  #: Of the ledger.
         self.on_notice: Callable[[str], None] = print_notice
         #: Called on the thread that is about to wait, with whether that is for the window.
         self.on_wait: Callable[[bool], None] = lambda for_window: None
@@ -298,9 +299,9 @@ class Link(Batch):
         request = next(self._requests)
         self._ask(wire.Raising(request, tickets), request)
 
-    def retry(self) -> None:
+    def retry(self, caught: list[int]) -> None:
         request = next(self._requests)
-        self._ask(wire.Retry(request), request)
+        self._ask(wire.Retry(request, caught), request)
 
     @functools.cached_property
     def room(self) -> tuple[int, int]:
@@ -458,7 +459,8 @@ class Link(Batch):
 
     def _take(self, message: wire.ToScript) -> None:
         match message:
-            case wire.Progress(settled, reports, released):
+            case wire.Progress(settled, reports, released, length):
+                self.on_recorded(length)
                 self._join_pieces(reports)
                 if not self._on_progress(settled, reports):
                     self.settled = settled

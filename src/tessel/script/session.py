@@ -208,7 +208,7 @@ class Session(engine.Engine):
 
     def note_end(self, error: BaseException | None) -> None:
         if is_own_error(error):
-            self._failures.retry_on_resume()
+            self._failures.retry_on_resume(error)
 
     def finish(self, error: BaseException | None) -> BaseException | None:
         summary = None

@@ -57,7 +57,7 @@ from tessel.undo.asides import PLACEHOLDER, is_placeholder
 from tessel.undo.choices import Choice, Refused
 from tessel.undo.jobs import Job
 from tessel.undo.neighbours import updated_by
-from tessel.undo.opening import adopt, begin, discard, is_open, is_running
+from tessel.undo.opening import adopt, begin, discard, folder_of, is_open, is_running
 from tessel.undo.running import Run
 
 __all__ = [
@@ -69,6 +69,7 @@ __all__ = [
     "adopt",
     "begin",
     "discard",
+    "folder_of",
     "is_open",
     "is_placeholder",
     "is_running",

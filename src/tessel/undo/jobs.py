@@ -64,6 +64,7 @@ class Entry:
     is_edited: bool = False  #: Its inputs differ from those of the run before.
     has_other_variables: bool = False  #: That may be an edit, or another member's run.
     status: int | None = None  #: What the script itself exited with, if it did.
+    is_withdrawn: bool = False  #: It undid itself as it ended, so `--keep` does not bring it back.
     state: str = State.STANDS
     phase: int = 0  #: Of an undo or its reverse: how many are done.
 

@@ -74,6 +74,11 @@ def is_open(job: Job) -> bool:
     return bool(finding.find(job) or flags.read(job))
 
 
+def folder_of(job: Job) -> str | None:
+    """Return `Run.folder` of an open job."""
+    return index.folder if (index := finding.find(job)) else None
+
+
 def is_running(job: Job) -> bool:
     run = index.standing() if (index := finding.find(job)) else None
     return run is not None and survivors.is_alive(run)

@@ -57,7 +57,7 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
     """Leave the files as the last run that did any work left them."""
     complete_steps(index, notify)
     if (run := index.standing()) is None:
-        if not index.runs or index.runs[-1].state != State.UNDONE:
+        if not index.runs or index.runs[-1].state != State.UNDONE or index.runs[-1].is_withdrawn:
             return
         applying.start_redo(index.logged()[-1])  # Its undo was all that the next run came to.
         index.save()
@@ -82,6 +82,7 @@ def withdraw(run: LoggedRun, earlier: LoggedRun | None, notify: Notify) -> None:
     """Undo a run. If it missed an earlier one's work, put that work back."""
     plan = conflicts.plan_undo(run, sealed(run), Choice(undo=True), notify)
     applying.start_undo(run, plan)
+    run.entry.is_withdrawn = True
     if earlier:
         applying.start_redo(earlier)
     run.index.save()

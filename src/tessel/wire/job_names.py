@@ -32,6 +32,8 @@ from tessel.wire.renames import identity_of, new_places
 TAG_CHARACTERS = 18
 #: The master adds this note if 0.3.2 or an earlier release has run the job since it last finished.
 EARLIER_RELEASE = "earlier release"
+#: Begins the key of a note for each folder that a job has run in; see `tessel.master.moves`.
+FOLDER_NOTE = "folder."
 TAKE, REDO = "take", "redo"  #: What may become of results that an earlier release made.
 _RENAMED_LEVELS = 3  # A job's folder, and those above it that are searched for under new names.
 _TAG = re.compile(r" @[0-9a-f]{16}\Z")

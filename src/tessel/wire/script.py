@@ -109,9 +109,11 @@ class Raising(Message):
 
 
 class Retry(Message):
-    """The run ends with an error, so the next is to try every failed task again."""
+    """The run ends with an error, so the next is to try failed tasks again."""
 
     request: int
+    #: But for these, which the script has got past, if this run has got further than the last.
+    caught: list[int] = msgspec.field(default_factory=list)
 
 
 class Fence(Message):
@@ -198,6 +200,7 @@ class Ready(Message):
     spool: str  #: A folder for the files of large blobs.
     since: int = 1  #: The first epoch since the job last finished.
     salt: int = 0  #: It tells apart the environments that the job has run in.
+    length: int = 0  #: Of the ledger.
 
 
 class Report(Record, tag=True):
@@ -249,6 +252,7 @@ class Progress(Message):
     settled: int  #: Every task with a lower ticket is done, has failed or follows a failure.
     reports: list[Report]  #: Those not yet sent of the settled tasks, in program order.
     released: int  #: Bytes given back to the window so far, less a charge for unread blobs.
+    length: int = 0  #: Of the ledger.
 
 
 class Cramped(Message):

@@ -213,6 +213,7 @@ class Outcome(Record):
     is_doubtful: bool = False  #: The last call's outcome may be the node's doing.
     #: Versions that hold the text of the job's folder; see `worker.rooting`.
     rooted: list[int] = msgspec.field(default_factory=list)
+    went_outside: bool = False  #: A call connected to a server, or changed an untracked path.
 
 
 class Finished(Message):

@@ -29,6 +29,7 @@ from tessel.worker.storage import CorruptInput, Inputs, Outputs
 _WATCH_SECONDS = 0.02
 _SENDING = "os.kill", "os.killpg", "signal.pthread_kill"  # Audit events.
 _decode_body = msgspec.msgpack.Decoder(Body).decode
+_take_outings = ctypes.PyDLL(LIBRARY).tessel_view_take_outings
 
 
 @dataclass
@@ -157,6 +158,7 @@ class Worker:
 def _finished(unit: _Unit, outcome: Outcome, parts: list[Part]) -> Finished:
     outcome.reports = unit.body.reports(outcome.stored)
     outcome.placed = unit.outputs.placed[:]
+    outcome.went_outside = bool(_take_outings())
     outcome.rooted = unit.outputs.rooted[:]
     outcome.raised = unit.outputs.raised[:]
     outcome.is_doubtful = unit.outputs.is_doubtful and not outcome.continuing

@@ -1,6 +1,6 @@
 """Finding the text of the job's folder in what a task made, which is then of no use in another.
 
-Only what is small is searched: namelists, links, paths and settings.
+Files, links and encoded values are searched, but not arrays. See also `tessel.master.moves`.
 """
 
 import os
@@ -15,7 +15,7 @@ from stat import S_ISLNK, S_ISREG
 from tessel.values import origin
 from tessel.wire import reading
 
-_MOST_BYTES = 64 * 1024
+_CHUNK_BYTES = 2**20
 _MOST_ITEMS, _DEPTH = 64, 3
 
 
@@ -26,9 +26,9 @@ def _pattern(folder: str) -> re.Pattern[bytes]:
 
 def in_pieces(pieces: Iterable[object]) -> bool:
     """Arrays' buffers are passed over."""
-    search = _pattern(origin.directory).search
+    text, search = os.fsencode(origin.directory), _pattern(origin.directory).search
     for piece in pieces:
-        if type(piece) is bytes and len(piece) <= _MOST_BYTES and search(piece):
+        if type(piece) is bytes and (at := piece.find(text)) >= 0 and search(piece, at):
             return True
     return False
 
@@ -39,9 +39,11 @@ def in_file(path: str) -> bool:
         status = os.lstat(path)
         if S_ISLNK(status.st_mode):
             return in_pieces([os.readlink(os.fsencode(path))])
-        if S_ISREG(status.st_mode) and len(origin.directory) <= status.st_size <= _MOST_BYTES:
+        if S_ISREG(status.st_mode) and len(origin.directory) <= status.st_size:
             with reading.opened(path) as descriptor:
-                return in_pieces([os.read(descriptor, _MOST_BYTES)])
+                size = _CHUNK_BYTES + len(os.fsencode(origin.directory))  # So that they overlap.
+                starts = range(0, status.st_size, _CHUNK_BYTES)
+                return in_pieces(os.pread(descriptor, size, start) for start in starts)
     return False
 
 

@@ -6,8 +6,9 @@ give two results under one fingerprint. But a reader is recorded with or after w
 is enough that every input's producer is skipped too, with a record from no later a batch, or
 else is a constant.
 
-A failure is tried again, unless it has been raised in the script, which may have acted on it. But
-a run that ends with an error of its own revokes those too: they may be why it did.
+A failure is tried again, unless it has been raised in the script, which may have acted on it. A
+run that ends with an error revokes the failure that it ends with. If it has got no further than the
+run before, it revokes those that the script caught too: they may be why.
 
 A record that no call meets is kept, for the edit may be undone, until the nodes need the room.
 """
@@ -127,11 +128,20 @@ class Resume:
         self._stored_errors -= lost
         return sorted(lost.intersection(self._graph.reporting)) if lost else []
 
-    def retry_failures(self) -> bool:
-        """Have the next run try them all again. Return whether the ledger has to say so."""
-        standing, self._standing = sorted(self._standing), set()
-        self._ledger.batch.revoked += gather(self._graph.tasks.fingerprint, standing)
-        return bool(standing)
+    def retry_failures(self, caught: list[int]) -> bool:
+        """Have the next run try them again. Return whether the ledger has to say so."""
+        graph = self._graph
+        staying = self._standing.intersection(gather(graph.versions.producer, caught))
+        old = sorted(task for task in staying if graph.tasks.record[task])
+        if old and graph.count <= self._records.end_place:
+            staying.clear()
+            self._outbox.notify(
+                "this run got no further than the last, so the next will try"
+                f" {graph.describe(old[0])} again, and every other task that it saw fail"
+            )
+        retried, self._standing = sorted(self._standing - staying), staying
+        self._ledger.batch.revoked += gather(graph.tasks.fingerprint, retried)
+        return bool(retried)
 
     @property
     def has_shed(self) -> bool:

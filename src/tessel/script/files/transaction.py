@@ -12,6 +12,7 @@ import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import xxhash
@@ -30,6 +31,7 @@ from tessel.wire.job_names import EARLIER_RELEASE
 from tessel.wire.wording import as_text
 
 _NOTE = "undo.%d"  # Each time that a kept job is taken up, it has another.
+_LENGTH = "ledger"  # In the job's store: its id, and how long its ledger is known to be.
 _WITHOUT_FLAGS = (
     ". Without `tessel run`, set TESSEL_RESUME to keep, keep:PATH, undo or fresh for such a flag"
 )
@@ -54,6 +56,8 @@ def begin(
     if link and (note := _note_in(link)):
         job = undo.Job(job.directory, note[0])
         token = None if options.keep or _ended_elsewhere(job).exists() else note[1]
+    if link and not (options.fresh or options.keep or options.undo):
+        _check_length(job, link)
     earlier = None
     if link and not note and EARLIER_RELEASE in (ready := link.ready()).notes:
         earlier = converting.Ledger(ready.job_id, ready.notes, home if ready.since == 1 else "")
@@ -72,6 +76,21 @@ def begin(
         with unwatched:
             current.run.note_other_variables()
     return current
+
+
+def _check_length(job: undo.Job, link: Link) -> None:
+    """Stop once if the heads have lost entries. The nodes know that too, but none may be up."""
+    ready = link.ready()
+    with suppress(OSError, ValueError), undo.paused():
+        if folder := undo.folder_of(job):
+            job_id, length = (file := Path(folder, _LENGTH)).read_text().split()
+            if job_id == ready.job_id and int(length) > ready.length:
+                file.unlink()
+                raise JobStopped(
+                    "the heads have lost some of this job's records, as when those come from a"
+                    " backup. Put back later ones. Or give the same command again: tasks that were"
+                    " done then run again, and may not give what they gave"
+                )
 
 
 def _note_in(link: Link) -> list[str]:
@@ -97,6 +116,7 @@ class Transaction:
     ) -> None:
         self.job, self._has_flags = job, options.has_flags
         self._link: Link | None = None
+        self._length = 0
         self._is_noted, self._noting = False, threading.Lock()
         choice = undo.Choice(
             keep=options.keep,
@@ -135,8 +155,17 @@ class Transaction:
         """The job has started on a cluster."""
         self._link = link
         link.when_ready(lambda ready: self.run.exempt(ready.spool))
+        link.on_recorded = partial(self._keep_length, link)
         if self.run.has_changes:
             self.before_change()
+
+    def _keep_length(self, link: Link, length: int) -> None:
+        if length > self._length:
+            self._length, text = length, f"{link.ready().job_id} {length:20}"
+            with suppress(OSError), undo.paused():
+                file = os.open(f"{self.run.folder}/{_LENGTH}", os.O_WRONLY | os.O_CREAT, 0o600)
+                with open(file, "w") as opened:
+                    opened.write(text)
 
     def before_change(self) -> None:
         if self._is_noted or not (link := self._link):

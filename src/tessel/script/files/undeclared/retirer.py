@@ -9,6 +9,7 @@ import os
 import threading
 from collections import deque
 from collections.abc import Callable
+from functools import cached_property
 from itertools import islice
 
 import msgspec
@@ -17,6 +18,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.undeclared.checks import Checker, Settled, Stale, Written
 from tessel.script.files.undeclared.gifts import Gifts
 from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.undeclared.old_folders import OldFolders
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.writes import Writes
 from tessel.script.link import JobStopped, Link
@@ -180,6 +182,10 @@ class Retirer:
         if stale:
             self._redo(stale)
 
+    @cached_property
+    def _old_folders(self) -> OldFolders:
+        return OldFolders(self._link.ready().notes)
+
     def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
         """Return how many tasks can retire together, and what the next one read that is stale."""
         checker = Checker(self._past, self._written)
@@ -188,6 +194,9 @@ class Retirer:
                 continue
             if not checker.can_tell(task):
                 return count, []
+            self._old_folders.refuse(
+                use.path for uses in (task.uses.reads, task.uses.writes) for use in uses
+            )
             for read in task.uses.reads:
                 self._disk.run.saw(read.path, listed=read.is_listing)
             fetches, stale = self._past.fetches, checker.stale_reads(task)
