@@ -164,7 +164,7 @@ assert seen == [m if m % 3 else -m for m in range(3000)]
 assert states == [[m] for m in range(3000)]
 raise RuntimeError("leave the job unfinished")
 """
-    for skipped in 0, 2000:
+    for skipped in 0, 3000, 2000:  # Caught failures stand until a run gets no further.
         outcome = run(EMBEDDED, tmp_path, script)
         assert "RuntimeError: leave the job" in outcome.stderr, str(outcome)
         assert (outcome.report["submitted"], outcome.report["skipped"]) == (3000, skipped)

@@ -109,10 +109,13 @@ class TestLastRelease:
         job.assert_right(job.run("--keep", "state"))
 
     def test_markers_that_stand_leave_it_to_its_release(self, earlier, tmp_path):
-        lines = 'if not os.path.exists("done"):\n    os.system("sh -c \'echo >> out\'")\n'
-        job = OldJob(
-            earlier, tmp_path, lines + '    step("state"); Path("done").touch()\nbarrier()\n' + ROWS
-        )
+        lines = """for member in range(2):
+    if not os.path.exists(f"done{member}"):
+        os.system(f"echo {member} >> out")
+        print(member, file=open("table", "a"))
+        Path(f"done{member}").touch()
+sync(task(abs)(1))"""
+        job = OldJob(earlier, tmp_path, lines)
         job.assert_refused("Finish it on that release")
         job.assert_right(job.run_on_its_release())
 

@@ -68,11 +68,10 @@ PACKED = """
 @pytest.mark.parametrize(("choice", "co2"), [("redo", "560"), ("take", "280")])
 def test_a_use_of_the_old_folder_is_asked_about(choice, co2, cluster, tmp_path):
     def run(folder, *options):
-        return cluster.runner.run(tmp_path / folder, options=["--reuse", *options])
+        return cluster.runner.run(tmp_path / folder, f"../{SCRIPT}", options=["--reuse", *options])
 
-    write_files(tmp_path / "old", {SCRIPT: PACKED, "co2": "280"})
+    write_files(tmp_path, {SCRIPT: PACKED, "old/co2": "280", "copy/co2": "560"})
     assert run("old").stdout == "280\n"
-    write_files(tmp_path / "copy", {SCRIPT: PACKED, "co2": "560"})
     asked = run("copy", "--moved-from", "../old")
     assert (asked.status, asked.stdout, "--old-results" in asked.stderr) == (1, "", True), str(
         asked
