@@ -2,6 +2,7 @@
  * whole as it is opened, and served from memory. */
 #include "view.h"
 
+#include "libraries.h"
 #include "observer.h"
 
 #include <fts.h>
@@ -98,19 +99,21 @@ static bool is_import_system(void *caller) {
 
 DIR *opendir(const char *path) {
     Place place;
-    if (look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)
+    if (ANNOUNCE(LISTING, AT_FDCWD, path) < 0 || look(&place, AT_FDCWD, path, FOLLOW, 0) < 0)
         return NULL;
     if (place.side != OUTSIDE && !is_import_system(__builtin_return_address(0)))
         note(&place, LISTED);
     DIR *stream = NULL;
-    OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, getdents64, AT_FDCWD, place.path);
+    OBSERVED((stream = NEXT(opendir)(place.path)) ? 0 : -1, opendir, AT_FDCWD, place.path);
     return merge(stream, &place);
 }
 
 DIR *fdopendir(int descriptor) {
     Place place;
     DIR *stream = NULL;
-    OBSERVED((stream = NEXT(fdopendir)(descriptor)) ? 0 : -1, getdents64, descriptor, ".");
+    if (ANNOUNCE(LISTING, descriptor, ".") < 0)
+        return NULL;
+    OBSERVED((stream = NEXT(fdopendir)(descriptor)) ? 0 : -1, opendir, descriptor, ".");
     return stream && look(&place, descriptor, ".", FOLLOW, LISTED) == 0 ? merge(stream, &place)
                                                                         : stream;
 }

@@ -74,7 +74,7 @@ static int before_file_call(Call *call, const FileCall *kind, const long with[6]
     return 0;
 }
 
-/* A listing comes as getdents64 with a path. Returns -1 if the call must fail. */
+/* Returns -1 if the call must fail. */
 int begin_call(Call *call, long number, const long with[6]) {
     const FileCall *file_call = find_file_call(number);
     const PathCall *path_call = file_call ? NULL : find_path_call(number);
@@ -85,6 +85,8 @@ int begin_call(Call *call, long number, const long with[6]) {
     } else if (path_call) {
         result = before_path_call(call, path_call, with);
     } else if (number == SYS_getdents64) {
+        note_look(with[0], ".", LISTS);
+    } else if (number == SYS_opendir) {
         note_look(call->wanted.at = with[0], call->wanted.path = (char *)with[1], LISTS);
     } else if (number == SYS_connect) {
         note_connection(call, with[0], (struct sockaddr *)with[1], with[2]);
@@ -216,17 +218,14 @@ int tessel_log_attach(const char *run, const char *library) {
     if (head && !is_script)
         note_unseen(program_invocation_name, "it is a Tessel job with a log of its own");
     close_logs();
-    if (!*library_path()) {
-        int error = join_process();
-        if (error)
-            return error;
-        set_library_path(library);
-    }
+    int error = join_process(library);
+    if (error)
+        return error;
     static bool minds_forks;
     minds_forks = minds_forks || !pthread_atfork(NULL, NULL, leave_if_paused);
     own_call = 0;
     is_script = may_hold_locks = true;
-    int error = -open_logs(run, FIRST);
+    error = -open_logs(run, FIRST);
     if (!error && take_log_lock()) {
         exempt_output(STDOUT_FILENO);
         exempt_output(STDERR_FILENO);

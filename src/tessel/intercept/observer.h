@@ -160,6 +160,9 @@ typedef struct {
         result_;                                                                                   \
     })
 
+/* For `OBSERVED`: a folder is opened, by descriptor and path, in order to be listed. */
+#define SYS_opendir (-2)
+
 #define THREADS_OWN __thread __attribute__((tls_model("initial-exec")))
 #define LOG_VARIABLE "TESSEL_UNDO_LOG"
 #define STORE_NAME "/.tessel-undo-"
@@ -182,7 +185,8 @@ int flags_of_call(const PathCall *call, const long with[6]);
 void set_library_path(const char *path);
 
 /* join.c */
-int join_process(void);
+int redirect_libc(void);
+int join_process(const char *library);
 void *original_symbol(const char *name, const char *version);
 
 /* log.c. From `stamp_of` on, these need the lock. */
@@ -275,6 +279,7 @@ void expect_unseen_writes(int file, bool may_go_back);
 
 /* notes.c */
 bool is_kernels(const char *path);
+bool spell_out(char *whole, int at, const char *path);
 void note_look(int at, const char *path, How how);
 void note_miss(int at, const char *path);
 void note_use(const Site *site, How how, bool only_appends);
