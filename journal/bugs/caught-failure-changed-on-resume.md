@@ -31,3 +31,7 @@ caught failure whose cause has been mended needs an edit of its task, or `--fres
 
 **Also rejected.** Letting a failure stand where the script's `raise` does not depend on its handler. The second script above may
 raise because a file exists, and the first because the failed task's file does not: their texts differ only in a file's name.
+
+**The pair, told apart.** A caught failure now stands after any error but itself. If the next run fails too, with no more calls than an
+earlier one, it revokes them and says so. The first script's user pays one short run. "No new task was done" was rejected as the test:
+a script with one call whose argument is the time would never have been let off.

@@ -1,5 +1,6 @@
-#: Wrong answers
-#: What a task does to a server or an untracked path happens again if its worker dies.
+#: Proven limits
+#: What a task does to a server or an untracked path happens again if its worker dies. The run names the line.
+#: Make the effect one that can be repeated.
 #: Shows: FAULT: 2 rows
 # A task adds a row somewhere out of Tessel's sight, as on a database server. Its worker is then killed. Right: one
 # row.

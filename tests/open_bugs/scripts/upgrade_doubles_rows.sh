@@ -1,8 +1,9 @@
-#: Wrong answers
-#: Rows that the script appended under 0.2.0 are added again by a resume after the upgrade.
-#: Shows: FAULT: exit 0, the table holds: title 0 10 0 10 20 30
+#: Correct scripts that are refused
+#: A resume after an upgrade, if it updates a file again whose first update the earlier release did not note, as 0.2.0
+#: did not note the script's rows. Put the file back as the job found it.
+#: Shows: FAULT: exit 1, the table holds: title 0 10\n
 # A job of 0.2.0 whose script appends a row to a table for each member is stopped. Then the new release, and the same
-# command. `control`: the first run is of the new release too. Right: each row once, or a refusal.
+# command. `control`: the first run is of the new release too. Right: each row once.
 . "$(dirname "$0")/lib.bash"; unset TESSEL_CLUSTER
 old=$TESSEL_020; [ -x "$old" ] || broken "no 0.2.0"; [ "$2" = control ] && old=$T
 cat > study.py <<P
@@ -25,6 +26,6 @@ for member in range(4):
 P
 echo 100 > state.txt; echo title > table.csv
 stopped "$old" run study.py
-timeout 60 "$T" run study.py 2> "$D/err"; status=$?; cat "$D/err"; got=$(xargs < table.csv)
-[ "$status $got" = "0 title 0 10 20 30" ] || refused $status "$D/err"
+timeout 60 "$T" run --old-results redo study.py 2> "$D/err"; status=$?; cat "$D/err"; got=$(xargs < table.csv)
+[ "$status $got" = "0 title 0 10 20 30" ]
 verdict $? "exit $status, the table holds: $got"

@@ -21,16 +21,16 @@ class Doubts(NamedTuple):
             files.store(f"{job_folder}/{_FILE}", self)
 
 
-def repeated(run: LoggedRun) -> list[str]:
+def repeated(run: LoggedRun) -> set[str]:
     """Return the files in doubt that a run has built on, and changed."""
     if (saved := files.load(f"{run.index.folder}/{_FILE}")) is None:
-        return []
+        return set()
     doubts, records = Doubts(*saved), run.records()
     changed = changed_paths(records)
-    return [
+    return {
         each.path
         for each in records
         if each.kind == Kind.LOOK and each.a in (Look.READ, Look.UPDATED) and each.b > 0
         if doubts.since_ns <= each.c <= doubts.until_ns or files.is_within(each.path, doubts.paths)
         if files.is_within(each.path, changed) and not files.is_within(each.path, doubts.kept)
-    ]
+    }

@@ -4,6 +4,7 @@ import ctypes
 import hashlib
 import itertools
 import os
+import posix  # The script's process wraps `os.stat`.
 import re
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -57,7 +58,7 @@ class Names:
     def mentioned(self, command: Command, read: Iterable[str]) -> list[bytes]:
         """Return those left out that count after all, since a file such as a script names them."""
         names, room = set(_VARIABLE.findall(b" ".join(command.words))), _SEARCHED_BYTES
-        for size, path in sorted((os.lstat(path).st_size, path) for path in read):
+        for size, path in sorted((posix.stat(path).st_size, path) for path in read):
             if (room := room - size) < 0:
                 break
             names.update(_VARIABLE.findall(b"".join(files.read(path, 0, size))))

@@ -2,8 +2,10 @@
 
 import fcntl
 import os
+import posix  # The script's process wraps `os.stat`.
 import stat
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import NamedTuple, cast
 
@@ -33,7 +35,8 @@ class Uses:
 
 def gather(records: Iterable[Record], number: int, *, is_awaited: bool) -> Uses | None:
     """Return a call's uses, or None if they are not all that it did, or not its own alone."""
-    uses, absent, own, others = Uses(), set[str](), set[str](), list[Record]()
+    uses, others = Uses(), list[Record]()
+    absent, own, installed = set[str](), set[str](), set[str]()
     for record in records:
         path = record.path
         if record.mark != number:
@@ -48,7 +51,10 @@ def gather(records: Iterable[Record], number: int, *, is_awaited: bool) -> Uses 
         elif not files.is_within(path, own):  # Where its own link leads has a look too.
             uses.looks.append(Look(path, chr(record.a), record.b))
             uses.read |= {path} if chr(record.a) == _READS and not record.c else set()
+            installed |= {path} if record.c and chr(record.a) == _READS else set()
             absent |= set() if record.b else {path}
+    known = {None, *map(_inode, installed)}  # A link such as /lib leads to them too.
+    uses.read = {path for path in uses.read if _inode(path) not in known}
     names = set(map(os.path.basename, uses.untracked))
     uses.looks = [
         look
@@ -64,6 +70,16 @@ def gather(records: Iterable[Record], number: int, *, is_awaited: bool) -> Uses 
         elif record.path in uses.written and not is_awaited:  # It may have waited for that path.
             return None
     return uses
+
+
+def _followed(path: str) -> os.stat_result | None:
+    with suppress(OSError):
+        return posix.stat(path)
+    return None
+
+
+def _inode(path: str) -> tuple[int, int] | None:
+    return (status.st_dev, status.st_ino) if (status := _followed(path)) else None
 
 
 def _real(path: str) -> str:
@@ -98,16 +114,16 @@ class Sights:
 
     def settle(self, looks: list[Look], written: Collection[str]) -> list[Look] | None:
         """Return the looks of a program that has just ended, or None if they cannot be trusted."""
-        settled = []
+        settled, own = [], {_inode(path) for path in written}
         for path, how, sight, _ in looks:
-            look = Look(path, how, self._firsts.get(sight, sight))
-            if os.path.exists(path) and not (os.path.isfile(path) or os.path.isdir(path)):
-                if how in (_READS, _ASKS_LINK):
-                    return None  # A pipe's content is not in its sight.
-            elif os.path.isfile(path) and os.path.realpath(path) not in written:
-                if path not in written and self.now(path, how) != look.sight:
-                    return None
-                look = look._replace(time_ns=self._old_time(look))
+            look, status = Look(path, how, self._firsts.get(sight, sight)), _followed(path)
+            if status and stat.S_ISREG(status.st_mode):
+                if path not in written and _inode(path) not in own:
+                    if self.now(path, how) != look.sight:
+                        return None
+                    look = look._replace(time_ns=self._old_time(look))
+            elif status and not stat.S_ISDIR(status.st_mode) and how in (_READS, _ASKS_LINK):
+                return None  # A pipe's content is not in its sight.
             settled.append(look)
         return settled
 
@@ -121,6 +137,6 @@ class Sights:
     def _old_time(self, look: Look) -> int:
         if look.how not in (_ASKS, _ASKS_LINK) or not look.sight:
             return 0
-        status = os.stat(look.path, follow_symlinks=look.how == _ASKS)
+        status = posix.stat(look.path, follow_symlinks=look.how == _ASKS)
         is_old = stat.S_ISREG(status.st_mode) and status.st_mtime_ns < self._began_ns
         return status.st_mtime_ns if is_old else 0
