@@ -13,6 +13,7 @@ from tests.promises.jobs import SCRIPTS, TESSEL
 from tests.promises.testbed import await_recovery
 from tests.support.commands import TIMEOUT_SECONDS
 from tests.support.scripts import ONE_THREAD, ORACLE, write_files
+from tests.support.stores import stores_of
 
 _LARGEST_TEXT = 10_000
 
@@ -177,7 +178,9 @@ class Story:
         self.run["stderr"] = Path(f"{self._stem}.err").read_text(errors="replace")[-4000:]
         self.run["files"] = read_texts(self.folder)
         wanted = {*self.record["originals"].values(), *self.record["left"].values()}
-        self.run["kept"] = sorted(wanted.intersection(read_texts(self.desk.root).values()))
+        places = self.desk.root, *stores_of(self.folder)
+        found = {text for place in places for text in read_texts(place).values()}
+        self.run["kept"] = sorted(wanted & found)
         self.record["runs"].append(self.run)
         self.process = None
         return self.run

@@ -22,7 +22,10 @@ NODE_FAULTS = "kill_worker kill_template kill_node pause_node wipe_node old_node
 OTHER_FAULTS = (
     "kill_master strike_during_long_task move_script overtake_script wipe_head pause_head"
 )
-NETWORK_FAULTS = "partition one_way_partition cut_node_from_peers fill_disks reset_connections"
+NETWORK_FAULTS = (
+    "partition one_way_partition cut_node_from_peers fill_disks reset_connections"
+    " change_home_in_partition"
+)
 RERUN_FAULTS = {
     "edits": "insert_call turn_stage_off change_argument collect_at_other_times",
     "places": "log_in_again change_variable use_two_folders reuse_finished_job",

@@ -1,4 +1,4 @@
-"""A script that wakes after a later run has finished leaves that run's files alone."""
+"""A later run ends a script that is still alive, which so leaves that run's files alone."""
 
 import contextlib
 import signal
@@ -28,7 +28,7 @@ SCRIPT = """
     for child in paused:  # So that the master cannot yet tell it of the takeover.
         child.suspend()
     if paused:
-        Path("../paused").touch()
+        Path(tessel.untracked("../paused")).touch()
         while not os.access("../wake", os.F_OK):
             time.sleep(0.02)
         threading.Timer(1, lambda: [child.resume() for child in paused]).start()
@@ -36,69 +36,20 @@ SCRIPT = """
 """
 
 
-def test_a_woken_script_sets_no_file_aside(cluster, tmp_path):
+@pytest.mark.parametrize("home", ["one", "two"])
+def test_a_woken_script_sets_no_file_aside(home, cluster, tmp_path):
     work = tmp_path / "work"
     write_files(work, {"script.py": SCRIPT, "first.txt": "old", "second.txt": "old"})
-    with cluster.runner.start(work, stdin="pause") as old:
+    with cluster.runner.start(
+        work, stdin="pause", env={"TESSEL_HOME": str(tmp_path / "one")}
+    ) as old:
         old.wait_for((tmp_path / "paused").exists, "the pause")
-        new = cluster.runner.run(work)
+        new = cluster.runner.run(work, env={"TESSEL_HOME": str(tmp_path / home)})
         (tmp_path / "wake").touch()
         woken = old.finish()
-    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert (new.status, woken.status) == (0, -signal.SIGKILL), f"{new}\n{woken}"
     assert (work / "second.txt").read_text() == "new"
     assert read_files(work) == new.files
-
-
-LINGERING = """
-    import os, sys, threading, time
-    from pathlib import Path
-    import psutil
-    import tessel
-
-    @tessel.task
-    def save(path: tessel.WriteFile):
-        Path(path).write_text("new")
-
-    def pause():
-        for child in psutil.Process().children():  # So that the master cannot tell it anything.
-            child.suspend()
-        Path("../paused").touch()
-        while not os.access("../wake", os.F_OK):
-            time.sleep(0.02)
-
-    is_old = bool(sys.stdin.read())
-    save("first.txt")
-    tessel.barrier()
-    if is_old:
-        from tessel.script.files import leases
-
-        leases._ASK_SECONDS = 1e9  # As if the pause were too short to notice.
-        pause()
-
-        def tell_of_waits(frame, *_):
-            if frame.f_code is threading.Condition.wait.__code__:
-                os.write(2, b"<as far as it can go without its master>")
-
-        sys.setprofile(tell_of_waits)
-    save("second.txt")
-    os.write(2, b"<as far as it can go without its master>")
-"""
-
-
-def test_nor_does_one_whose_successor_had_another_home(cluster, tmp_path):
-    work = tmp_path / "work"
-    write_files(work, {"script.py": LINGERING, "first.txt": "old", "second.txt": "old"})
-    homes = [{"TESSEL_HOME": str(tmp_path / name)} for name in ("one", "two")]
-    with cluster.runner.start(work, stdin="pause", env=homes[0]) as old:
-        old.wait_for((tmp_path / "paused").exists, "the pause")
-        new = cluster.runner.run(work, env=homes[1])
-        (tmp_path / "wake").touch()
-        old.wait_for(lambda: "<as far as" in old.stderr, "its call")
-        during = read_files(work)
-        send(psutil.Process(old.pid).children(), signal.SIGCONT)
-        woken = old.finish()
-    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
-    assert during == new.files == read_files(work)
 
 
 PUBLISHING = """
@@ -113,7 +64,7 @@ PUBLISHING = """
 
     def build_and_pause(*arguments, build=disk.build):
         build(*arguments)
-        Path("../paused").touch()
+        Path(tessel.untracked("../paused")).touch()
         while not os.access("../wake", os.F_OK):
             time.sleep(0.02)
 
@@ -198,11 +149,11 @@ BUFFERED = """
 
     is_old = bool(sys.stdin.read())
     with open("rows.txt", "a") as rows, open(tessel.untracked("../log"), "a") as log:
-        print("began", file=log)
+        print("began", file=log, flush=True)
         for number in range(2):
             rows.write(f"{tessel.sync(measure(number))}\\n")
             if is_old:
-                Path("../paused").touch()
+                Path(tessel.untracked("../paused")).touch()
                 while not os.access("../wake", os.F_OK):
                     time.sleep(0.02)
 """
@@ -216,7 +167,7 @@ def test_a_woken_script_adds_no_buffered_row(cluster, tmp_path):
         new = cluster.runner.run(work)
         (tmp_path / "wake").touch()
         woken = old.finish()
-    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert (new.status, woken.status) == (0, -signal.SIGKILL), f"{new}\n{woken}"
     assert (work / "rows.txt").read_text() == "title\n0\n1\n"
     assert (tmp_path / "log").read_text() == "began\n" * 2
 
@@ -239,24 +190,24 @@ MARKED = """
                 rows.write(f"{tessel.sync(measure(number))}\\n")
                 Path(f"done{number}").touch()
             if is_old:
-                Path("../paused").touch()
+                Path(tessel.untracked("../paused")).touch()
                 while not os.access("../wake", os.F_OK):
                     time.sleep(0.02)
                 tessel.sync(measure(-1))
 """
 
 
-@pytest.mark.parametrize(("options", "program"), [([], ["true"]), (["--fresh"], [])])
-def test_but_it_adds_one_that_the_later_run_has_skipped(options, program, cluster, tmp_path):
+@pytest.mark.parametrize("program", [["true"], []])
+def test_a_row_that_it_had_marked_as_done_and_not_written_is_added(program, cluster, tmp_path):
     work = tmp_path / "work"
     write_files(work, {"script.py": MARKED})
     with cluster.runner.start(work, stdin="pause", args=program) as old:
         old.wait_for((tmp_path / "paused").exists, "the pause")
-        new = cluster.runner.run(work, args=program, options=options)
+        new = cluster.runner.run(work, args=program)
         (tmp_path / "wake").touch()
         woken = old.finish()
-    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
-    assert sorted((work / "rows.txt").read_text().split()) == ["0", "1", "2"]
+    assert (new.status, woken.status) == (0, -signal.SIGKILL), f"{new}\n{woken}"
+    assert (work / "rows.txt").read_text() == "0\n1\n2\n"
 
 
 CLOSING = """
@@ -268,7 +219,7 @@ CLOSING = """
     with open("rows.txt", sys.argv[1]) as rows:
         rows.write(f"{label}{tessel.sync(tessel.task(lambda: 7)())}\\n")
         if label == "old":
-            Path("../paused").touch()
+            Path(tessel.untracked("../paused")).touch()
             while not os.access("../wake", os.F_OK):
                 time.sleep(0.02)
             if sys.argv[2:]:
@@ -281,7 +232,6 @@ CLOSING = """
     [(["a"], []), (["w"], []), (["w"], ["--fresh"]), (["w", "linked"], ["--fresh"])],
 )
 def test_a_woken_script_closes_its_file_to_no_effect(args, options, cluster, tmp_path):
-    """A file with two names cannot give way to a copy, so there the script must hear first."""
     work = tmp_path / "work"
     write_files(work, {"script.py": CLOSING, "rows.txt": ""})
     if "linked" in args:
@@ -291,5 +241,5 @@ def test_a_woken_script_closes_its_file_to_no_effect(args, options, cluster, tmp
         new = cluster.runner.run(work, stdin="new", args=args, options=options)
         (tmp_path / "wake").touch()
         woken = old.finish()
-    assert (new.status, woken.status) == (0, 1), f"{new}\n{woken}"
+    assert (new.status, woken.status) == (0, -signal.SIGKILL), f"{new}\n{woken}"
     assert (work / "rows.txt").read_text() == "new7\n"

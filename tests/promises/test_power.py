@@ -1,25 +1,16 @@
-"""A loss of power on the script's machine, modelled: renames stay, and unsynced log lines go."""
+"""A loss of power on the disk of the script's folder."""
 
-import os
+import subprocess
 
 import pytest
 
 from tests.support.scripts import PYTHON, write_files
+from tests.support.stores import kill_with_watcher
+from tests.undo.test_disks import disk  # noqa: F401 (a fixture)
 
 SCRIPT = """
-    import os, posix, signal, sys
+    import os, sys, time
     from pathlib import Path
-    import psutil
-
-    def fdatasync(descriptor):
-        # A variable would count as part of the tasks' code, so the size goes in a file.
-        posix.fdatasync(descriptor)
-        name = os.path.basename(posix.readlink(f"/proc/self/fd/{descriptor}"))
-        note = posix.open(f"{os.environ['DURABLE']}/{name}", os.O_WRONLY | os.O_CREAT)
-        posix.ftruncate(note, posix.fstat(descriptor).st_size)
-        posix.close(note)
-
-    os.fdatasync = fdatasync  # First, because importing Tessel recovers the last run.
     import tessel
 
     @tessel.task
@@ -37,26 +28,26 @@ SCRIPT = """
     if "publish" in orders:
         tessel.sync(sys.argv[1])
     if "cut" in orders:
-        for child in psutil.Process().children():
-            if child.name() == "sh":  # It would seal the log.
-                child.kill()
-        os.kill(os.getpid(), signal.SIGKILL)
+        print("ready for the cut", file=sys.stderr)
+        time.sleep(600)
 """
 
 
 @pytest.mark.parametrize("path", ["folder", "new/folder"])
 @pytest.mark.parametrize("second_run", ["cut", "publish, cut"])
-def test_a_published_folder_is_still_the_jobs_own_after_two_cuts(path, second_run, tmp_path):
-    work, home, durable = (tmp_path / name for name in ("work", "home", "durable"))
+def test_a_published_folder_is_still_the_jobs_own_after_two_cuts(path, second_run, disk, tmp_path):  # noqa: F811
+    work = disk.top / "work"
     write_files(work, {"script.py": SCRIPT})
-    durable.mkdir()
-    env = {"TESSEL_HOME": str(home), "DURABLE": str(durable), "TESSEL_SLOTS": "2"}
-    outcomes = []
+    subprocess.run(["sync", "-f", work], check=True)
+    how = {"args": [path], "env": {"TESSEL_HOME": str(tmp_path / "home"), "TESSEL_SLOTS": "2"}}
+    printed = []
     for orders in "publish, cut", second_run:
-        outcomes.append(PYTHON.run(work, args=[path], env=env, stdin=orders))
-        [log] = home.glob("originals/*/*.log")
-        note = durable / log.name
-        os.truncate(log, note.stat().st_size if note.exists() else 0)
-    last = PYTHON.run(work, args=[path], env=env)
+        with PYTHON.start(work, **how, stdin=orders) as running:
+            running.wait_for(lambda: "ready for the cut" in running.stderr, "the cut")
+            with disk.power_cut():
+                kill_with_watcher(running)
+            printed.append(running.stdout)
+    last = PYTHON.run(work, **how)
     assert last.status == 0, str(last)
-    assert [outcome.stdout for outcome in outcomes] == [last.stdout] * 2, last.stderr
+    assert printed == [last.stdout] * 2, last.stderr
+    assert (work / path / "drawn").read_text() == last.stdout.strip()

@@ -1,6 +1,5 @@
 """The script's machine is lost, and the job resumes on another that shares its folder."""
 
-import contextlib
 import shutil
 import tempfile
 from pathlib import Path
@@ -8,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from tests.support.scripts import write_files
+from tests.support.stores import stores_of
 
 SCRIPT = """
     import os, signal, sys
@@ -88,15 +88,13 @@ def test_an_updated_input_is_restored(moment, shared, cluster, tmp_path):
     env = {"TESSEL_HOME": str(tmp_path / "home")}
     write_files(shared, {"script.py": UPDATING, "notes.txt": "first "})
     cluster.runner.run(shared, env=env, stdin=moment)
-    stashes = []
-    for link in Path("/dev/shm").glob(".tessel-*/journal"):
-        with contextlib.suppress(OSError):  # It is no link, or another test's that has gone.
-            stashes += [link.parent] if link.readlink().is_relative_to(tmp_path) else []
+    stores = stores_of(shared)
     shutil.rmtree(tmp_path / "home")
     resumed = cluster.runner.run(shared, env=env)
     assert resumed.status == 0, str(resumed)
     assert (shared / "notes.txt").read_text() == "first more more "
-    assert stashes and not any(stash.exists() for stash in stashes)
+    assert stores and all(store.is_relative_to("/dev/shm") for store in stores)
+    assert not any(store.exists() for store in stores)
 
 
 def test_a_placeholder_in_a_folder_that_a_task_reads_is_put_back(shared, cluster, tmp_path):

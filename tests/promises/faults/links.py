@@ -4,7 +4,8 @@ import contextlib
 import socket
 import time
 
-from tests.promises.faults.turn import fault
+from tests.promises.faults.scripts import stop_script
+from tests.promises.faults.turn import NotNow, fault
 
 
 def _cut(turn, senders, receivers, *, both_ways=True):
@@ -27,6 +28,26 @@ def _two_sides(turn):
 @fault(5, "testbed", "isolated")
 def partition(turn):
     _cut(turn, *_two_sides(turn))
+
+
+@fault(3, "testbed", "isolated")
+def change_home_in_partition(turn):
+    """The script alone is killed, and starts again at once, while the old run is being sealed."""
+    turn.claim("network")
+    job, (one, other) = turn.job(), _two_sides(turn)
+    if not job.run.has("sync"):
+        raise NotNow
+    pairs = [pair for a in one for b in other for pair in ((a, b), (b, a))]
+    turn.strike(f"{job.name}, with {one} cut from {other}")
+    turn.testbed.network.cut(pairs)
+    try:
+        stop_script(job)
+        job.run.end()
+        job.change_home()
+        job.start()
+        turn.linger()
+    finally:
+        turn.testbed.network.heal(pairs)
 
 
 @fault(4, "testbed", "isolated")
