@@ -1,7 +1,6 @@
 """A resumed run finds its inputs as the job first found them, or stops and changes nothing."""
 
 import os
-import re
 import shutil
 import subprocess
 
@@ -9,6 +8,7 @@ import pytest
 
 from tests.files.test_second_runs import AFTER_MODEL, BEFORE, Study
 from tests.support.scripts import write_files
+from tests.support.stores import stores_of
 
 TASKS = """
 @task
@@ -59,7 +59,7 @@ def test_inputs_that_the_script_uses_up_are_there_for_each_resume(way, study):
     assert {"one", "two"}.isdisjoint(study.files().get(raw) for raw in RAW)
 
 
-def test_an_input_too_large_to_keep_is_not_replaced_before_its_output_is_there(study):
+def test_large_inputs_that_were_removed_before_their_outputs_were_there_come_back(study):
     for raw, text in RAW.items():
         write_files(study.work, {f"{raw}/data": text})
         os.truncate(study.work / raw / "data", 2**28 + 1)
@@ -68,8 +68,9 @@ for name in "ab":
     os.rename(f"in/{name}", "input")
     save(open("input/data").read(3), name)
     shutil.rmtree("input")
-os._exit(9)"""
-    study.run(TASKS + lines, status=9)
+"""
+    study.run(TASKS + lines + "os._exit(9)", status=9)
+    study.run(TASKS + lines)
     assert study.files() == BEFORE | {"a": "ONE", "b": "TWO"}
 
 
@@ -152,8 +153,9 @@ def test_a_folder_that_a_task_made_does_not_make_the_script_skip_the_rest(test, 
 def test_an_input_that_the_user_deletes_stays_away(study):
     study.fail(lines := 'for path in glob.glob("bal*"): deposit(path)')
     (study.work / "balance").unlink()
-    study.run(lines)
-    assert (study.files(), study.saved()) == ({"m/restart": "0"}, ["balance=0"])
+    assert "--keep" in study.run(lines, status=1).stderr
+    study.run(lines, "--keep", "balance", "--quiet")
+    assert study.files() == {"m/restart": "0"}
 
 
 @pytest.mark.parametrize("command", ["chmod -R g+w m", "touch m/*"])
@@ -175,9 +177,10 @@ def test_an_edit_that_leaves_the_update_in_stops_the_resume(line, path, edited, 
     write_files(study.work, {path: edited})
     refusal = study.run(line, status=1).stderr
     assert study.files()[path] == edited
-    shutil.move(re.search(r"original back from (\S+),", refusal)[1], study.work / path)
-    study.run(line)
+    assert "--undo" in refusal and path in refusal
+    study.run(line, "--undo")
     assert study.files()[path] == "days 0\nyear 0+"
+    assert f"{os.path.basename(path)}={edited}" in study.saved()
 
 
 COUNT = """
@@ -190,37 +193,41 @@ count("balance")"""
 def test_so_does_another_jobs_update(study):
     study.fail(COUNT)
     study.run(COUNT, "--job", study.work.parent.name)
-    assert "twice" in study.run(COUNT, status=1).stderr
+    assert "--undo" in study.run(COUNT, status=1).stderr
     assert study.files()["balance"] == "2"
 
 
-def test_a_change_between_two_of_the_jobs_updates_is_not_undone(study):
-    lines = """
-other = subprocess.Popen("read go; printf B >> balance", shell=True, stdin=subprocess.PIPE)
+BETWEEN = """
+from tessel.undo import paused
+with %s:
+    other = subprocess.Popen("read go; printf B >> balance", shell=True, stdin=subprocess.PIPE)
 deposit("balance"); barrier()
 other.communicate(b"\\n")
 deposit("balance")"""
-    study.fail(lines)
-    assert "another program" in study.run(lines, status=1).stderr
+
+
+def test_a_strangers_change_between_two_of_the_jobs_updates_is_not_undone(study):
+    study.fail(lines := BETWEEN % "paused()")
+    assert "someone else" in study.run(lines, status=1).stderr
     assert study.files()["balance"] == "0+B+"
 
 
-def test_a_small_original_whose_stash_has_gone_comes_from_the_ledger(study):
-    study.fail('deposit("balance")')
-    (stash,) = study.home.glob("originals/*/.tessel-*/")
-    shutil.rmtree(stash)
-    study.run('deposit("balance")')
-    assert study.files()["balance"] == "0+"
+def test_one_by_its_own_program_is_made_once(study):
+    study.fail(lines := BETWEEN % "open(os.devnull)")
+    study.run(lines)
+    assert study.files()["balance"] == "0+B+"
 
 
-def test_a_large_original_that_was_purged_from_its_stash_stops_the_resume(study):
-    write_files(study.work, {"balance": "0" * (size := 17 * 2**20)})  # The ledger has no copy.
+@pytest.mark.parametrize("size", [1, 17 * 2**20])
+def test_an_original_that_was_purged_from_the_store_stops_the_resume(size, study):
+    write_files(study.work, {"balance": "0" * size})
+    inode = (study.work / "balance").stat().st_ino
     study.fail('deposit("balance")')
-    stashed = study.home.glob("originals/*/.tessel-*/*")
-    (original,) = (each for each in stashed if each.lstat().st_size == size)
-    original.unlink()
-    assert "put the original there" in study.run('deposit("balance")', status=1).stderr
-    assert study.files()["balance"].endswith("0+")
+    (store,) = stores_of(study.work)
+    for item in [each for each in store.rglob("*") if each.lstat().st_ino == inode]:
+        item.unlink()
+    assert "balance" in study.run('deposit("balance")', status=1).stderr
+    assert study.files()["balance"] == "0" * size + "+"
 
 
 def test_a_task_that_reads_a_pending_file_has_not_used_what_the_last_run_left(study):
@@ -341,19 +348,19 @@ for raw in {LISTED}:
     assert study.files() == BEFORE | {"a": "", "b": ""}
 
 
-def test_an_original_of_megabytes_has_a_copy_in_the_ledger(study):
+def test_an_original_of_megabytes_is_found_from_an_empty_home(study):
     write_files(study.work, {"balance": (text := "01234" * 10**6)})
     for _ in range(2):
         study.fail('deposit("balance")')
-        shutil.rmtree(study.home)
+        shutil.rmtree(study.home, ignore_errors=True)
     study.run('deposit("balance")')
     assert study.files()["balance"] == text + "+"
 
 
-def test_old_outputs_that_a_program_may_have_read_come_from_there_too(study):
+def test_old_outputs_that_a_program_may_have_read_are_found_too(study):
     write_files(study.work, dict.fromkeys("abc", "0" * 10**6))
     study.fail(lines := 'os.system("true"); print(len(open("a").read())); [*map(write, "abc")]')
-    shutil.rmtree(study.home)
+    shutil.rmtree(study.home, ignore_errors=True)
     assert study.run(lines).stdout == "1000000\n"
     assert [study.files()[name] for name in "abc"] == ["written"] * 3
 

@@ -9,7 +9,7 @@ SOURCE = """
     from pathlib import Path
     from tessel import ReadWriteDir, ReadWriteFile, barrier, task, untracked
 
-    STOP = untracked("../stop")
+    STOP, STOPPED = untracked("../stop"), untracked("../stopped")
 
     @task
     def make(path: {mode}):
@@ -21,19 +21,19 @@ SOURCE = """
 
     @task
     def hold():
-        while not os.path.exists(STOP + "ped"):
+        while not os.path.exists(STOPPED):
             time.sleep(0.02)
 
     if os.path.exists(STOP):
-        Path(STOP + "ped").touch()
+        Path(STOPPED).touch()
     hold()  # Nothing is put on disk ahead of it.
     make("out")
     if os.path.exists(STOP):
         barrier()
-        Path(STOP + "ped").unlink()
+        Path(STOPPED).unlink()
         os._exit(9)
     remove("out")
-    Path(STOP + "ped").touch()
+    Path(STOPPED).touch()
 """
 KINDS = {
     "ReadWriteFile": ("Path(path).write_text('made')", "os.remove(path)"),

@@ -11,9 +11,9 @@ THREADS_OWN int log_pauses;
 THREADS_OWN long childs_call; /* The recorded call that this thread's new programs belong to. */
 bool is_script;               /* Or a fork of it. */
 
+/* A task's view is a transaction already, so a script that it runs has an empty log. */
 bool is_observed(void) {
-    start();
-    return head && !head->finished && !log_pauses;
+    return !is_viewing() && head && !head->finished && !log_pauses;
 }
 
 static int before_opening(Call *call, int at, const char *path, int flags) {
@@ -211,10 +211,8 @@ static void exempt_output(int file) {
         inode_of(&status)->is_output = true;
 }
 
-/* Returns 0 or an error's number. A task's view is a transaction already, so it gets no log. */
+/* Returns 0 or an error's number. */
 int tessel_log_attach(const char *run, const char *library) {
-    if (is_viewing())
-        return 0;
     if (head && !is_script)
         note_unseen(program_invocation_name, "it is a Tessel job with a log of its own");
     close_logs();

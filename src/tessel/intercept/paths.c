@@ -1,6 +1,8 @@
 /* Resolving a path as the kernel would, if the view were a file system. */
 #include "view.h"
 
+#include "observer.h"
+
 #include <sys/mman.h>
 
 enum { MAX_LINKS = 40, POLLS = 64, INHERITED = HIDING | EXEMPT | DIRECT | GUARDED | UNTRACKED };
@@ -144,7 +146,7 @@ static Outcome walk(Place *place, char *text, int following) {
         *end = 0;
         unsigned own = flags_at_look(name, place->private), above = place->flags & INHERITED;
         place->flags = own & TRACKED ? (own | above) & ~(EXEMPT | DIRECT | UNTRACKED) : own | above;
-        if (!strcmp(end - length, "__pycache__"))
+        if (!strcmp(end - length, "__pycache__") || strstr(end - length - 1, STORE_NAME))
             place->flags |= EXEMPT;
         else if (diverts && place->flags & UNTRACKED)
             place->flags &= ~EXEMPT;
