@@ -141,6 +141,7 @@ def random_scene(top):
                 f"extend({path!r}, {text})",
                 f"save('{top}/sub/c.txt', {text}); scheduler.pause(); sync('{top}/sub/c.txt')",
                 f"delete({path!r})",
+                f"patch({path!r}, {text})",
                 f"fill('{top}/sub', {text})",
                 f"undeclared('{top}/u.txt', {text})",
                 f"sync({path!r})",

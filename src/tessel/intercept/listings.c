@@ -82,8 +82,10 @@ static bool is_import_system(void *caller) {
     Dl_info its, pythons;
     int (*ensure)() = PYTHON(int, PyGILState_Ensure);
     if (!ensure || !dladdr(caller, &its) || !dladdr(ensure, &pythons) ||
-        its.dli_fbase != pythons.dli_fbase || !PYTHON(int, Py_IsInitialized)())
+        its.dli_fbase != pythons.dli_fbase)
         return false;
+    if (!PYTHON(int, Py_IsInitialized)())
+        return true;
     int state = ensure();
     void *globals = PYTHON(void *, PyEval_GetGlobals)();
     void *name =

@@ -215,7 +215,7 @@ static int check_empty(const Place *folder) {
 static int hide(Place *place) {
     if (place->flags & DECLARED)
         add_state(HAS_REMOVED);
-    clear_old_file(place);
+    replace_old_file(place);
     return take_over(place, REMOVED);
 }
 
@@ -338,7 +338,7 @@ int renameat2(int from_at, const char *from_path, int to_at, const char *to_path
     if (!strcmp(from.name, to.name))
         return 0;
     want_old_file(&from);
-    clear_old_file(&to);
+    replace_old_file(&to);
     unsigned hiding = !is_folder(&from) ? 0 : to.status.st_mode ? REMOVED : ABSENT;
     if (take_over(&to, hiding) < 0 || carry(from.name, to.path) < 0)
         return -1;

@@ -202,6 +202,13 @@ void clear_old_file(const Place *place) {
         add_flags(place->name, CLEARED, NULL);
 }
 
+/* The same, and it is another file, which takes no permissions from the old one. */
+void replace_old_file(const Place *place) {
+    clear_old_file(place);
+    if (place->flags & OCCUPIED)
+        count_event(REPLACED, place->name);
+}
+
 /* A program that can create the file gets to, so that it chooses the permissions. `cp` can, once it
  * finds that the file has gone. */
 void open_old_file(Place *place, int flags) {

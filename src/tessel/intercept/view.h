@@ -80,7 +80,7 @@ enum {
     EXPIRING = CLEARED,   /* Without OCCUPIED: given, but only until the task polls it. */
 };
 
-enum { POLLED = 'p', TRIED_LOCK = 'l' }; /* Events. `table.py` has the same letters. */
+enum { POLLED = 'p', TRIED_LOCK = 'l', REPLACED = 'r' }; /* Events. `table.py` has the same letters. */
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */
 
@@ -210,6 +210,7 @@ void excuse_if_unread(FILE *stream);
 void note_probe(const Place *place, int flags);
 void excuse_probes(const Place *place);
 void clear_old_file(const Place *place);
+void replace_old_file(const Place *place);
 void open_old_file(Place *place, int flags);
 bool needs_bait(const Place *place, int flags);
 void saw_reopening(int file);

@@ -65,6 +65,8 @@ class Stamp(NamedTuple):
 
 FRESH = Stamp(1)
 Stamps = dict[str, Stamp]  #: By name, for the files that are not just `FRESH`.
+#: Those of a tree that holds nothing, if the folder above it is there.
+ONLY_FOLDER: Stamps = {"": Stamp(0)}
 
 
 def walk(path: str, skip: Container[str] = ()) -> list[tuple[str, stat_result]]:
@@ -344,6 +346,10 @@ class Tree:
         return (
             {name: Stamp(*row) for name, row in marshal.loads(encoded).items()} if encoded else {}
         )
+
+    @property
+    def needs_folder(self) -> bool:
+        return bool(self.items or self.stamps)
 
     def unstamped(self) -> list[Buffer]:
         """Return the bytes that packing the extracted tree would give."""

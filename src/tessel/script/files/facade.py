@@ -269,11 +269,8 @@ class Files:
                 if kind == "named":
                     self._scratch.name(subject)
                     continue
-                if kind == "absent":
-                    self._history.absent[subject[0]] = ticket + subject[1]
-                    continue
-                if kind == "size":
-                    self._history.sizes[subject[0]] = ticket + subject[1], subject[2]
+                if kind == "left":
+                    self._history.note_left(ticket, *subject)
                     continue
                 if kind == "moves":
                     self._disk.followers.note(ticket, subject)
@@ -284,7 +281,7 @@ class Files:
                 if kind == "incomplete":
                     fault = self._publisher.incomplete(ticket, *subject)
                 else:
-                    fault = self._left_out(ticket, *subject)
+                    fault = self._left_out(ticket, *subject) if kind == "listing" else None
                 if fault and not self._fault:
                     self._fault, self._checked = fault, False
         if self._scratch.ended and self._lock.acquire(blocking=False):

@@ -7,15 +7,17 @@ whole histories, so only their numbers are kept, and the master makes the few th
 That delays the error, so the user is told, and may skip it.
 """
 
+import marshal
 import sys
 import threading
 from array import array
 from bisect import bisect_left, bisect_right
 from collections import deque
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from functools import cached_property
 from itertools import chain
+from typing import Any, NamedTuple
 
 from tessel.script.files.disk import Disk
 from tessel.script.files.names import parents
@@ -25,7 +27,9 @@ from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.updates import Base
 from tessel.script.link import JobStopped, Link
-from tessel.values.tree import READ, WRITE, Tree
+from tessel.values.report import read_report
+from tessel.values.tree import NO_FOLDER, READ, WRITE, Tree
+from tessel.values.uses import Uses
 from tessel.wire.script import Distrust, Report
 
 _TRIM_STEP = 65536
@@ -33,6 +37,19 @@ _NOTICE_SECONDS = 3.0
 #: The key of a note: a task has needed the output that it only replaces. If that could not be made
 #: again, the job has stopped, so later runs keep each such version until its replacer has settled.
 NEEDS_REPLACED = "needs-replaced"
+
+
+class Left(NamedTuple):
+    """What a task left at a declared path."""
+
+    mode: int  #: 0 for nothing.
+    size: int
+
+
+def notes_in(report: bytes) -> list[tuple[str, Any]]:
+    """Return what a task's worker has said of its declared paths."""
+    notes = read_report(report).files
+    return marshal.loads(notes) if notes else []
 
 
 class History:
@@ -45,9 +62,8 @@ class History:
         self.entered = (
             0  #: The last ticket whose writes are in the table. Its task may be done first.
         )
-        self.absent: dict[str, int] = {}  #: By path, the last settled version that is no file.
-        #: The same, with its size, for one that is empty, or whose program would write over a file.
-        self.sizes: dict[str, tuple[int, int]] = {}
+        self.left: dict[int, Left] = {}  #: By version, for as long as a later write may ask.
+        self._sweep_at = _TRIM_STEP
         self._tickets, self._versions = array("q"), array("q")
         self._paths: list[str] = []
         self._trim_at = _TRIM_STEP
@@ -71,6 +87,31 @@ class History:
             with self._disk.lock:
                 del self._tickets[:count], self._versions[:count], self._paths[:count]
             self._trim_at = len(self._paths) + _TRIM_STEP
+
+    def note_left(self, ticket: int, offset: int, mode: int, size: int) -> None:
+        self.left[ticket + offset] = Left(mode, size)
+        if len(self.left) > self._sweep_at and self._disk.lock.acquire(blocking=False):
+            try:
+                self._sweep()
+            finally:
+                self._disk.lock.release()
+
+    def learn_folders(self, paths: Iterable[str]) -> None:
+        """Done outputs are about to be used. Their tasks may have made their folders."""
+        entries, settled = [self._table.entries[path] for path in paths], self._link.settled
+        tickets = {e.ticket for e in entries if e.mode & NO_FOLDER and e.ticket >= settled}
+        for value in self._link.fetch([*tickets], partial=True, early=True) if tickets else ():
+            for kind, subject in () if isinstance(value, Report) else notes_in(Uses.load(value)[1]):
+                if kind == "folder":
+                    self._disk.set_folder_mode(*subject)
+
+    def _sweep(self) -> None:
+        """The script's thread goes on meanwhile. It adds a version to the history first."""
+        entered = self.entered
+        wanted = {entry.version for entry in self._table.entries.copy().values()}
+        wanted.update(self._versions[bisect_left(self._tickets, self._link.settled) :])
+        self.left = {v: left for v, left in self.left.items() if v in wanted or v > entered}
+        self._sweep_at = _TRIM_STEP + 2 * len(self.left)
 
     def progress(self, settled: int, failed: list[int]) -> None:
         self.failed += failed

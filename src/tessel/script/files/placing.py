@@ -63,10 +63,10 @@ def build(path: str, layers: list[Layer], old: str) -> None:
     for place, layer, span, *_ in layers:
         if place:
             tree.remove(path + place)
-            if layer.items:
+            if layer.needs_folder:
                 os.makedirs(os.path.dirname(path + place), exist_ok=True)
         layer.extract(path + place, time_ns=span[-1] if span else None)
-        if span and layer.stamps:
+        if span and layer.stamps and layer.items:
             set_times(path + place, times_in(layer, span, path + place, old + place))
 
 

@@ -182,6 +182,7 @@ class Publisher:
         if [path for path in unwritten if self._fall_back(path)]:
             self.publish(group[0] for group in tops)
             return
+        self._history.learn_folders(values)
         undone = [group for group in groups if values[group[0].path] is None]
         groups = [group for group in groups if values[group[0].path] is not None]
         with self._disk.lock:
@@ -380,8 +381,8 @@ class Publisher:
         if old != top and not exists(old):
             disk.loans.forget(old)
         self.overwriting.pop(top, None)
-        for each in group:
-            if each.mode & LEAVES_FOLDER:
+        for each, layer in zip(group, layers, strict=True):
+            if each.mode & LEAVES_FOLDER or (layer.content.stamps and not layer.content.items):
                 disk.make_folders(each.path.rpartition("/")[0])
         files = disk.written_in(top) if is_ahead else []
         for each, layer in zip(group, layers, strict=True):

@@ -35,6 +35,7 @@ class Catalog:
         self.whole: tuple[int, int] | None = None
         self.key: object = None  #: Of the stored version that it equals, if it is worth caching.
         self.listed: str | None = None  #: The path under which the script knows all its names.
+        self.has_folder = False  #: Whether the path's folder is sure to be there.
         self.young: set[str] | None = set()  #: Items with other times. None: any may have.
 
     @property
@@ -43,6 +44,8 @@ class Catalog:
 
     @property
     def stamps(self) -> tree.Stamps:
+        if self.has_folder and not self.census.items:
+            return tree.ONLY_FOLDER
         return self.stamper.stamps() if self.stamper else {}
 
     def pack(self, path: str, *, appended: bool = False) -> Packed:

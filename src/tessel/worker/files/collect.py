@@ -65,7 +65,7 @@ class Collector:
         #: Of the call to collect: the folders that it has dated, and whether it has set owners.
         self.dated: list[str] = []
         self.has_owners = False
-        self.reopened: set[str] = set()  #: See `intercept/stand_ins.c`. Or given its older file.
+        self.left: dict[str, tuple[int, int]] = {}  #: The mode and size of each of its outputs.
 
     def collect(
         self, call: Call, layout: Layout, appended: set[str], *, failed: bool, is_open: bool
@@ -73,6 +73,7 @@ class Collector:
         """Return what the task did wrong. `is_open` says that an output may yet change."""
         self._layout, self._appended, self._is_open = layout, appended, is_open
         self._folder_times: set[int] | None = None
+        self.left = {}
         written = [use for use in layout.uses if use.mode & WRITE]
         self._notes += [("moves", moves.end()) for moves in layout.moves]
         faults = [self._check(use) for use in layout.uses if use.is_checked]
@@ -189,6 +190,9 @@ class Collector:
                 if os.lstat(path).st_mode == self._layout.usual_mode:
                     os.chmod(path, permissions)
         catalog, is_appended, packed = use.catalog, use.real in self._appended, None
+        folder = use.real.rpartition("/")[0]
+        is_made = folder in self._layout.missing and os.path.isdir(self._root + folder)
+        catalog.has_folder |= is_made or bool(catalog.census.items)
         is_stored = failed or version not in self._unstored
         try:
             changes = self._review(use, path, thoroughly=is_stored or self._is_open)
@@ -202,12 +206,9 @@ class Collector:
             _make_packable(path)  # The script may catch this, and then gets the other files.
             catalog = use.catalog = Catalog(catalog.time_ns)
             packed, fault = Packed(path), str(error).replace(self._root, "")
-        if not catalog.census.items and not (failed or fault):
-            self._notes.append(("absent", (use.real, version - self._ticket)))
-        elif (item := catalog.census.items.get("")) and S_ISREG(item[1]):
-            is_told = use.real in self.reopened if item[2] else item[1] == self._layout.usual_mode
-            if is_told and mentions.SCRATCH not in use.real:
-                self._notes.append(("size", (use.real, version - self._ticket, item[2])))
+        if (item := catalog.census.items.get("")) or not (failed or fault):
+            self.left[use.real] = mode, size = item[1:3] if item else (0, 0)
+            self._notes.append(("left", (version - self._ticket, mode, size)))
         if failed or fault:
             self._unstored.discard(version)
         needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open

@@ -390,8 +390,9 @@ class Layout:
                 use.twin = use.real.removesuffix(part) + other
             if not fresh:
                 tree.remove(path + place)
-                if source.items:
+                if source.needs_folder:
                     os.makedirs(folder, exist_ok=True)
+            use.catalog.has_folder |= source.needs_folder and not part
             source.extract(path + place, part, time_ns=use.catalog.time_ns)
             if use.mode & (WRITE | DATED):
                 self._take_stamps(use, source, part, place)

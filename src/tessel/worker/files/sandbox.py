@@ -31,7 +31,7 @@ from tessel.worker.files.table import (
     LOST_PROGRAM,
     NOTED,
     OUT_OF_TURN,
-    REOPENED,
+    REPLACED,
     SENT_SIGNAL,
     TOOK_TURN,
     WRITTEN,
@@ -237,8 +237,6 @@ class Sandbox:
             dated = self._table.entries() if state & HAS_DATES else ()
             self._collector.dated = [path for path, entry in dated if entry.flags & DATED]
             self._collector.has_owners = bool(state & HAS_OWNERS)
-            self._collector.reopened = {p for p, entry in entries.items() if entry.flags & REOPENED}
-            self._collector.reopened.update(read.path for read in self._old_reads)
             is_open = bool(self._open_files.unfinished)
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open
@@ -246,13 +244,16 @@ class Sandbox:
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
-        if entries or self._old_reads:
+        if entries or self._old_reads or (layout and layout.occupied):
             locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
             uses = layout.uses if layout else ()
             rewritten = {use.real for use in uses if use.mode & tree.REPLACES}
             sizes, has_wants = layout.occupied if layout else {}, self._table.has_wants
             misled = stand_ins.misled(entries, sizes, rewritten, has_wants=has_wants, failed=failed)
             reads = [*self._old_reads, *misled]
+            if layout and not self.undeclared.given.is_remade(call):
+                settled = {*self._table.paths_with(REPLACED), *(r.path for r in self._old_reads)}
+                reads += stand_ins.inherited(sizes, self._collector.left, settled)
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
             self.undeclared.add_reads(reads)

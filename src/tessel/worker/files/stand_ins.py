@@ -1,7 +1,7 @@
 """Older files at the paths that a call only writes. See `intercept/stand_ins.c`."""
 
 from collections.abc import Container, Iterable, Iterator, Mapping
-from stat import S_IFREG
+from stat import S_IFREG, S_ISREG
 
 from tessel.values.sights import MISSING, UNSTEADY, Shape, Sight, in_tree
 from tessel.values.tree import Tree
@@ -34,6 +34,19 @@ def lay(view: View, occupied: Iterable[str], given: OldFiles, *, is_remade: bool
         elif not is_remade:
             view.table.mark(path, OCCUPIED)
     return reads
+
+
+def inherited(
+    sizes: Mapping[str, int | None], left: Mapping[str, tuple[int, int]], settled: Container[str]
+) -> Iterator[Read]:
+    """Yield a read of the permissions of each pending file that a call has written over.
+
+    Those that it has replaced, or was given, are `settled`.
+    """
+    for path, size in sizes.items():
+        mode, _ = left.get(path, (0, 0))
+        if size is None and S_ISREG(mode) and path not in settled:
+            yield Read(name_of(path), UNSTEADY, mode=mode, old=Old.PERMISSIONS)
 
 
 def misled(

@@ -20,7 +20,8 @@ SHARED, NOTHING, NO_FOLDER, RETAINED = (1 << bit for bit in range(19, 23))
 OCCUPIED, CLEARED, GUARDED, REOPENED, STOOD_IN, WANTED = (1 << bit for bit in range(23, 29))
 LOCKED, UNTRACKED, DATED = (1 << bit for bit in range(29, 32))
 FORBIDDEN, EXPIRING = STOOD_IN, CLEARED
-_TRIED_LOCK = "l"  # An event, as in `view.h`.
+#: Events: a task tried to lock an undeclared file, or put another in an old file's place.
+TRIED_LOCK, REPLACED = "lr"
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
@@ -113,9 +114,8 @@ class Table:
                 found.setdefault(f"/{folder}", []).append(set(names.split("/")) - {"", ".", ".."})
         return found
 
-    def tried_locks(self) -> list[str]:
-        """Return the undeclared files that the call has tried to lock, without waiting."""
-        return sorted({text[1:] for text, _ in self._all() if text.startswith(_TRIED_LOCK + "/")})
+    def paths_with(self, event: str) -> list[str]:
+        return sorted({text[1:] for text, _ in self._all() if text.startswith(event + "/")})
 
     def _all(self) -> Iterator[tuple[str, Entry]]:
         at, end = self.state[_FIRST], self.state[_END]

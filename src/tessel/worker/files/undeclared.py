@@ -23,6 +23,7 @@ from tessel.worker.files.given import Given
 from tessel.worker.files.listings import Listings
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
+from tessel.worker.files.table import TRIED_LOCK
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -166,7 +167,7 @@ class Undeclared:
                 seen.setdefault(path, Read(name_of(path), UNSTEADY)).has_moved = True
         uses.reads = list(seen.values())
         written = {change.path for change in found.changes}
-        for path in self._view.table.tried_locks():
+        for path in self._view.table.paths_with(TRIED_LOCK):
             if (path in seen or path in written) and not untracked.is_untracked(path):
                 is_private = path in written or self.given.at(path) is not None
                 held = self.given.locks.get(path, [])

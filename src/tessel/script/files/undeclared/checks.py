@@ -141,7 +141,7 @@ class Checker:
     def can_tell(self, task: Settled) -> bool:
         """What earlier appends leave is not known until they are on disk, nor writers' removals."""
         reads, ticket = task.uses.reads if task.uses else (), task.report.ticket
-        assumed = (read.path for read in reads if read.old in _DOUBTFUL)
+        assumed = (read.path for read in reads if read.old in (*_DOUBTFUL, Old.PERMISSIONS))
         if not all(self._past.knows_replaced(path, ticket) for path in assumed):
             return False
         if not self._ahead:
@@ -195,6 +195,12 @@ class Checker:
             has_raced = report.floor >= 0 and locks.may_have_changed(path, ticket)
             is_same = read.locks == locks.at(path, ticket) and (read.was_given or not has_raced)
             return None if is_same else Stale(path, False, Cause.HELD, [])
+        if read.old is Old.PERMISSIONS:
+            left = self._past.replaced(path, ticket)
+            is_writable = left and left.mode & S_IWUSR
+            if not (left and S_ISREG(left.mode)) or (left.mode == read.mode and is_writable):
+                return None
+            return Stale(path, False, Cause.OLD, [], old=read.old if is_writable else Old.NEEDED)
         if read.old in _DOUBTFUL and not self._past.replaces_nothing(path, ticket):
             if read.old is Old.COVERED and not self._covers(path, ticket, read.sight.size):
                 return Stale(path, False, Cause.OLD, [], old=Old.NEEDED)

@@ -8,6 +8,7 @@ one whose calls depend on each other, and from then on they run in order.
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from stat import S_ISREG
 
 from tessel.script.files.history import NEEDS_REPLACED
 from tessel.script.files.names import shown
@@ -129,7 +130,12 @@ class Gifts:
                 self._redo.ordered_sites.append(report.site)
                 continue
             if each.old:
-                is_known = is_oldest and self._past.replaces_nothing(each.path, report.ticket)
+                if each.old is Old.PERMISSIONS and any(
+                    o.old != each.old for o in stale if o.path == each.path
+                ):
+                    continue  # It gets the real file.
+                is_absent = self._past.replaces_nothing(each.path, report.ticket)
+                is_known = is_oldest and (is_absent or each.old is Old.PERMISSIONS)
                 if not (is_known or self._past.is_first_write(each.path, report.ticket)):
                     if not is_oldest:
                         raise _CannotGive(each.path, "an earlier task may yet change it")
@@ -186,8 +192,9 @@ class Gifts:
         if stale.old and self._past.replaces_nothing(folder, ticket):
             yield folder, Held(MISSING)
             return
-        if stale.old and not self._past.replaces_more(folder, ticket, 0):
-            yield folder, self._past.empty_file()  # Its task need not run again for that.
+        left = self._past.replaced(folder, ticket) if stale.old else None
+        if left and S_ISREG(left.mode) and (stale.old is Old.PERMISSIONS or not left.size):
+            yield folder, self._past.stand_in(left)  # Its task need not run again for that.
             return
         held, paths = self._past.at(folder, ticket), {folder}
         if stale.old:

@@ -8,15 +8,14 @@ import sys
 import time
 from collections import OrderedDict, deque
 from itertools import takewhile
-from stat import S_IFREG, S_ISDIR
+from stat import S_ISDIR
 from typing import NamedTuple
 
 from tessel.script.files.disk import Disk
-from tessel.script.files.history import History
+from tessel.script.files.history import History, Left, notes_in
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
-from tessel.script.files.operands import LEAVES_FOLDER
 from tessel.script.files.stashes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.locks import Locks
@@ -204,21 +203,33 @@ class Past:
         """Whether a task's declared write replaces what is on disk, and not another task's."""
         return self._table.above(path) == [path] and self._table.entries[path].first == ticket
 
+    def learn(self, ticket: int, report: bytes) -> None:
+        """Take what a task left at its declared paths, before it has settled."""
+        for kind, subject in notes_in(report):
+            if kind == "left":
+                self._history.note_left(ticket, *subject)
+
     def knows_replaced(self, path: str, ticket: int) -> bool:
-        """Whether `replaces_nothing` can tell yet."""
-        return self._history.replaced_by(ticket, path) < self._link.settled
+        """Whether `replaced` can tell yet."""
+        version = self._history.replaced_by(ticket, path)
+        return version < self._link.settled or version in self._history.left
+
+    def replaced(self, path: str, ticket: int) -> Left | None:
+        """Return what the last task to declare a write before this one left, if that is known."""
+        return self._history.left.get(self._history.replaced_by(ticket, path))
 
     def replaces_nothing(self, path: str, ticket: int) -> bool:
-        """Whether the last task to declare a write before this one left no file."""
-        return self._history.replaced_by(ticket, path) == self._history.absent.get(path)
+        return (left := self.replaced(path, ticket)) is not None and not left.mode
 
     def replaces_more(self, path: str, ticket: int, size: int) -> bool:
-        """Whether that task left more bytes. One that has not said is taken to have left one."""
-        version, old_size = self._history.sizes.get(path, (0, 1))
-        return (old_size if version == self._history.replaced_by(ticket, path) else 1) > size
+        """Whether that task may have left more bytes. A worker knows the size of a file on disk."""
+        if left := self.replaced(path, ticket):
+            return left.size > size
+        return not size or bool(self._history.replaced_by(ticket, path))
 
-    def empty_file(self) -> Held:
-        content = Tree(tree.pack_one(S_IFREG | 0o666 & ~self._disk.umask, b""))
+    def stand_in(self, left: Left) -> Held:
+        """Return a file for a task that uses none of its bytes."""
+        content = Tree(tree.pack_one(left.mode, bytes(bool(left.size))))
         return Held(sights.in_tree(content), None, content, "", True)
 
     def is_settled(self, path: str) -> bool:
@@ -308,13 +319,11 @@ class Past:
         """Whether a task before this one left anything at a pending path, if only for a time."""
         if (entry := self._table.entries.get(path)) is None or entry.first >= ticket:
             return False
-        if entry.mode & LEAVES_FOLDER:
-            return True
         versions = {entry.version, *dict(self._history.replaced_after(entry.first, [path]))}
         for version in sorted(filter(ticket.__gt__, versions), reverse=True):
             (value,) = self._link.fetch([version], partial=True, early=True, most=_EMPTY_BYTES)
-            if value == TOO_LARGE or (isinstance(value, bytes | memoryview) and Tree(value).items):
-                return True
+            if isinstance(value, bytes | memoryview):  # Or else its task failed.
+                return value == TOO_LARGE or Tree(value).needs_folder
         return False
 
     def _keep(self, place: str) -> Held:

@@ -166,9 +166,11 @@ class Retirer:
 
     def _retire(self, batch: list[Settled]) -> None:
         self._load(batch)
-        for task in batch:
-            if task.uses and any(read.old for read in task.uses.reads):
-                self._past.await_entry(task.report.ticket)
+        replacing = [t for t in batch if t.uses and any(read.old for read in t.uses.reads)]
+        for task in batch if replacing else ():
+            self._past.learn(task.report.ticket, task.report.data)
+        if replacing:
+            self._past.await_entry(replacing[-1].report.ticket)
         with self._disk.lock:
             if self._is_closed:
                 return

@@ -1,0 +1,31 @@
+# What became of a file
+
+## The problem
+
+A call that only writes a path does not wait for the last writer, and so runs without its file. Four open bugs came from what that file
+would have changed: bytes that a program left in place, permissions that an overwritten file keeps, a protected folder, and a renamed log.
+In each, Tessel had a guess where it needed a fact. A writer said its size only if its own program seemed to be of the kind that
+overwrites. Permissions were found by reading the task's code for `chmod`.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Wait whenever the old file is touched | Of 20 ordinary writers, 9 open it without emptying it, and all three netCDF writers read it first. Loops that reuse `history.nc` would be serial. |
+| Keep the facts in the version | A version that a later call replaces may never be stored, and that is just the one that is asked about. They go in the ticket. |
+| Give the inherited permissions as the file is published | Tasks that read it meanwhile see others, and may copy them. |
+| **Every writer says what it left, and every overwrite of a pending file is checked as it retires** | Chosen. A call that finds other permissions than it left runs again, on a stand-in that has them. One that may have left old bytes runs on the real file. A call that removed or replaced the file takes nothing from it. |
+
+A version that holds no file now says whether its folder is there. The seeded scenes of `test_interleavings.py` found that a folder was lost with its last file.
+
+The script asks for a ticket early if it uses an output whose folder the task had to make. A renamed log follows unless another
+process has it open, where any running program used to stop that. If it cannot follow, the call is refused: the worker has seen the rename, so nothing is guessed from the content.
+
+## The cost
+
+The result of a call that overwrites a pending file is withheld until all earlier tasks have retired, as it already was for netCDF.
+
+## Not done
+
+The plan was to repeat each rename and link on the real inode, and delete `followers.py`. That changes how files are published, which was being rebuilt.
+The search of the code for `chmod` stays too. For a lone file it now only spares a second attempt, but for the files inside a pending folder it still decides.
