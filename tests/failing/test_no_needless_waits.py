@@ -25,7 +25,7 @@ BLOCKS = {
     "files": "with open('log', 'w'), tempfile.TemporaryDirectory(), np.errstate(): main()",
     "wrappers": """
         from unittest import mock
-        with tempfile.NamedTemporaryFile(), mock.patch("math.tau", 6): main()
+        with mock.patch("math.tau", 6): main()
     """,
     "stack": """
         with contextlib.ExitStack() as stack:

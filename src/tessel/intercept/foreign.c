@@ -1,8 +1,7 @@
 /* Starting a program that does not call this library: a static one, or one written in Go.
  *
  * A tracer, which is no relative of the program's, redirects its system calls; see `tracer.c`.
- * Where that cannot be, the program is given the private paths of the task's files in its arguments
- * and its environment.
+ * Where that cannot be, see `untraced.c`.
  */
 #include "view.h"
 
@@ -13,6 +12,8 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
+
+#define TRACER "tessel-tracer"
 
 /* These change what paths mean, or need privileges that a traced program cannot gain. */
 static const char *const containers[] = {"apptainer", "singularity", "docker", "podman",
@@ -45,6 +46,7 @@ static void become_tracer(pid_t program, int line) {
     sigfillset(&all);
     sigprocmask(SIG_BLOCK, &all, NULL);
     signal(SIGCHLD, SIG_DFL);
+    prctl(PR_SET_NAME, TRACER);
     each_entry("/proc/self/fd", close_other, &line); /* Or the program's pipes would not end. */
     pid_t own = getpid();
     bool is_tracing =
@@ -57,7 +59,7 @@ static void become_tracer(pid_t program, int line) {
 static bool start_tracer(void) {
     int line[2];
     pid_t program = getpid(), tracer;
-    bool is_traced = false;
+    bool has_tracer = false;
     if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, line) < 0)
         return false;
     pid_t parent = fork();
@@ -71,32 +73,26 @@ static bool start_tracer(void) {
         waitpid(parent, NULL, 0);
     if (read(line[0], &tracer, sizeof tracer) > 0) {
         prctl(PR_SET_PTRACER, tracer);
-        if (write(line[0], "", 1) <= 0 || read(line[0], &is_traced, sizeof is_traced) <= 0)
+        if (write(line[0], "", 1) <= 0 || read(line[0], &has_tracer, sizeof has_tracer) <= 0)
             return false;
     }
-    return is_traced && stop_at_path_calls();
+    return has_tracer && stop_at_path_calls();
 }
 
-static char *with_private_path(char *text) {
-    Place place;
-    char *equals = strchr(text, '='), *path = equals ? equals + 1 : text, *changed;
-    if (resolve(&place, AT_FDCWD, path, FOLLOW) < 0 || place.side != PRIVATE)
-        return text;
-    if (!(place.flags & DECLARED) && !place.status.st_mode)
-        return text;
-    copy_up(&place, 0);
-    return asprintf(&changed, "%.*s%s", (int)(path - text), text, place.path) < 0 ? text : changed;
+/* A traced program's children have its tracer, and can get no other. */
+bool is_traced(void) {
+    char text[4096] = "", path[64];
+    read_start("/proc/self/status", text, sizeof text - 1);
+    const char *line = strstr(text, "\nTracerPid:");
+    snprintf(path, sizeof path, "/proc/%d/comm", line ? atoi(line + 11) : 0);
+    return read_start(path, text, sizeof TRACER) > 0 && !strncmp(text, TRACER "\n", sizeof TRACER);
 }
 
 void run_foreign(const char *path, char **arguments) {
     if (is_viewing())
         note_fault(UNSEEN_WRITES);
-    if (!can_be_traced(path) || !start_tracer()) {
-        for (char **each = arguments + !!*arguments; *each; each++)
-            *each = with_private_path(*each);
-        for (char **each = environ; *each; each++)
-            *each = with_private_path(*each);
-    }
+    if (!(can_be_traced(path) && start_tracer()) && !prepare_untraced(path, arguments))
+        _exit(126);
     KERNEL(execve, path, arguments, environ);
     fprintf(stderr, "%s: %s\n", *arguments, strerror(errno));
     _exit(126);

@@ -96,6 +96,13 @@ unsigned flags_of(const char *name) {
     return (lasting ? lasting->flags : 0) | (entry ? entry->flags : 0);
 }
 
+/* Goes through the call's entries. */
+void each_flagged(void (*visit)(const char *name, unsigned flags, void *context), void *context) {
+    for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
+        if (ENTRY(at)->flags)
+            visit(ENTRY(at)->name, ENTRY(at)->flags, context);
+}
+
 static int64_t nanoseconds(struct timespec time) { return time.tv_sec * 1000000000 + time.tv_nsec; }
 
 /* The first status that is `found` stays. */
@@ -211,7 +218,7 @@ void attach(const char *address) {
     }
 }
 
-static long read_start(const char *path, char *text, size_t size) {
+long read_start(const char *path, char *text, size_t size) {
     int file = KERNEL(openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
     long length = KERNEL(read, file, text, size);
     KERNEL(close, file);

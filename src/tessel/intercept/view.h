@@ -74,6 +74,7 @@ enum {
 /* These share bits with flags that their paths never have. */
 enum {
     BAITED = GIVEN,      /* Of a declared file; see `stand_ins.c`. */
+    ONLY_READ = LOADED,  /* Of a declared path; see `untraced.c`. */
     FORTRANS = EXECUTED, /* Of a bait: a Fortran program was given it, */
     NOTICED = LISTED,    /* and its path has been used since. */
     FORBIDDEN = STOOD_IN, /* Without OCCUPIED: another's file, which the task may only replace. */
@@ -88,6 +89,7 @@ enum { POLLED = 'p', TRIED_LOCK = 'l', REPLACED = 'r' }; /* Events. `table.py` h
 enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
 enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                              /* `locks.c` */
+enum { HAS_UNTRACED = 32768 };                  /* `untraced.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* The first, of declared paths. */
 
@@ -183,6 +185,8 @@ bool is_viewing(void);
 const char *view_root(void);
 char *without_root(char *path);
 unsigned flags_of(const char *name);
+void each_flagged(void (*visit)(const char *name, unsigned flags, void *context), void *context);
+long read_start(const char *path, char *text, size_t size);
 long count_event(char event, const char *name);
 void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);
@@ -243,7 +247,11 @@ void start(void);
 const char *library_path(void);
 
 /* foreign.c */
+bool is_traced(void);
 void run_foreign(const char *path, char **arguments);
+
+/* untraced.c */
+bool prepare_untraced(const char *program, char **arguments); /* Returns whether it may start. */
 
 /* tracer.c */
 bool seize(pid_t program);

@@ -7,7 +7,7 @@ other call's would have ended the script, and `failures` lets only a sync that a
 import ast
 import contextlib
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from types import CodeType, FrameType
 from typing import Any
 
@@ -15,7 +15,7 @@ from tessel.script import blocks
 from tessel.script._calling import nearest, place_of
 from tessel.script._stack import exit_at
 from tessel.script.blocks import Clause, With
-from tessel.script.gating import loader, sources
+from tessel.script.gating import sources
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_tessel_file
 
@@ -33,7 +33,9 @@ class TooLateToCatch(BaseException):
 class Catchers:
     """Remembers the places that calls are made from."""
 
-    def __init__(self) -> None:
+    def __init__(self, has_script: Callable[[], bool]) -> None:
+        """`has_script` is whether Tessel runs a script, and is not a guest in another program."""
+        self._has_script = has_script
         # All are by `place_of`, which holds while the code is alive.
         self._guards: dict[int, list[Clause | With]] = {}
         #: Those with no guard: None if the frames further out decide, and True if there are none.
@@ -51,7 +53,7 @@ class Catchers:
         """Say whether an exception here is sure to end the script, with no library between."""
         while isinstance(answer := nearest(frame, self._is_plain), FrameType):
             self._codes.append(answer.f_code)
-            self._is_plain[place_of(answer)] = _is_plain(answer)
+            self._is_plain[place_of(answer)] = self._judge(answer)
         return bool(answer) and self.find(frame) is None
 
     def for_late(self, error: BaseException, frame: FrameType) -> BaseException:
@@ -68,7 +70,7 @@ class Catchers:
 
     def for_unsent(self, error: BaseException, frame: FrameType) -> BaseException:
         """Line by line nothing has to travel, so only a handler that expects this may go on."""
-        is_news = isinstance(error, CannotTravel) and loader.has_script
+        is_news = isinstance(error, CannotTravel) and self._has_script()
         for catcher, guard in self._around(frame) if is_news else ():
             if isinstance(guard, Clause):
                 if "CannotTravel" in guard.names or guard.names == {"TypeError"}:
@@ -85,9 +87,9 @@ class Catchers:
         frame: Any = start
         while frame is not None and type(frame := nearest(frame, self._unguarded)) is FrameType:
             for guard in self._guards_of(frame):
-                if self._catches(frame, guard) and not _is_hosts(frame, guard):
+                if self._catches(frame, guard) and not self._is_hosts(frame, guard):
                     yield frame, guard
-            frame = None if _is_outermost(frame) else frame.f_back
+            frame = None if self._is_outermost(frame) else frame.f_back
 
     def _guards_of(self, frame: FrameType) -> list[Clause | With]:
         if (place := place_of(frame)) not in self._guards:
@@ -103,7 +105,7 @@ class Catchers:
             ]
             self._codes.append(code)
             if not self._guards[place]:
-                self._unguarded[place] = _is_outermost(frame) or None
+                self._unguarded[place] = self._is_outermost(frame) or None
         return self._guards[place]
 
     def _catches(self, frame: FrameType, guard: Clause | With) -> bool:
@@ -138,32 +140,29 @@ class Catchers:
             generator = generator.gi_yieldfrom
         return False
 
+    def _is_outermost(self, frame: FrameType) -> bool:
+        """Whether this is the top of the script, or of a cell, which waits at its end."""
+        if frame.f_code.co_name != "<module>" or frame.f_globals.get("__name__") != "__main__":
+            return frame.f_globals.get("__name__") in _RUNNERS
+        if (back := frame.f_back) is None or back.f_globals.get("__name__") in _RUNNERS:
+            return True
+        return not (self._has_script() or sources.is_users(back.f_code.co_filename))
 
-def _is_outermost(frame: FrameType) -> bool:
-    """Whether this is the top of the script, or of a notebook's cell, which waits at its end."""
-    if frame.f_code.co_name != "<module>" or frame.f_globals.get("__name__") != "__main__":
-        return frame.f_globals.get("__name__") in _RUNNERS
-    if (back := frame.f_back) is None or back.f_globals.get("__name__") in _RUNNERS:
-        return True
-    return not (loader.has_script or sources.is_users(back.f_code.co_filename))
+    def _is_hosts(self, frame: FrameType, guard: Clause | With) -> bool:
+        """Whether this belongs to a library that runs the whole script, as pytest or Click does."""
+        outer: FrameType | None = frame
+        while outer is not None and not sources.is_users(outer.f_code.co_filename):
+            outer = outer.f_back
+        if outer is None:
+            return not self._has_script() and threading.current_thread() is threading.main_thread()
+        if outer is frame or (isinstance(guard, Clause) and guard.is_for_anything):
+            return False
+        return self._is_outermost(outer) and blocks.is_last_statement(outer.f_code, outer.f_lasti)
 
-
-def _is_hosts(frame: FrameType, guard: Clause | With) -> bool:
-    """Whether this belongs to a library that runs the whole script, as pytest or Click does."""
-    outer: FrameType | None = frame
-    while outer is not None and not sources.is_users(outer.f_code.co_filename):
-        outer = outer.f_back
-    if outer is None:
-        return not loader.has_script and threading.current_thread() is threading.main_thread()
-    if outer is frame or (isinstance(guard, Clause) and guard.is_for_anything):
-        return False
-    return _is_outermost(outer) and blocks.is_last_statement(outer.f_code, outer.f_lasti)
-
-
-def _is_plain(frame: FrameType) -> bool | None:
-    if not sources.is_users(frame.f_code.co_filename) or _answers_python(frame.f_code):
-        return False
-    return _is_outermost(frame) or None
+    def _judge(self, frame: FrameType) -> bool | None:
+        if not sources.is_users(frame.f_code.co_filename) or _answers_python(frame.f_code):
+            return False
+        return self._is_outermost(frame) or None
 
 
 def _answers_python(code: CodeType) -> bool:

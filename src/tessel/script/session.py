@@ -89,7 +89,7 @@ class Session(engine.Engine):
             layers_of=self._layers_of,
         )
         self._progress = Progress(link, options, started)
-        self._sites = Sites(link)
+        self._sites = Sites(link, lambda: loader.has_script)
         self._failures = Failures(
             link, self._sites, self._on_raise, lambda: bool(self._files.retirer.behind)
         )

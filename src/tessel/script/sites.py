@@ -3,6 +3,7 @@
 A handler can only catch a task's exception if the call waits. So it does wait; see `catchers`.
 """
 
+import sys
 from collections.abc import Callable, Sequence
 from types import FrameType
 
@@ -95,14 +96,14 @@ class Split:
 
 
 class Sites:
-    def __init__(self, link: Link) -> None:
+    def __init__(self, link: Link, has_script: Callable[[], bool]) -> None:
         self.by_number: list[Site] = []
         #: By ticket, for each replay of updates from several sites: the site of each.
         self.of_replays: dict[int, Sequence[int]] = {}
         self.of_parts: dict[int, Split] = {}  #: By ticket, for each replay on a part.
         self._link = link
         self._sites: dict[tuple[int, str], Site] = {}  # By `place_of`. A site keeps its code alive.
-        self.catchers = Catchers()
+        self.catchers = Catchers(has_script)
         self.mapping: list[
             FrameType
         ] = []  #: Frames that are in `tessel.map`, which waits at its end.
@@ -119,8 +120,9 @@ class Sites:
         if site.after_call is not None:
             site.after_call()
         if caller in self.mapping:
-            return site.writes and self.catchers.find(caller) is not None
-        if site.is_direct:
+            # A library that maps gets the first exception anyway, and its handlers are many.
+            caller = sys._getframe() if site.writes else caller
+        elif site.is_direct:
             return True
         if (catcher := self.catchers.find(caller)) is None:
             return False

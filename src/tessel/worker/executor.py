@@ -458,6 +458,7 @@ class Executor:
             os._exit(error.code or 0 if isinstance(error, SystemExit) else 1)  # type: ignore[arg-type]
         if self._in_sandbox or self._view_state[0]:
             self._leave_sandbox(call, failed=True)
+            error = errors.raised[0] if errors.raised else error
         is_killed = failures.is_of_killed_program(error) and not self._gauge.has_signalled
         self._outputs.is_doubtful |= self._sandbox.may_have_filled_disk() or is_killed
         failure = failures.describe(error, self._kinds[call.kind].name, self._encode_now)

@@ -40,7 +40,7 @@ from tessel.worker.files.mentions import SCRATCH
 from tessel.worker.files.moves import Moves
 from tessel.worker.files.shelf import Shelf
 from tessel.worker.files.stamps import Pins, Stamper
-from tessel.worker.files.table import FORBIDDEN, GUARDED, SHARED
+from tessel.worker.files.table import FORBIDDEN, GUARDED, ONLY_READ, SHARED
 from tessel.worker.files.view import View
 from tessel.worker.storage import Inputs
 
@@ -193,6 +193,9 @@ class Layout:
         if missing:
             missing -= {use.real.rpartition("/")[0] for use in uses if use.sources}
         self._view.declare(paths, folders, missing)
+        for path in paths:
+            if root + path not in self.written:
+                self._view.table.mark(path, ONLY_READ)
         for path in self._protected:
             self._view.table.mark(path, GUARDED)
         for path in self._forbidden:

@@ -6,13 +6,13 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from tessel.values import tree
+from tessel.values import errors, tree
 from tessel.values.codec import Encoding
 from tessel.values.sights import UNSTEADY
 from tessel.values.uses import Read, name_of
 from tessel.wire.work import Call
 from tessel.worker import rooting
-from tessel.worker.files import footprint, mentions, stand_ins
+from tessel.worker.files import footprint, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import How, Kind
@@ -27,6 +27,7 @@ from tessel.worker.files.table import (
     HAS_DATES,
     HAS_OWNERS,
     HAS_REMOVED,
+    HAS_UNTRACED,
     LOCKED,
     LOST_PROGRAM,
     NOTED,
@@ -150,6 +151,8 @@ class Sandbox:
                 may_have_removed=bool(state & HAS_REMOVED) or self._disk.is_blind
             )
             self._disk.check(failed=failed)
+            if state & HAS_UNTRACED and (fault := untraced.find_fault(self._table, self.view.root)):
+                errors.raised.append(fault)  # It stands for whatever else the task has raised.
         self.lost_program = state & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
         self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN)) or self.lost_program
         try:
@@ -160,6 +163,8 @@ class Sandbox:
                 raise
             faults = [str(blamed)]
         self.forget()
+        if errors.raised and not failed:
+            raise errors.raised[0]
         if faults and not failed:
             raise FileFault(faults[0])
 

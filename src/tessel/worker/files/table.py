@@ -25,6 +25,8 @@ TRIED_LOCK, REPLACED = "lr"
 #: In the table's state: a task used an undeclared path; it used more than the table holds.
 NOTED, FULL = 2, 4
 OUT_OF_TURN, TOOK_TURN, DIVERTED = 8, 16, 16384  #: See `locks.c`.
+HAS_UNTRACED = 32768  #: See `untraced.c`.
+ONLY_READ = 1 << 4  #: A flag of a declared path, for the same.
 LOST_PROGRAM, SENT_SIGNAL = 128, 256  #: See `children.c`.
 HAS_REMOVED, HAS_OWNERS, HAS_DATES = 512, 1024, 2048  #: The first, only of declared paths.
 
