@@ -6,13 +6,13 @@ import os
 from collections.abc import Iterable
 from pathlib import Path
 
-from tessel.values import tree
+from tessel.values import errors, tree
 from tessel.values.codec import Encoding
 from tessel.values.sights import UNSTEADY
 from tessel.values.uses import Read, name_of
 from tessel.wire.work import Call
 from tessel.worker import rooting
-from tessel.worker.files import footprint, mentions, stand_ins
+from tessel.worker.files import footprint, mentions, stand_ins, untraced
 from tessel.worker.files.collect import Collector, Notes
 from tessel.worker.files.faults import DISK_ERRORS, DiskFaults
 from tessel.worker.files.footprint import How, Kind
@@ -27,11 +27,12 @@ from tessel.worker.files.table import (
     HAS_DATES,
     HAS_OWNERS,
     HAS_REMOVED,
+    HAS_UNTRACED,
     LOCKED,
     LOST_PROGRAM,
     NOTED,
     OUT_OF_TURN,
-    REOPENED,
+    REPLACED,
     SENT_SIGNAL,
     TOOK_TURN,
     WRITTEN,
@@ -150,6 +151,8 @@ class Sandbox:
                 may_have_removed=bool(state & HAS_REMOVED) or self._disk.is_blind
             )
             self._disk.check(failed=failed)
+            if state & HAS_UNTRACED and (fault := untraced.find_fault(self._table, self.view.root)):
+                errors.raised.append(fault)  # It stands for whatever else the task has raised.
         self.lost_program = state & (LOST_PROGRAM | SENT_SIGNAL) == LOST_PROGRAM
         self.must_stop = bool(state & (TOOK_TURN | OUT_OF_TURN)) or self.lost_program
         try:
@@ -160,6 +163,8 @@ class Sandbox:
                 raise
             faults = [str(blamed)]
         self.forget()
+        if errors.raised and not failed:
+            raise errors.raised[0]
         if faults and not failed:
             raise FileFault(faults[0])
 
@@ -237,8 +242,6 @@ class Sandbox:
             dated = self._table.entries() if state & HAS_DATES else ()
             self._collector.dated = [path for path, entry in dated if entry.flags & DATED]
             self._collector.has_owners = bool(state & HAS_OWNERS)
-            self._collector.reopened = {p for p, entry in entries.items() if entry.flags & REOPENED}
-            self._collector.reopened.update(read.path for read in self._old_reads)
             is_open = bool(self._open_files.unfinished)
             faults += self._collector.collect(
                 call, layout, appended, failed=failed, is_open=is_open
@@ -246,13 +249,16 @@ class Sandbox:
         self._is_tidy = not (layout or self.view.given) or self.view.mirror.is_empty()
         if entries or not self._is_tidy or self._open_files.logs:
             self._hand_over(call, entries or dict(self._table.entries()), failed)
-        if entries or self._old_reads:
+        if entries or self._old_reads or (layout and layout.occupied):
             locks = (path for path, entry in entries.items() if entry.flags & LOCKED)
             uses = layout.uses if layout else ()
             rewritten = {use.real for use in uses if use.mode & tree.REPLACES}
             sizes, has_wants = layout.occupied if layout else {}, self._table.has_wants
             misled = stand_ins.misled(entries, sizes, rewritten, has_wants=has_wants, failed=failed)
             reads = [*self._old_reads, *misled]
+            if layout and not self.undeclared.given.is_remade(call):
+                settled = {*self._table.paths_with(REPLACED), *(r.path for r in self._old_reads)}
+                reads += stand_ins.inherited(sizes, self._collector.left, settled)
             if state & OUT_OF_TURN:
                 reads.append(Read(name_of(next(locks, "")), UNSTEADY, is_lock=True))
             self.undeclared.add_reads(reads)
