@@ -67,12 +67,11 @@ def test_rows_are_added_once(way, start, study, cluster, tmp_path):
     for each in (study, unbroken) if start else ():
         (each.work / "rows").write_text(start)
     study.fail(script(study, 3, way))
-    # After a power cut, a file that both tasks and the script were changing stops the run.
-    (study.fail if "updated" in way else study.crash)(script(study, 2, way))
+    study.crash(script(study, 2, way))
     resumed = study.run(script(study, 5, way) + SHOW)
     assert resumed.stdout == unbroken.run(script(unbroken, 5, way) + SHOW, "--sequential").stdout
     assert (study.files(), study.saved()) == (unbroken.files(), [])
-    assert not list(study.home.glob("originals/*"))
+    assert study.is_tidy()
 
 
 def test_so_they_are_from_another_home(study, tmp_path):
@@ -82,38 +81,17 @@ def test_so_they_are_from_another_home(study, tmp_path):
     assert study.files()["rows"] == "0\n1\n4\n"
 
 
-@pytest.mark.parametrize("rest", ["", 'open("rows", "a").close()\n'])
-def test_an_analysis_reads_the_rows_of_the_last_run(rest, study):
-    study.fail(rest + script(study, 3))
-    assert study.run(rest + script(study, 0) + SHOW).stdout == "0\n1\n4\n\n"
-    assert (study.files()["rows"], study.saved()) == ("0\n1\n4\n", [])
-
-
-def test_a_new_line_adds_to_the_rows_of_the_last_run(study):
-    study.fail(script(study, 3))
-    study.run(script(study, 0) + 'print("sum", file=open("rows", "a"))')
-    assert (study.files()["rows"], study.saved()) == ("0\n1\n4\nsum\n", [])
-
-
 def test_other_rows_replace_those_of_the_last_run_which_are_saved(study):
     study.fail(script(study, 3))
     study.run(script(study, 3).replace("number**2", "number**3"))
     assert (study.files()["rows"], study.saved()) == ("0\n1\n8\n", ["rows=0\n1\n4\n"])
 
 
-def test_a_run_that_has_read_the_last_runs_rows_does_not_repeat_them(study):
-    (study.work / "rows").write_text("old\n")
-    study.fail(script(study, 2))
-    assert "twice" in study.run(SHOW + script(study, 2), status=1).stderr
-    assert study.run(SHOW + script(study, 2)).stdout == "old\n\n"
-    assert study.files()["rows"] == "old\n0\n1\n"
-
-
 def test_a_note_that_the_user_has_added_stays(study):
     study.fail(script(study, 1))
     (study.work / "rows").write_text("0\nmine\n")
     study.run(script(study, 1))
-    assert study.files()["rows"] == "0\nmine\n"
+    assert study.files()["rows"] == "mine\n0\n"
 
 
 def test_rows_are_there_once_though_other_jobs_add_between_the_runs(study):
@@ -121,15 +99,15 @@ def test_rows_are_there_once_though_other_jobs_add_between_the_runs(study):
         study.fail(script(study, count))
         study.run('print("other", file=open("rows", "a"))', "--job", study.work.parent.name)
     study.run(script(study, 3))
-    assert study.files()["rows"] == "0\nother\n1\nother\n4\n"
+    assert study.files()["rows"] == "other\nother\n0\n1\n4\n"
 
 
 def test_rows_of_another_job_stay(study):
     other = 'subprocess.run([sys.executable, "-m", "tessel", "run", "../other.py"], check=True)'
     (study.work / "../other.py").write_text('print("other", file=open("rows", "a"))')
     study.fail(script(study, 1) + f"import sys; {other}")
-    assert "another job" in study.run(script(study, 1)).stderr
-    assert study.files()["rows"] == "0\nother\n0\n"
+    assert "others added" in study.run(script(study, 1)).stderr
+    assert study.files()["rows"] == "other\n0\n"
 
 
 @pytest.mark.parametrize("how", ["fresh", "untracked"])
@@ -138,4 +116,27 @@ def test_rows_can_be_left_alone(how, study):
     study.fail(lines)
     study.run(lines, *["--fresh"] * (how == "fresh"))
     assert study.files()["rows"] == "0\n1\n0\n1\n"
-    assert not list(study.home.glob("originals/*"))
+    assert study.is_tidy()
+
+
+@pytest.mark.parametrize("rest", ["", 'open("rows", "a").close()\n'])
+def test_an_analysis_is_told_to_keep_the_rows_of_the_last_run(rest, study):
+    study.fail(rest + script(study, 3))
+    assert "--keep" in study.run(rest + script(study, 0) + SHOW, status=1).stderr
+    assert study.run(rest + script(study, 0) + SHOW, "--keep").stdout == "0\n1\n4\n\n"
+    assert (study.files()["rows"], study.saved()) == ("0\n1\n4\n", [])
+
+
+@pytest.mark.parametrize("options", [["--keep"], []])
+def test_a_new_line_adds_to_the_rows_of_the_last_run_or_they_are_saved(options, study):
+    study.fail(script(study, 3))
+    study.run(script(study, 0) + 'print("sum", file=open("rows", "a"))', *options)
+    expected = ("0\n1\n4\nsum\n", []) if options else ("sum\n", ["rows=0\n1\n4\n"])
+    assert (study.files()["rows"], study.saved()) == expected
+
+
+def test_a_run_that_reads_the_rows_first_does_not_see_the_last_runs(study):
+    (study.work / "rows").write_text("old\n")
+    study.fail(script(study, 2))
+    assert study.run(SHOW + script(study, 2)).stdout == "old\n\n"
+    assert study.files()["rows"] == "old\n0\n1\n"

@@ -1,4 +1,4 @@
-"""A run with neither the journal nor the records of an earlier job does not repeat its updates."""
+"""A run with none of the ledgers or homes of an earlier one does not repeat its updates."""
 
 import os
 import shutil
@@ -34,10 +34,13 @@ def run(runner, work, home, kill_at="", options=()):
 @pytest.mark.parametrize("moment", ["after", "exit"])
 @pytest.mark.parametrize("attributes", [True, False])
 def test_after_a_kill_at_the_end(moment, attributes, cluster, work):
-    write_files(work, {SCRIPT: SOURCE + "" if attributes else NO_ATTRIBUTES + SOURCE})
+    write_files(work, {SCRIPT: SOURCE if attributes else NO_ATTRIBUTES + SOURCE})
     assert run(cluster.runner, work, "one", moment)[1] == "0++"
-    for _ in range(2):
-        assert run(cluster.runner, work, "two") == (1, "0++", True)
+    if moment == "after":  # The heads have finished the job, but it has not committed its files.
+        assert run(cluster.runner, work, "two") == (0, "0++", False)
+    else:
+        for _ in range(2):
+            assert run(cluster.runner, work, "two") == (1, "0++", True)
     assert run(cluster.runner, work, "two", options=["--fresh"]) == (0, "0++++", False)
     assert run(cluster.runner, work, "three") == (0, "0++++++", False)
     assert not os.listxattr(work)
@@ -50,14 +53,13 @@ def test_after_the_only_head_has_lost_the_job(work, tmp_path):
         cluster.down()
         shutil.rmtree(records)
         cluster.up()
-        assert run(cluster.runner, work, "two") == (1, "0+", True)
-        assert run(cluster.runner, work, "one") == (0, "0++", False)
+        assert run(cluster.runner, work, "two") == (0, "0++", False)
 
 
 def test_an_embedded_job_is_not_repeated_elsewhere(cluster, work):
     run(EMBEDDED, work, "one", "middle")
-    assert run(EMBEDDED, work, "two") == run(cluster.runner, work, "one") == (1, "0+", True)
-    assert run(EMBEDDED, work, "one") == (0, "0++", False)
+    run(EMBEDDED, work, "two", "middle")
+    assert run(cluster.runner, work, "one") == (0, "0++", False)
 
 
 @pytest.mark.parametrize("who", ["user", "script"])
@@ -96,7 +98,9 @@ def test_a_folder_that_the_job_began_without_goes_away_whatever_it_holds(cluster
     write_files(work, {SCRIPT: RUN_DIRECTORY})
     assert run(cluster.runner, work, "one", "middle")[0] == -signal.SIGKILL
     (work / "run" / "notes").write_text("the user's")
-    outcome = cluster.runner.run(work, stdin="-", env={"TESSEL_HOME": str(work.parent / "two")})
+    how = {"stdin": "-", "env": {"TESSEL_HOME": str(work.parent / "two")}}
+    assert "run/notes" in cluster.runner.run(work, **how).stderr
+    outcome = cluster.runner.run(work, options=["--undo"], **how)
     assert (outcome.status, outcome.stdout) == (0, "False\n"), str(outcome)
     assert (work / "run" / "log").read_text() == "b"
     assert [path.read_text() for path in work.parent.rglob("notes")] == ["the user's"]

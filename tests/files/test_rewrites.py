@@ -67,15 +67,13 @@ def check_last_run(study, lines, tmp_path):
     resumed = study.run(script(study, 5, lines))
     assert resumed.stdout == unbroken.run(script(unbroken, 5, lines), "--sequential").stdout
     assert study.files() == unbroken.files()
-    assert not list(study.home.glob("originals/*"))
+    assert study.is_tidy()
 
 
 @pytest.mark.parametrize("way", WAYS)
 def test_an_update_is_applied_once(way, study, tmp_path):
     study.fail(script(study, 3, WAYS[way]))
-    (study.fail if way in ("then-a-task", "checkpoint-of-programs") else study.crash)(
-        script(study, 4, WAYS[way])
-    )
+    study.crash(script(study, 4, WAYS[way]))
     check_last_run(study, WAYS[way], tmp_path)
 
 
@@ -88,13 +86,16 @@ def test_so_it_is_from_another_home(study, tmp_path):
 def test_an_edit_between_the_runs_stays(study):
     study.fail(script(study, 2, ADD))
     (study.work / "balance").write_text("edited")
-    study.run(script(study, 2, ADD))
+    assert "--keep" in study.run(script(study, 2, ADD), status=1).stderr
+    study.run(script(study, 2, ADD), "--keep=balance")
     assert study.files()["balance"] == "edited01"
 
 
 def test_an_analysis_reads_the_updated_file(study):
     study.fail(script(study, 2, ADD))
-    assert study.run(script(study, 0, ADD) + 'print(open("balance").read())').stdout == "001\n"
+    analysis = script(study, 0, ADD) + 'print(open("balance").read())'
+    assert "--keep" in study.run(analysis, status=1).stderr
+    assert study.run(analysis, "--keep").stdout == "001\n"
 
 
 @pytest.mark.parametrize("way", MARKED)

@@ -1,7 +1,6 @@
 """A second run, of the same script or an edited one, loses no file and repeats no update."""
 
 import os
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -78,6 +77,11 @@ class Study:
     def fail(self, lines, *options):
         assert "NameError" in self.run(lines + FAIL, *options, status=1).stderr
 
+    def analyse(self, lines, status=0):
+        """Run lines that need the last run's files, which they get only when told to keep them."""
+        assert "--keep" in self.run(lines, status=1).stderr
+        return self.run(lines, "--keep", status=status)
+
     def crash(self, lines):
         with self.start(lines + "\npause()") as running:
             running.wait_for((self.work / "../paused").exists, "the pause")
@@ -112,14 +116,6 @@ ANALYSES = {
 }
 
 
-@pytest.mark.parametrize("way", ANALYSES)
-def test_an_edited_script_reads_what_the_last_run_left(way, study):
-    study.fail('print(os.listdir("."), open("m/restart").read())\nmodel("m")')
-    lines = '# print(os.listdir("."), open("m/restart").read())\n' + ANALYSES[way]
-    assert study.run(lines).stdout == "a week\n"
-    assert (study.files(), study.saved()) == (AFTER_MODEL, [])
-
-
 @pytest.mark.parametrize("synced", ['"balance"', '["m", "balance"]'])
 @pytest.mark.parametrize("inserted", ["", 'write("other")'])
 def test_a_sync_before_any_path_is_pending_is_no_new_use(synced, inserted, study):
@@ -136,15 +132,6 @@ def test_what_is_not_made_again_comes_back(stop, study):
         getattr(study, stop)("")
     study.run("")
     assert study.files() == AFTER_MODEL | {"balance": "0+"}
-
-
-@pytest.mark.parametrize("stop", ["fail", "crash"])
-def test_the_whole_script_can_follow_an_analysis(stop, study):
-    study.fail('model("m")')
-    getattr(study, stop)(ANALYSES["open"])
-    assert study.run(ANALYSES["open"] + "\nraise NameError", status=1).stdout == "a week\n"
-    study.run('model("m")')
-    assert (study.files(), study.saved()) == (AFTER_MODEL, [])
 
 
 def test_files_of_other_names_come_back_into_a_folder_that_is_made_again(study):
@@ -169,35 +156,10 @@ def test_so_they_do_in_a_folder_that_the_script_made(folder, study):
     assert [name for name in study.files() if "year" in name] == [f"{folder}/year5"]
 
 
-def test_an_update_of_what_the_script_has_seen_updated_is_refused(study):
-    study.fail('deposit("balance")')
-    lines = 'print(open("balance").read())\ndeposit("balance")'
-    refused = study.run(lines, status=1)
-    line = PRELUDE.count("\n") + 1
-    assert f"{SCRIPT}:{line} would update {study.work}/balance twice" in refused.stderr
-    assert study.files()["balance"] == "0+"
-    assert study.run(lines).stdout == "0\n"
-    assert study.files()["balance"] == "0+"
-
-
-def test_a_later_stage_alone_is_not_applied_twice(study):
-    study.fail('roll("m", 0); model("m")')
-    assert "twice" in study.run('model("m")', status=1).stderr
-    assert study.files() == AFTER_MODEL | {"m/year0": ""}
-
-
 def test_an_edited_line_still_sees_the_original(study):
     study.fail('print(open("balance").read())\ndeposit("balance")')
     assert study.run('print(open("balance").read(), 1)\ndeposit("balance")').stdout == "0 1\n"
     assert study.files()["balance"] == "0+"
-
-
-def test_another_task_builds_on_what_the_last_run_left(study):
-    study.fail('model("m")')
-    study.fail('plot("m")')
-    assert "twice" in study.run('model("m")', status=1).stderr
-    assert study.run('plot("m")').report["executed"] == 0
-    assert (study.files(), study.saved()) == (AFTER_MODEL | {"m/plot": "a week"}, ["restart=0"])
 
 
 SET_UPS = {
@@ -242,7 +204,8 @@ def test_a_touched_file_is_not_updated_twice(study):
 def test_an_original_that_an_edit_keeps_out_is_saved(study):
     study.fail('deposit("balance")')
     (study.work / "balance").write_text("edited")
-    study.run('deposit("balance")')
+    assert "--keep" in study.run('deposit("balance")', status=1).stderr
+    study.run('deposit("balance")', "--keep=balance")
     assert (study.files()["balance"], study.saved()) == ("edited+", ["balance=0"])
 
 
@@ -282,6 +245,7 @@ shell.wait()
     else:
         replace = "printf new > ../new; mv ../new ../balance"
         study.run(lines % (replace, 'write("balance")'), status=1)
+        study.run("", "--fresh")
         assert (Path(study.work, "balance").read_text(), study.saved()) == ("new", ["balance=0"])
 
 
@@ -335,22 +299,8 @@ def test_compiled_code_sees_the_original_or_what_was_left_as_python_does(study):
     step = NETCDF + 'save("restart.nc", year_in("restart.nc") + 1)'
     study.fail(step)
     study.fail(step)
-    assert (
-        study.run(step.replace("\nsave(", "\n# save(") + '\nprint(year_in("restart.nc"))').stdout
-        == "1\n"
-    )
-
-
-@pytest.mark.parametrize("first_home", ["in-reach", "lost"])
-def test_an_analysis_from_another_home_reads_what_the_last_run_left(first_home, study):
-    study.fail('model("m")')
-    if first_home == "lost":
-        shutil.rmtree(study.home)
-    study.home = study.home.with_name("another")
-    assert study.run(ANALYSES["open"] + "\nraise NameError", status=1).stdout == "a week\n"
-    study.home = study.home.with_name("third")
-    study.run('model("m")')
-    assert study.files() == AFTER_MODEL
+    analysis = step.replace("\nsave(", "\n# save(") + '\nprint(year_in("restart.nc"))'
+    assert study.analyse(analysis).stdout == "1\n"
 
 
 UNDECLARED = """
@@ -360,19 +310,6 @@ def run(member):
     with open("balance", "a") as file:
         file.write("+")
 """
-
-
-def test_the_same_holds_for_files_that_tasks_do_not_declare(study):
-    study.fail(UNDECLARED + 'print(os.listdir("m"))\nrun(0)')
-    analysis = 'print(open("m/history0").read(), open("balance").read())'
-    assert study.run(UNDECLARED + analysis + FAIL, status=1).stdout == "a week 0+\n"
-    assert "twice" in study.run(UNDECLARED + analysis + "\nrun(0)", status=1).stderr
-    study.run(UNDECLARED + "run(1)")
-    assert study.files() == BEFORE | {
-        "balance": "0+",
-        "m/history0": "a week",
-        "m/history1": "a week",
-    }
 
 
 def test_a_script_may_clear_the_folder_that_its_last_run_made(study):
@@ -395,3 +332,53 @@ def test_a_resumed_run_may_be_cut_off_once_it_has_written_a_path_anew(study):
     study.crash(write)
     study.run(write + update)
     assert study.files() == BEFORE | {"tape": "0+"}
+
+
+def test_an_analysis_by_tasks_that_declare_nothing_is_told_to_keep_too(study):
+    study.fail(UNDECLARED + "run(0)")
+    analysis = 'print(task(lambda: (glob.glob("m/hist*"), open("balance").read()))())'
+    assert study.analyse(analysis).stdout == "(['m/history0'], '0+')\n"
+
+
+def test_what_tasks_do_not_declare_is_updated_once_and_comes_back(study):
+    study.fail(UNDECLARED + 'print(os.listdir("m"))\nrun(0)')
+    study.run(UNDECLARED + "run(1)")
+    made = {"balance": "0+", "m/history0": "a week", "m/history1": "a week"}
+    assert study.files() == BEFORE | made
+
+
+@pytest.mark.parametrize("way", ANALYSES)
+def test_an_edited_script_is_told_to_keep_what_the_last_run_left(way, study):
+    study.fail('print(os.listdir("."), open("m/restart").read())\nmodel("m")')
+    lines = '# print(os.listdir("."), open("m/restart").read())\n' + ANALYSES[way]
+    assert study.analyse(lines).stdout == "a week\n"
+    assert (study.files(), study.saved()) == (AFTER_MODEL, [])
+
+
+@pytest.mark.parametrize("way", ["open", "glob"])
+@pytest.mark.parametrize("home", ["home", "another"])
+def test_the_whole_script_can_follow_an_analysis(way, home, study):
+    study.fail('model("m")')
+    study.home = study.home.with_name(home)
+    assert "--keep" in study.run(ANALYSES[way], status=1).stderr
+    study.run('model("m")')
+    assert (study.files(), study.saved()) == (AFTER_MODEL, [])
+
+
+def test_a_new_look_before_an_update_sees_the_original(study):
+    study.fail('deposit("balance")')
+    assert study.run('print(open("balance").read())\ndeposit("balance")').stdout == "0\n"
+    assert study.files()["balance"] == "0+"
+
+
+def test_a_later_stage_alone_is_not_applied_twice(study):
+    study.fail('roll("m", 0); model("m")')
+    study.run('model("m")')
+    assert study.files() == AFTER_MODEL | {"m/year0": ""}
+
+
+def test_another_task_builds_on_what_the_last_run_left(study):
+    study.fail('model("m")')
+    study.analyse('plot("m")' + FAIL, status=1)
+    assert study.run('plot("m")').report["executed"] == 0
+    assert (study.files(), study.saved()) == (AFTER_MODEL | {"m/plot": "a week"}, [])

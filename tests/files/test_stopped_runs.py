@@ -10,7 +10,7 @@ import pytest
 
 from tests.support.commands import wait_until
 from tests.support.scripts import SCRIPT, read_files, write_files
-from tests.support.stores import kill_with_watcher
+from tests.support.stores import await_seals, kill_with_watcher, stores_of
 
 PRELUDE = """
 import os, time
@@ -85,33 +85,8 @@ def test_next_run_tidies_up_after_a_power_cut(options, cluster, work):
     assert finish(cluster, work, options=options).files["state"][1] == b"01"
 
 
-@pytest.mark.parametrize("remains", [b"", b"\0" * 50 + b"\n"])
-def test_old_file_survives_the_loss_of_unsynced_log_lines(remains, cluster, work, tmp_path):
-    home = {"TESSEL_HOME": str(tmp_path / "home")}
-    with start_paused(cluster, work, 'stall(); append("state", "1"); pause()', env=home) as running:
-        kill_with_watcher(running)
-    (log,) = tmp_path.glob("home/originals/*/*.log")
-    log.write_bytes(remains)
-    assert finish(cluster, work, env=home).files["state"][1] == b"01"
-
-
-@pytest.mark.parametrize("lost_lines", [0, 1])
-def test_update_is_applied_once_after_a_power_cut(lost_lines, cluster, work, tmp_path):
-    home = {"TESSEL_HOME": str(tmp_path / "home")}
-    lines = 'append("state", "1"); barrier(); stall(); append("state", "2"); pause()'
-    with start_paused(cluster, work, lines, env=home) as running:
-        kill_with_watcher(running)
-    (log,) = tmp_path.glob("home/originals/*/*.log")
-    lines = log.read_text().splitlines(keepends=True)
-    # A background thread may have added lines of litter, but those are synced before it is made.
-    last = max(at for at, line in enumerate(lines) if '"litter"' not in line)
-    log.write_text("".join(lines[: last + 1 - lost_lines] + lines[last + 1 :]))
-    assert finish(cluster, work, env=home).files["state"][1] == b"012"
-    assert not list(tmp_path.glob("home/originals/*"))
-
-
 @pytest.mark.parametrize("state", ["as-left", "pristine", "edited"])
-def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path):
+def test_resume_in_a_renamed_folder_from_another_home(state, cluster, work, tmp_path):
     lines = 'print(open("state").read()); append("./state", "1"); barrier(); pause()'
     job = ["--job", tmp_path.name]
     with start_paused(cluster, work, lines, options=job) as running:
@@ -123,35 +98,14 @@ def test_resume_on_a_machine_without_the_journal(state, cluster, work, tmp_path)
     (tmp_path / "hold").unlink()
     outcome = cluster.runner.run(moved, options=job, env={"TESSEL_HOME": str(tmp_path / "empty")})
     if state == "edited":
-        assert "put the original there" in outcome.stderr
+        assert "so has someone else" in outcome.stderr
         assert outcome.files["state"][1] == b"edited"
     else:
         assert (outcome.stdout, outcome.files["state"][1]) == ("0\n", b"01"), str(outcome)
         assert outcome.report["executed"] == 0
 
 
-@pytest.mark.parametrize("stash", ["in-reach", "lost"])
-def test_large_original_comes_from_its_stash_or_is_asked_for(stash, cluster, work, tmp_path):
-    original, empty = "0" * 17 * 2**20, {"TESSEL_HOME": str(tmp_path / "empty")}
-    write_files(work, {"large": original})
-    lines = 'append("large", "1"); barrier(); pause()'
-    with start_paused(
-        cluster, work, lines, env={"TESSEL_HOME": str(tmp_path / "first")}
-    ) as running:
-        running.interrupt()
-        running.wait()
-    if stash == "lost":
-        shutil.rmtree(tmp_path / "first")
-        refused = cluster.runner.run(work, env=empty)
-        assert refused.status == 1 and "put the original there" in refused.stderr
-        assert (work / "large").read_text() == original + "1"
-        (work / "large").write_text(original)
-    outcome = finish(cluster, work, env=empty)
-    assert (work / "large").read_text() == original + "1"
-    assert outcome.report["executed"] == 0
-
-
-def test_journal_that_a_run_elsewhere_has_outdated_decides_nothing(cluster, work, tmp_path):
+def test_runs_may_take_turns_between_two_homes(cluster, work, tmp_path):
     lines = """
 append("state", "1"); barrier()
 if os.path.exists("../further"):
@@ -189,7 +143,8 @@ def test_edit_between_runs_is_respected(cluster, work):
         running.interrupt()
         running.wait()
     (work / "state").write_text("edited")
-    assert finish(cluster, work).files["state"][1] == b"edited1"
+    assert "--keep" in cluster.runner.run(work).stderr
+    assert finish(cluster, work, options=["--keep=state"]).files["state"][1] == b"edited1"
 
 
 @pytest.mark.parametrize("stop", ["interrupt", "kill"])
@@ -201,17 +156,17 @@ def test_edit_while_the_run_is_alive_is_not_rolled_back(stop, cluster, work):
     (work / "../hold").unlink()
     refused = cluster.runner.run(work)
     assert (refused.status, refused.files["state"][1]) == (1, b"edited")
-    os.remove(re.search(r"original back from (\S+),", refused.stderr)[1])
-    assert finish(cluster, work).files["state"][1] == b"edited1"
+    assert finish(cluster, work, options=["--keep=state"]).files["state"][1] == b"edited1"
 
 
-def test_edit_that_could_be_the_scripts_own_is_saved(cluster, work):
+def test_edit_of_a_file_that_the_script_has_open_is_saved(cluster, work):
     lines = 'append("state", "1"); print(2, end="", file=open("state", "a+"), flush=True); pause()'
     with start_paused(cluster, work, lines) as running:
         (work / "state").write_text("edited")
         running.interrupt()
         running.wait()
-    outcome = finish(cluster, work)
+    assert "--undo" in cluster.runner.run(work).stderr
+    outcome = finish(cluster, work, options=["--undo"])
     assert outcome.files["state"][1] == b"012"
     assert Path(re.search(r"is now in (\S+)", outcome.stderr)[1]).read_text() == "edited"
 
@@ -221,7 +176,8 @@ def test_file_added_to_a_published_folder_is_kept(cluster, work):
         (work / "a/notes").write_text("mine")
         running.interrupt()
         running.wait()
-    outcome = finish(cluster, work)
+    assert "a/notes" in cluster.runner.run(work).stderr
+    outcome = finish(cluster, work, options=["--undo"])
     assert outcome.files["a/a"][1] == b"a"
     assert outcome.files["a/notes"][1] == b"mine"
 
@@ -268,3 +224,30 @@ def test_overtaken_run_publishes_nothing(cluster, work):
     assert outcome.status != 0
     assert sorted(outcome.files) == [SCRIPT, "state"]
     assert outcome.files["state"][1] == b"0new"
+
+
+def test_update_is_applied_once_after_a_kill_of_all(cluster, work):
+    lines = 'append("state", "1"); barrier(); stall(); append("state", "2"); pause()'
+    with start_paused(cluster, work, lines) as running:
+        kill_with_watcher(running)
+    assert finish(cluster, work).files["state"][1] == b"012"
+    assert not stores_of(work)
+
+
+@pytest.mark.parametrize("store", ["in-reach", "lost"])
+def test_large_original_comes_from_its_store_or_is_asked_for(store, cluster, work, tmp_path):
+    original, empty = "0" * 17 * 2**20, {"TESSEL_HOME": str(tmp_path / "empty")}
+    write_files(work, {"large": original})
+    with start_paused(cluster, work, 'append("large", "1"); barrier(); pause()') as running:
+        running.interrupt()
+        running.wait()
+    if store == "lost":
+        await_seals(work)
+        shutil.rmtree(*stores_of(work))
+        refused = cluster.runner.run(work, env=empty)
+        assert refused.status == 1 and "missing or out of reach" in refused.stderr
+        assert (work / "large").read_text() == original + "1"
+        (work / "large").write_text(original)
+    outcome = finish(cluster, work, env=empty, options=["--keep"] * (store == "lost"))
+    assert (work / "large").read_text() == original + "1"
+    assert outcome.report["executed"] == 0

@@ -1,12 +1,12 @@
 """An unfinished job's input is put back as it was at an earlier step."""
 
 import os
-import shutil
 import subprocess
 
 import pytest
 
 from tests.support.scripts import EMBEDDED, SCRIPT, write_files
+from tests.support.stores import await_seals
 
 SOURCE = """
     import os, sys, tessel
@@ -33,7 +33,7 @@ SOURCE = """
         ("", "ReadWriteFile", "run/count"),
     ],
 )
-def test_the_resume_stops_until_it_has_the_original(decorator, mode, path, cluster, tmp_path):
+def test_the_resume_asks_before_it_undoes_that(decorator, mode, path, cluster, tmp_path):
     files = {SCRIPT: SOURCE.format(decorator=decorator, mode=mode, path=path), "run/count": "100"}
     write_files(tmp_path, files | {"stop1": "", "stop3": ""})
     count = tmp_path / "run/count"
@@ -44,28 +44,33 @@ def test_the_resume_stops_until_it_has_the_original(decorator, mode, path, clust
     count.write_text("102")
     outcome = cluster.runner.run(tmp_path)
     assert (outcome.status, count.read_text()) == (1, "102"), str(outcome)
-    original = outcome.stderr.partition("back from ")[2].partition(", ")[0]
-    shutil.move(tmp_path / path, tmp_path / "spare")
-    shutil.move(original, tmp_path / path)
-    assert (cluster.runner.run(tmp_path).status, count.read_text()) == (0, "106")
+    outcome = cluster.runner.run(tmp_path, options=["--undo"])
+    assert (outcome.status, count.read_text()) == (0, "106")
 
 
-def test_records_that_are_older_than_the_files_stop_the_resume(tmp_path):
-    work, home = tmp_path / "work", tmp_path / "home"
+@pytest.mark.parametrize("restored", ["home", "home .tessel-undo-*"])
+def test_records_that_are_older_than_the_files_update_nothing_twice(restored, tmp_path):
+    tmp_path.chmod(0o1777)  # The store is then made in the folder below.
+    top = tmp_path / "top"
+    work, home = top / "work", top / "home"
     source = SOURCE.format(decorator="@tessel.task", mode="ReadWriteFile", path="run/count")
     write_files(work, {SCRIPT: source, "run/count": "100", "stop1": "", "stop3": ""})
 
-    def run():
-        outcome = EMBEDDED.run(work, env={"TESSEL_HOME": str(home)})
+    def run(*options):
+        outcome = EMBEDDED.run(work, options=options, env={"TESSEL_HOME": str(home)})
         return outcome.status, (work / "run/count").read_text(), "backup" in outcome.stderr
 
     assert run() == (3, "102", False)
-    subprocess.run(["tar", "cf", "backup.tar", "home"], cwd=tmp_path, check=True)
+    await_seals(work)
+    subprocess.run(f"tar cf backup.tar {restored}", shell=True, cwd=top, check=True)
     os.remove(work / "stop1")
     assert run() == (3, "104", False)
     os.remove(work / "stop3")
-    shutil.rmtree(home)
-    subprocess.run(["tar", "xf", "backup.tar"], cwd=tmp_path, check=True)
+    await_seals(work)
+    subprocess.run(f"rm -r {restored}; tar xf backup.tar", shell=True, cwd=top, check=True)
+    if restored == "home":
+        assert run() == (0, "106", False)
+        return
     assert run() == run() == (1, "104", True)
     (work / "run/count").write_text("100")
-    assert run() == (0, "106", False)
+    assert run("--keep") == (0, "106", False)

@@ -113,8 +113,8 @@ def test_a_run_that_took_up_a_kept_job_is_known_by_its_own_command(cluster, tmp_
     write_files(work := tmp_path / "study", {SCRIPT: COUNTER, "state": "0"})
     EMBEDDED.run(work, options=["--reuse"], args=["a"])
     EMBEDDED.run(work, options=["--reuse"], args=["b"], stdin="stop")
-    refused = cluster.runner.run(work, args=["b"])
-    assert ("twice" in refused.stderr, refused.files["state"][1]) == (True, b"0++"), str(refused)
+    outcome = cluster.runner.run(work, args=["b"])
+    assert (outcome.status, outcome.files["state"][1]) == (0, b"0++"), str(outcome)
 
 
 def test_a_file_that_the_script_rewrote_goes_back_in_a_copy(cluster, tmp_path):

@@ -48,7 +48,7 @@ class TestAnInputThatTheJobConverted:
         project.write(tas="310")
         assert f"--keep {project / 'tas'}" in project.refusal()
         project.run("--keep-path", "tas")
-        assert project.read("tas") == "37"
+        assert (project.read("tas"), project.saved()) == ("37", [("tas", "300")])
 
     def test_is_saved_if_you_undo(self, project):
         project.stop()

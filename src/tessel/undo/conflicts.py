@@ -37,6 +37,7 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     for image in model.unused:
         os.unlink(image)  # The file would keep its second link.
     plan = plans.make(run, model, survey.own_rows, applying.FOLDER, changed | unsure)
+    plan.kept = list(choice.kept_paths)
     if shared := [each.then for each in plan.rewrites if each.theirs]:
         notify(f"the rows that others added to {named(shared)} stay, and come before the job's")
     return plan

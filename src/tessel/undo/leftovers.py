@@ -9,7 +9,7 @@ import os
 import re
 import stat
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from os import lstat
 
@@ -18,7 +18,7 @@ from tessel.undo.choices import Notify, named
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.metadata import open_up
 from tessel.undo.plans import Plan, Rewrite
-from tessel.undo.records import Kind, changed_paths
+from tessel.undo.records import DESTRUCTIVE, Kind, changed_paths
 from tessel.undo.saving import Saver
 
 _DRAFT = re.compile(r"\.tessel-[0-9a-f]{16}.*")  # Of a task's output, on its way to its path.
@@ -39,6 +39,8 @@ def settle(index: Index, notify: Notify, *, may_return: bool = True) -> None:
         later = [each for each in index.logged()[run.entry.number + 1 :] if _counts(each)]
         is_edited = may_return and looks.is_edited_since(run)
         _Settling(index, plan, later, saver, returned, is_edited=is_edited).settle()
+        if plan.kept:
+            _save_originals(run, saver, plan.kept)
     files.sync(each for path in returned for each in files.upwards(path))
     if returned:
         notify(f"this run did not make {named(returned)}, so an earlier run's is back in place")
@@ -49,22 +51,30 @@ def save_originals(index: Index, notify: Notify) -> None:
     """Save what the runs of a job that is given up have overwritten or removed."""
     saver = Saver(index.id)
     for run in filter(_counts, index.logged()):
-        records = run.records()
-        set_aside = {item: path for path, item in run.noted(asides.LIST)}
-        for each in records:
-            if each.kind == Kind.OLD and files.exists(each.other):
-                saver.save(each.other, set_aside.get(each.path, each.path))
-            is_aside = each.kind == Kind.MOVED and each.other in set_aside and not each.a
-            if is_aside and files.exists(each.other):
-                saver.save(each.other, each.path)
-        blocks = [each for each in records if each.kind == Kind.BLOCK]
-        for each in records:
-            if each.kind == Kind.SIZE and files.exists(each.other):
-                spans = [(one.a, one.a + one.b) for one in blocks if one.other == each.other]
-                with suppress(OSError):
-                    _fill(each.other, each.path, rows.gaps(spans, 0, each.a))
-                    saver.save(each.other, each.path)
+        _save_originals(run, saver)
     saver.report(notify, "the original of")
+
+
+def _save_originals(run: LoggedRun, saver: Saver, kept: Collection[str] | None = None) -> None:
+    """With `kept`, save only those of these paths, whose files have changed since."""
+    records = run.records()
+    set_aside = {run.relocate(item): run.relocate(path) for path, item in run.noted(asides.LIST)}
+    blocks = [each for each in records if each.kind == Kind.BLOCK]
+    for each in records:
+        path = set_aside.get(each.path, each.path)
+        if each.kind not in DESTRUCTIVE or not files.exists(each.other):
+            continue
+        if kept is not None and not files.is_within(path, kept):
+            continue
+        if each.kind == Kind.SIZE:
+            spans = [(one.a, one.a + one.b) for one in blocks if one.other == each.other]
+            if (rest := rows.gaps(spans, 0, each.a)) and (kept or not files.is_file(path)):
+                continue
+            if rest:
+                _fill(each.other, path, rest)
+        is_image = each.kind != Kind.MOVED or (each.other in set_aside and not each.a)
+        if is_image and not files.are_equal(path, each.other):
+            saver.save(each.other, path)
 
 
 def _counts(run: LoggedRun) -> bool:

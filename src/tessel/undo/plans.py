@@ -62,6 +62,7 @@ class Plan:
     rewrites: list[Rewrite] = field(default_factory=list)
     restyles: list[Restyle] = field(default_factory=list)
     foreign: list[str] = field(default_factory=list)  #: What the user said to undo, though theirs.
+    kept: list[str] = field(default_factory=list)  #: What the user said to leave as it is.
 
     def leftovers(self) -> list[Move]:
         ending = (move for move in self.moves if move.now and not move.then)
@@ -162,5 +163,5 @@ def load(run: LoggedRun) -> Plan:
         plan.restyles.append(
             Restyle(now(one), now(other), later and Metadata(*later), Metadata(*old))
         )
-    plan.foreign = [now(path) for path in fields["foreign"]]
+    plan.foreign, plan.kept = (list(map(now, fields[name])) for name in ("foreign", "kept"))
     return plan
