@@ -26,8 +26,6 @@ is_pending: Callable[[Any], bool] = lambda item: False  # noqa: E731
 #: Says whether none of the user's functions resets the attributes of this name.
 is_left_alone: Callable[[str], bool] = lambda name: False  # noqa: E731
 
-#: Whether a path is, or lies in, one that the script got from `mkdtemp` or its like.
-is_own_temporary: Callable[[str], bool] = lambda path: False  # noqa: E731
 
 #: Puts an event, a name and then atoms, among what this process prints.
 tell: Callable[..., None] = lambda *event: None  # noqa: E731

@@ -26,6 +26,7 @@ from tessel.script.files.names import is_within, parents
 from tessel.script.files.opened import Opened
 from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, prepare_update
 from tessel.script.files.programs import Programs
+from tessel.script.files.siblings import Siblings
 from tessel.script.files.stashes import exists
 from tessel.script.files.transaction import Transaction
 from tessel.script.files.updates import Base
@@ -50,7 +51,7 @@ class Disk:
     def __init__(self, link: Link, transaction: Transaction) -> None:
         self._link, self._transaction, self.run = link, transaction, transaction.run
         self.lock = threading.RLock()  #: Held while files change, and never in a wait for a task.
-        self.opened, self.loans = Opened(), Loans(link)
+        self.opened, self.loans, self.siblings = Opened(), Loans(link), Siblings(transaction)
         self.umask = os.umask(0o077)
         os.umask(self.umask)
         #: Folders of paths that are only shown. Calls must not know of them, or they would depend
@@ -204,7 +205,7 @@ class Disk:
         old, first = self.old_content(path), layers[0]
         is_new = guarded and old == path
         is_plain = is_new and len(layers) == 1 and self._is_plain_file(first.content)
-        has_list = bool(first.spare and rights.default_list(os.path.dirname(path)))
+        has_list = bool(first.spare and rights.has_list(os.path.dirname(path)))
         if not (is_plain and first.spare and not has_list and adopt(first, path)):
             if guarded and (exists(path) if is_new else not self._is_as_set_aside(path, old)):
                 raise changed_meanwhile(path)
@@ -257,7 +258,7 @@ class Disk:
         if guarded and exists(staged):
             if old != path and S_ISREG(lstat(old).st_mode) and S_ISREG(lstat(staged).st_mode):
                 rights.take_from_file(staged, old, path, self.umask)
-            elif rights.is_special(folder := os.path.dirname(path)):
+            elif rights.is_special(folder := os.path.dirname(path), staged):
                 rights.take_from_folder(staged, folder, self.umask)
 
     def _build(self, path: str, layers: list[Layer], *, guarded: bool) -> None:
