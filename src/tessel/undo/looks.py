@@ -3,10 +3,11 @@
 import os
 import stat
 from collections.abc import Iterable, Sequence
+from itertools import takewhile
 
 from tessel.undo import files, plans, stores
 from tessel.undo.jobs import LoggedRun, State
-from tessel.undo.records import Kind, Look, Record, changed_paths
+from tessel.undo.records import CHANGES, Kind, Look, Record, changed_paths
 from tessel.undo.seals import Seal
 
 REMOVED = "removed"  #: In a run's folder: the leftovers' paths that its tasks have removed.
@@ -63,40 +64,63 @@ def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]
 
     Of a run that was cut short, that is known only if it has made none of them.
     """
-    records = run.records()
-    if not (looks := _looks(records)):
+    since = takewhile(lambda each: each.entry.state != State.KEPT, reversed(run.index.logged()))
+    undone = [each for each in since if each.entry.number < run.entry.number]
+    if not (undone := list(filter(may_differ_from, undone))):
         return None
-    seen = {each.path for each in looks if each.a != Look.LISTED}
-    listed = {each.path for each in looks if each.a == Look.LISTED}
-    new = {each.path for each in records if each.kind == Kind.NEW}
-    touched = changed_paths(records) | removed_by(run)
-    for earlier in reversed(run.index.logged()[: run.entry.number]):
-        if earlier.entry.state == State.KEPT:
-            break
-        if not may_differ_from(earlier):
-            continue
-        plan = plans.load(earlier)
-        undone = {path for path, _ in left_files(plan)} | {each.now for each in plan.rewrites}
-        undone |= {move.now for move in plan.moves if move.now and move.then}
-        undone = {path for path in undone - set(plan.foreign) if not stores.is_inside(path)}
-        again = {p for p in undone if p in touched or (files.is_within(p, new) and files.exists(p))}
+    uses = _Uses(run)
+    for earlier in undone:
+        paths = _undone_paths(plans.load(earlier))
+        again = set(filter(uses.has_made, paths))
         if again and not is_whole:
             return None
-        worked_in = {each for path in again for each in files.upwards(path)}
-        missed = [
-            path
-            for path in undone - again
-            if path in seen or _would_show(path, seen, listed - worked_in)
-        ]
-        if missed:
+        listed = uses.listed - {each for path in again for each in files.upwards(path)}
+        if missed := [path for path in paths - again if _would_show(path, uses.seen, listed)]:
             return earlier, missed
     return None
+
+
+class _Uses:
+    """The paths that a run has used. One in a renamed folder counts under its first name too."""
+
+    def __init__(self, run: LoggedRun) -> None:
+        self.seen, self.listed, self._new = set[str](), set[str](), set[str]()
+        self._touched, self._origins = removed_by(run), dict[str, str]()
+        for each in run.records():
+            if each.kind == Kind.LOOK:
+                (self.listed if each.a == Look.LISTED else self.seen).update(self._names(each.path))
+            elif each.kind in CHANGES:
+                self._touched.update(self._names(each.path))
+            if each.kind == Kind.NEW:
+                self._new.update(self._names(each.path))
+            elif each.kind == Kind.MOVED:
+                self._touched.update(self._names(each.other))
+                self._origins[each.other] = self._names(each.path)[-1]
+
+    def has_made(self, path: str) -> bool:
+        if not self._touched.isdisjoint(self._names(path)):
+            return True
+        if files.is_within(path, self._new) and files.exists(path):
+            return True
+        # SQLite moves this into the database only as the script exits.
+        ahead = files.status_of(f"{path}-wal") if f"{path}-wal" in self._touched else None
+        return bool(ahead and ahead.st_size)
+
+    def _names(self, path: str) -> list[str]:
+        moved = next((each for each in files.upwards(path) if each in self._origins), None)
+        return [path, self._origins[moved] + path[len(moved) :]] if moved else [path]
+
+
+def _undone_paths(plan: plans.Plan) -> set[str]:
+    paths = {path for path, _ in left_files(plan)} | {each.then for each in plan.rewrites}
+    paths |= {move.now for move in plan.moves if move.now and move.then}
+    return {path for path in paths - set(plan.foreign) if not stores.is_inside(path)}
 
 
 def _would_show(path: str, seen: set[str], listed: set[str]) -> bool:
     """Whether a look or a listing would have met a path, or a folder that is missing with it."""
     absent = [each for each in files.upwards(path) if not files.exists(each)]
-    return any(each in seen or os.path.dirname(each) in listed for each in absent)
+    return path in seen or any(each in seen or os.path.dirname(each) in listed for each in absent)
 
 
 def is_edited_since(run: LoggedRun) -> bool:
