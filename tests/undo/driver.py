@@ -78,7 +78,8 @@ def main():
     try:
         exec("import os, subprocess\nfrom pathlib import Path\n" + text, {"run": run, "stop": stop})
     except BaseException as error:
-        run.stop(error.code if isinstance(error, SystemExit) else None, has_progressed=False)
+        status = error.code if isinstance(error, SystemExit) else None
+        run.stop(status, has_progressed=False, error=repr(error) + str(error))
         raise
     stop()
     run.prepare_commit()

@@ -108,8 +108,24 @@ def test_an_analysis_that_fails_is_told_to_keep(project):
     project.write(MEMBERS.format('"abc"'))
     project.stop()
     project.write('Path("plot").touch(); print(open("out/b").read())')
+    left = project.files()
     assert "--keep" in project.run(status=1).stderr
+    assert project.files() == left
     assert project.run("--keep").stdout == "member b\n"
+
+
+def test_a_log_that_gets_no_more_records_is_no_missed_work(project):
+    project.write('open("errors", "a").write("oh")')
+    project.stop()
+    project.write('open("errors", "a")')
+    project.run()
+    assert project.saved() == [("errors", "oh")]
+
+
+def test_runs_that_go_in_circles_are_told_so(project):
+    project.write(STEP.replace("raise SystemExit", "os._exit"))
+    notices = [project.run(status=99).stderr for _ in range(3)]
+    assert "--keep" in notices[-1]
 
 
 def test_a_model_can_be_turned_off_and_on_again(project):

@@ -64,6 +64,12 @@ class TestAnInputThatTheJobConverted:
         project.run()
         assert project.read("tas") == "27"
 
+    def test_keeps_the_mode_that_you_give_it(self, project):
+        project.stop()
+        (project / "tas").chmod(0o640)
+        project.write('print(open("tas").read(), oct(os.stat("tas").st_mode))')
+        assert project.run("--undo").stdout == "300 0o100640\n"
+
     def test_is_not_brought_back_unasked(self, project):
         project.stop()
         (project / "tas").unlink()
@@ -201,7 +207,7 @@ def test_a_resume_ends_the_last_run_and_its_orphans(project, is_paused):
             first.send_signal(signal.SIGSTOP)
         alive = str(project.runs()[0] / "alive")
         assert len(survivors.holders(alive)) > 1
-        project.stop()
+        assert str(first.pid) in project.stop().stderr
         assert first.wait() == -signal.SIGKILL
     assert not survivors.holders(alive)
     assert project.read("rows") == "job\n"

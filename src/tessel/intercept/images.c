@@ -53,7 +53,7 @@ char *item_path(char *path, long item) {
     return path;
 }
 
-static long sync_folder_of(char *path) {
+long sync_folder_of(char *path) {
     char *slash = strrchr(path, '/');
     *slash = 0;
     int folder = RAW(openat, AT_FDCWD, slash > path ? path : "/", O_RDONLY | O_CLOEXEC);

@@ -72,6 +72,7 @@ static void keep_holder(Call *call, Log log, const Site *site) {
     if (is_new(&site->self, log))
         return;
     mind_folder(log, site);
+    call->syncs |= log == LOG;
     if (!is_folder(site))
         return await_result(call, keep_file(log, site));
     keep_attributes(log, site);
@@ -196,6 +197,7 @@ static void keep_source(Call *call, Log log, const Site *from, const Site *to) {
     if (!to->is_tracked && !is_folder(from)) /* Nothing would see what becomes of it there. */
         return keep_holder(call, log, from);
     shared->has_moved_old[log] = stamp_of(log);
+    call->syncs |= log == LOG;
     await_result(call, add_record(log, MOVED, from->path, (Facts){from->self.stx_ino, is_own, .other = to->path}));
     if (log == LOG)
         sync_log();
@@ -365,9 +367,10 @@ int before_open(Call *call, int at, const char *path, int flags) {
         call->holds_lock = false; /* A pipe's opening waits for its other end. */
         return give_log_lock(), 0;
     }
-    if (!(flags & O_TRUNC) && !is_exclusive)
+    bool only_appends = (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND);
+    if (!(flags & O_TRUNC) && !is_exclusive && !only_appends)
         note_look(AT_FDCWD, site.path, UPDATES);
-    note_use(&site, flags & O_TRUNC ? ASKS : READS, (flags & (O_ACCMODE | O_APPEND | O_TRUNC)) == (O_WRONLY | O_APPEND));
+    note_use(&site, flags & O_TRUNC ? ASKS : READS, only_appends);
     if (!site.is_tracked && !needs_keeping(&site))
         return 0;
     if (!exists(&site)) {
@@ -391,6 +394,19 @@ static void take_back(Record *record) {
     record->state = REFUSED;
     if (record->kind == OLD_FILE)
         RAW(unlinkat, AT_FDCWD, (char *)(record + 1) + record->path_bytes, 0);
+}
+
+/* A record must not say that a name has changed if a loss of power can take that back, since
+ * later records name paths by it. */
+static __attribute__((noinline)) void sync_change(const Record *record) {
+    char path[PATH_MAX];
+    const char *texts = (const char *)(record + 1);
+    if (record->kind != MOVED && record->kind != OLD_FILE && record->kind != OLD_FOLDER)
+        return;
+    *(char *)mempcpy(path, texts, record->path_bytes) = 0;
+    sync_folder_of(path);
+    if (record->kind == MOVED && texts[record->path_bytes] == '/')
+        sync_folder_of(strcpy(path, texts + record->path_bytes));
 }
 
 static void follow_move(const Record *record) {
@@ -427,6 +443,8 @@ void after_naming(Call *call, long result) {
             take_back(record);
             continue;
         }
+        if (call->syncs)
+            sync_change(record);
         record->state = MADE;
         if (record->kind == NEW_NAME || record->kind == HARD_LINK)
             record->inode = status.stx_ino;

@@ -119,7 +119,9 @@ static void note_found(const Site *site, How how) {
     const struct statx *self = &site->self;
     how = self->stx_mode || how == UPDATES ? how : ASKS;
     bool is_plain = !self->stx_mode || (how == LISTS ? S_ISDIR(self->stx_mode) : S_ISREG(self->stx_mode));
-    if (!site->is_tracked || !is_plain || (self->stx_mode && is_new(self, LOG)) ||
+    /* An empty file may be new only since it was opened to add to. */
+    bool is_own = self->stx_mode && is_new(self, LOG) && (how != READS || self->stx_size);
+    if (!site->is_tracked || !is_plain || is_own ||
         !is_first(LOOK, site->path, how))
         return;
     shared->misses += how == ASKS;

@@ -126,6 +126,7 @@ typedef struct {
     int at;           /* The descriptor, or with `path` what the call leaves in place. */
     const char *path;
     bool is_birth, is_link;
+    bool syncs; /* It takes a name from something that is old to LOG. */
     Record *records[8];
     long *counters[2]; /* They say that a connection's records have been written. */
     Name *taken, *vacated;
@@ -244,6 +245,7 @@ bool is_hidden_name(const char *name);
 /* images.c */
 extern bool may_hold_locks;
 long apart(long (*work)(void *), void *context);
+long sync_folder_of(char *path);
 char *item_path(char *path, long item);
 long new_item(const Site *site);
 Record *keep_file(Log log, const Site *site);

@@ -19,6 +19,7 @@ class Choice:
     undo: bool = False  #: Undo without asking, and save whatever is in the way.
     fresh: bool = False  #: Give the job up, and begin another from the files as they are.
     moved_from: str | None = None  #: Where the working directory was.
+    asks: bool = True  #: False when nothing is to run, so that the files need not fit together.
 
 
 def named(paths: Collection[str]) -> str:

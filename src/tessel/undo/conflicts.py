@@ -7,7 +7,8 @@ from os import stat_result
 from tessel.undo import applying, asides, files, plans, rows, seals, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import LoggedRun
-from tessel.undo.plans import Plan
+from tessel.undo.metadata import Metadata
+from tessel.undo.plans import Plan, Restyle
 from tessel.undo.records import Kind, Record
 from tessel.undo.rewinding import Node, Rewound
 from tessel.undo.seals import Seal
@@ -18,7 +19,10 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     doubtful = [path for path in seal.doubtful if files.exists(path)]
     records = run.records() + seals.as_new(seal.unlogged + doubtful)
     model = Rewound(records, choice.kept_paths, is_copy=run.is_copy)
+    set_aside = {run.relocate(item): run.relocate(path) for path, item in run.noted(asides.LIST)}
     for path, image in model.lost.items():
+        if files.is_within(path := set_aside.get(path, path), choice.kept_paths):
+            continue
         raise Refused(
             f"the stopped job changed {path}, and its original is missing from {image}. Put it"
             f" there, or put the original at its own path and add --keep {path}"
@@ -37,10 +41,34 @@ def plan_undo(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> Pla
     for image in model.unused:
         os.unlink(image)  # The file would keep its second link.
     plan = plans.make(run, model, survey.own_rows, applying.FOLDER, changed | unsure)
+    _keep_new_modes(plan, model, seal)
     plan.kept = list(choice.kept_paths)
     if shared := [each.then for each in plan.rewrites if each.theirs]:
         notify(f"the rows that others added to {named(shared)} stay, and come before the job's")
     return plan
+
+
+def _keep_new_modes(plan: Plan, model: Rewound, seal: Seal) -> None:
+    """A stranger's `chmod` of a path that the run changed goes for what that path gets back."""
+    styles = {each.then: each for each in plan.restyles}
+    for node in model.nodes:
+        path = node.then if node.home is None else node.now
+        sealed, status = seal.paths.get(path), files.status_of(path)
+        if not (node.then and node.status and sealed and status) or sealed.mode == status.st_mode:
+            continue
+        if (
+            stat.S_IFMT(node.status.st_mode)
+            == stat.S_IFMT(sealed.mode)
+            == stat.S_IFMT(status.st_mode)
+        ):
+            now = Metadata.of(node.now)
+            style = styles.get(
+                node.then, Restyle(node.now, node.then, now, now._replace(time_ns=None))
+            )
+            changed = sealed.mode ^ status.st_mode
+            mode = style.old.mode & ~changed | status.st_mode & changed
+            styles[node.then] = style._replace(old=style.old._replace(mode=mode))
+    plan.restyles = list(styles.values())
 
 
 def _ask(changed: set[str], removed: set[str], unsure: set[str]) -> None:

@@ -1,6 +1,7 @@
 """What a run's looks at files tell: that its inputs were edited, or that it missed earlier work."""
 
 import os
+import re
 import stat
 from collections.abc import Iterable, Sequence
 from itertools import takewhile
@@ -53,16 +54,35 @@ def has_seen_own_paths(run: LoggedRun) -> bool:
     )
 
 
+def markers(records: Sequence[Record]) -> dict[str, tuple[int, int]]:
+    """Return the paths that the script missed and then made, with the log's places of both.
+
+    Tessel itself does so for each output of a task, and those have odd marks.
+    """
+    outputs = {e.path for e in records if e.kind in (Kind.NEW, Kind.LINK) and e.mark % 2}
+    new = {e.path: at for at, e in enumerate(records) if e.kind == Kind.NEW and not e.mark % 2}
+    return {
+        each.path: (at, new.get(each.path, len(records)))
+        for at, each in enumerate(records)
+        if each.kind == Kind.LOOK and each.a == Look.MISSED and each.path not in outputs
+        if each.path in new or (files.is_within(each.path, new) and files.is_file(each.path))
+        if files.exists(each.path) and not stores.is_inside(each.path)
+    }
+
+
 def removed_by(run: LoggedRun) -> set[str]:
     """Return the paths that a run or its tasks made, and then removed."""
     by_tasks = map(run.relocate, files.load(f"{run.folder}/{REMOVED}") or ())
     return {*by_tasks, *(each.path for each in run.records() if each.kind == Kind.GONE)}
 
 
-def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]] | None:
+def missed_work(
+    run: LoggedRun, *, is_whole: bool, error: str = ""
+) -> tuple[LoggedRun, list[str]] | None:
     """Find an undone run whose files an edited one has looked for, and has not made again.
 
-    Of a run that was cut short, that is known only if it has made none of them.
+    Of a run that was cut short, that is known only if it has made none of them, or if the text of
+    its `error` names one.
     """
     since = takewhile(lambda each: each.entry.state != State.KEPT, reversed(run.index.logged()))
     undone = [each for each in since if each.entry.number < run.entry.number]
@@ -71,11 +91,12 @@ def missed_work(run: LoggedRun, *, is_whole: bool) -> tuple[LoggedRun, list[str]
     uses = _Uses(run)
     for earlier in undone:
         paths = _undone_paths(plans.load(earlier))
-        again = set(filter(uses.has_made, paths))
-        if again and not is_whole:
-            return None
+        again = {path for path, item in paths.items() if uses.has_made(path, item)}
         listed = uses.listed - {each for path in again for each in files.upwards(path)}
-        if missed := [path for path in paths - again if _would_show(path, uses.seen, listed)]:
+        missed = [path for path in paths.keys() - again if _would_show(path, uses.seen, listed)]
+        if again and not is_whole:
+            return (earlier, missed) if (missed := named_in(error, missed)) else None
+        if missed:
             return earlier, missed
     return None
 
@@ -86,7 +107,10 @@ class _Uses:
     def __init__(self, run: LoggedRun) -> None:
         self.seen, self.listed, self._new = set[str](), set[str](), set[str]()
         self._touched, self._origins = removed_by(run), dict[str, str]()
+        self._read_empty = set[str]()
         for each in run.records():
+            if each.kind == Kind.LOOK and (each.a, each.b) == (Look.READ, 0):
+                self._read_empty.add(each.path)
             if each.kind == Kind.LOOK:
                 (self.listed if each.a == Look.LISTED else self.seen).update(self._names(each.path))
             elif each.kind in CHANGES:
@@ -97,7 +121,10 @@ class _Uses:
                 self._touched.update(self._names(each.other))
                 self._origins[each.other] = self._names(each.path)[-1]
 
-    def has_made(self, path: str) -> bool:
+    def has_made(self, path: str, leftover: str) -> bool:
+        if path in self._read_empty and leftover and os.lstat(leftover).st_size:
+            status = files.status_of(path)  # Opening it to add to has made it, with none of that.
+            return not status or status.st_size > 0
         if not self._touched.isdisjoint(self._names(path)):
             return True
         if files.is_within(path, self._new) and files.exists(path):
@@ -111,10 +138,22 @@ class _Uses:
         return [path, self._origins[moved] + path[len(moved) :]] if moved else [path]
 
 
-def _undone_paths(plan: plans.Plan) -> set[str]:
-    paths = {path for path, _ in left_files(plan)} | {each.then for each in plan.rewrites}
-    paths |= {move.now for move in plan.moves if move.now and move.then}
-    return {path for path in paths - set(plan.foreign) if not stores.is_inside(path)}
+def _undone_paths(plan: plans.Plan) -> dict[str, str]:
+    """Return them, each with its leftover if it has one."""
+    paths = {move.now: "" for move in plan.moves if move.now and move.then}
+    paths |= {each.then: "" for each in plan.rewrites} | dict(left_files(plan))
+    own = paths.keys() - set(plan.foreign)
+    return {path: paths[path] for path in own if not stores.is_inside(path)}
+
+
+def named_in(text: str, paths: Iterable[str]) -> list[str]:
+    """Return the paths whose last names a text has, or those of their missing folders."""
+    words = set(re.split(r"""[/'":,\s]""", text))
+    return [
+        path
+        for path in paths
+        if any(os.path.basename(e) in words for e in files.upwards(path) if not files.exists(e))
+    ]
 
 
 def _would_show(path: str, seen: set[str], listed: set[str]) -> bool:

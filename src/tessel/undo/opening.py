@@ -83,7 +83,7 @@ def discard(job: Job, notify: Notify) -> None:
     """Give a job up. Its files stay as they are, and its originals and leftovers are saved."""
     with observer.paused(), refusing():
         if finding.find(job):
-            with _opened(job, Choice(fresh=True), None, notify):
+            with _opened(job, Choice(fresh=True, asks=False), None, notify):
                 pass
         flags.take_down(job)
 
@@ -105,13 +105,13 @@ def _opened(job: Job, choice: Choice, expected: str | None, notify: Notify) -> I
     """Yield the index of an open job, or of a new one. It is locked, and has no live run."""
     if moved := finding.choose(job, choice, expected):
         if os.path.basename(moved.folder) != job.name or moved.identity != job.identity:
-            _end_last_run(moved)
+            _end_last_run(moved, notify)
         finding.bring(moved, job)
     folder = moved.folder if moved else _folder_for(job)
     try:
         with locked(folder):
             if (index := Index.load(folder)) and not index.is_finished:
-                _end_last_run(index)
+                _end_last_run(index, notify)
                 index = Index.load(folder)  # It may have finished instead.
             if index and (index.is_finished or choice.fresh):
                 _close(index, choice, notify)
@@ -142,10 +142,10 @@ def _folder_for(job: Job) -> str:
     return next(filter(files.is_folder, folders), f"{stores.root_for(job.directory)}/{job.name}")
 
 
-def _end_last_run(index: Index) -> None:
+def _end_last_run(index: Index, notify: Notify) -> None:
     for run in index.logged()[-1:]:
         if files.exists(run.log.file):
-            survivors.end(run)
+            survivors.end(run, notify)
 
 
 def _close(index: Index, choice: Choice, notify: Notify) -> None:

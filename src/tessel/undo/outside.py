@@ -3,9 +3,10 @@
 import os
 import stat
 import tempfile
+from bisect import bisect
 from collections.abc import Iterator, Sequence
 
-from tessel.undo import files, stores
+from tessel.undo import files, looks, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import Kind, Look, Record, changed_paths
@@ -54,11 +55,14 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
 
 
 def _marker(records: Sequence[Record], remote: Sequence[Record]) -> str | None:
-    """Return a path that was missed before a connection, and that the run has made."""
-    last = max(at for at, each in enumerate(records) if each is remote[-1])
-    made = {each.path for each in records if each.kind == Kind.NEW}
-    missed = (e.path for e in records[:last] if e.kind == Kind.LOOK and e.a == Look.MISSED)
-    found = [path for path in missed if files.is_within(path, made) and files.exists(path)]
+    """Return a path that was missed before a connection, and made after it."""
+    wanted = set(remote)
+    connections = [at for at, each in enumerate(records) if each in wanted]
+    found = [
+        path
+        for path, (missed, made) in looks.markers(records).items()
+        if bisect(connections, missed) < bisect(connections, made)
+    ]
     return min(found, key=files.is_folder, default=None)
 
 

@@ -47,6 +47,7 @@ def undo(index: Index, choice: Choice, notify: Notify) -> bool:
     plan = conflicts.plan_undo(run, seal, choice, notify)
     if not choice.undo:
         neighbours.check(run, plan)
+    _warn_of_circles(run, seal, notify)
     applying.start_undo(run, plan)
     index.save()
     complete_steps(index, notify)
@@ -68,11 +69,11 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         if earlier := _better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
-    if not choice.fresh and run.log[IS_AHEAD]:
+    if run.log[IS_AHEAD] and choice.asks and (not choice.fresh or looks.markers(run.records())):
         run.log[IS_AHEAD] = 0
         raise Refused(
             "the stopped run changed files before those of earlier tasks were on disk, so a marker"
-            " may be there without its work. To undo that run, leave out --keep. To go on from the"
+            " may be there without its work. To undo that run, leave out the flag. To go on from the"
             " files as they are, give the same command again"
         )
     run.entry.state = State.KEPT
@@ -106,6 +107,18 @@ def sealed(run: LoggedRun) -> Seal:
     tidying.sweep(run)
     tidying.shrink(run)
     return seal
+
+
+def _warn_of_circles(run: LoggedRun, seal: Seal, notify: Notify) -> None:
+    """A script that goes on from its own files, and ends by itself, would only repeat itself."""
+    if not run.entry.number or looks.may_differ_from(last := run.index.logged()[-2]):
+        return
+    earlier = seals.load(last) if last.entry.state == State.UNDONE else None
+    if earlier and earlier.contents() == seal.contents() and looks.has_seen_own_paths(run):
+        notify(
+            "the last two runs stopped with the same files, and each was undone. If the script is"
+            " to go on from its own files, run it with --keep"
+        )
 
 
 def _better_than(run: LoggedRun) -> LoggedRun | None:

@@ -34,6 +34,11 @@ from tessel.undo.steps import Steps
 
 ENDING = "ending"  #: Begins the name of a file that stays from a commit until its process exits.
 _AGAIN = 99  # The status by which a script asks a batch system to submit it again.
+_MISSED = (
+    "the edited script looked for {}, which the stopped run had made or changed, and did not do"
+    " that again. This run is undone, and the files are as the stopped run left them. To go on from"
+    " them, add --keep. To do without, add --undo"
+)
 
 
 class Run:
@@ -187,22 +192,14 @@ class Run:
             repeated = doubts.repeated(self._logged)
             if not ((missed := looks.missed_work(self._logged, is_whole=True)) or repeated):
                 return
-            with locked(self.folder):
-                self._is_over = True
-                observer.detach()
-                survivors.end(self._logged)
-                resuming.withdraw(self._logged, missed and missed[0], self._notify)
+            self._withdraw(missed and missed[0])
         if not missed:
             raise Refused(
                 f"this run may have updated {named(repeated)} twice, so it is undone. An earlier"
                 " release changed that too, and kept no original. Put back what the job began"
                 " with, and give the same command again. If the update is right, add --undo"
             )
-        raise Refused(
-            f"the edited script looked for {named(missed[1])}, which the stopped run had made or"
-            " changed, and did not do that again. This run is undone, and the files are as the"
-            " stopped run left them. To go on from them, add --keep. To do without, add --undo"
-        )
+        raise Refused(_MISSED.format(named(missed[1])))
 
     def commit(self, *, at_exit: bool = True) -> None:
         """Finish the job. With `at_exit`, a kill before the exit makes the next run ask."""
@@ -213,9 +210,7 @@ class Run:
             records = self._logged.log.records()
             updates = [each for each in records if each.kind in DESTRUCTIVE | {Kind.ROWS}]
             results = {e.other if e.kind == Kind.MOVED else e.path for e in updates}
-            files.sync(
-                [*results, *map(os.path.dirname, results)]
-            )  # Their originals are about to go.
+            files.sync([*results, *map(os.path.dirname, results)])  # Their originals will go.
             ending = f"{self.folder}/{ENDING}.{self._index.id}.{os.getpid()}"
             if updates or self._head[Head.GAVE_UP]:
                 Path(ending).touch()
@@ -229,11 +224,14 @@ class Run:
                 tidying.remove_at_exit(ending)
             observer.detach()
 
-    def stop(self, status: int | None = None, *, has_progressed: bool = True) -> None:
+    def stop(
+        self, status: int | None = None, *, has_progressed: bool = True, error: str = ""
+    ) -> None:
         """The job is not finished. This process is still observed, until it exits.
 
-        `status` is what the script itself exits with, if it does. `has_progressed` is whether any
-        task was done for the first time.
+        `status` is what the script itself exits with, if it does, and `error` is the text of its
+        exception. `has_progressed` is whether any task was done for the first time. The caller has
+        flushed the script's open files.
         """
         if self._is_over or os.getpid() != self._process:
             return
@@ -245,13 +243,24 @@ class Run:
             if reason := room.explain(self._logged):
                 self._notify(f"{reason}. It can only be resumed with --keep")
                 return
-            if missed := looks.missed_work(self._logged, is_whole=False):
+            missed = looks.missed_work(self._logged, is_whole=False, error=error)
+            if missed and not self._insists and (paths := looks.named_in(error, missed[1])):
+                self._withdraw(missed[0])
+                self._notify(_MISSED.format(named(paths)))
+                return
+            if missed:
                 self._notify(
                     f"this run looked for {named(missed[1])}, which an earlier run had made or"
                     " changed, and which was undone. To start from that run's files, add --keep"
                 )
-            if status is not None:
-                self._note_exit(status, has_progressed)
+            if status is not None or error:
+                self._note_exit(status or 1, has_progressed)
+
+    def _withdraw(self, earlier: LoggedRun | None) -> None:
+        with locked(self.folder):
+            self._is_over = True
+            survivors.end_others(self._logged)
+            resuming.withdraw(self._logged, earlier, self._notify)
 
     def _sum_up(self) -> None:
         if self._removed:

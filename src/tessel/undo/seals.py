@@ -27,16 +27,16 @@ _MOST_HASHED_BYTES, _LARGEST_HASHED = 256 << 20, 16 << 20
 class Sealed(NamedTuple):
     """One path."""
 
-    kind: int
+    mode: int
     size: int
     time_ns: int
     digest: str  #: Of a file that is not large, or a link's text.
 
     def is_at(self, path: str, status: stat_result) -> bool:
         """New permissions or times are no change of what it holds."""
-        if stat.S_IFMT(status.st_mode) != self.kind:
+        if stat.S_IFMT(status.st_mode) != stat.S_IFMT(self.mode):
             return False
-        if stat.S_ISDIR(self.kind):
+        if stat.S_ISDIR(self.mode):
             return True
         if status.st_size != self.size:
             return False
@@ -59,6 +59,10 @@ class Seal:
     doubtful: list[str] = field(default_factory=list)  #: These may be such, or a stranger's.
     removed: list[str] = field(default_factory=list)  #: By a stranger, while the run was alive.
     is_late: bool = False
+
+    def contents(self) -> dict[str, tuple[int, str]]:
+        own = (path for path in self.paths if not stores.is_inside(path))
+        return {path: (self.paths[path].size, self.paths[path].digest) for path in own}
 
 
 def load(run: LoggedRun) -> Seal | None:
@@ -109,8 +113,9 @@ def make(run: LoggedRun) -> Seal:
                 is_hashed = status.st_size <= min(room, _LARGEST_HASHED)
                 room -= status.st_size * is_hashed
                 digest = _digest_of(path, status) if is_hashed else ""
-                kind = stat.S_IFMT(status.st_mode)
-                seal.paths[path] = Sealed(kind, status.st_size, status.st_mtime_ns, digest)
+                seal.paths[path] = Sealed(
+                    status.st_mode, status.st_size, status.st_mtime_ns, digest
+                )
         with suppress(PermissionError):
             is_exact = appends.is_exact(node) and not has_lost_writes
             if rows.is_appended(node) and (node.now in seal.paths or is_exact):
@@ -145,7 +150,7 @@ def is_on_disk(run: LoggedRun) -> bool:
     if seal := load(run):
         found = ((path, each, files.status_of(path)) for path, each in seal.paths.items())
         return any(
-            status and stat.S_ISREG(each.kind) and each.is_at(path, status)
+            status and stat.S_ISREG(each.mode) and each.is_at(path, status)
             for path, each, status in found
             if files.is_within(path, {run.index.directory}) and path not in seal.unchanged
             if each.size and not stores.is_inside(path)

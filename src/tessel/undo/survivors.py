@@ -13,7 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from tessel.undo import files, machines, seals
-from tessel.undo.choices import Refused
+from tessel.undo.choices import Notify, Refused
 from tessel.undo.jobs import LoggedRun, try_lock
 from tessel.undo.records import Head
 
@@ -35,7 +35,7 @@ def has_died(run: LoggedRun) -> bool:
     return is_here and not any(is_held(f"{run.folder}/{name}") for name in ("alive", "watch"))
 
 
-def end(run: LoggedRun) -> None:
+def end(run: LoggedRun, notify: Notify) -> None:
     """Return once neither a run nor its watcher can change anything."""
     alive, watch = f"{run.folder}/alive", f"{run.folder}/watch"
     if is_alive(run):
@@ -50,6 +50,10 @@ def end(run: LoggedRun) -> None:
         if any(map(_is_paused, holders(watch))):  # It could not tell the run's changes from yours.
             kill(watch)
         run.log[Head.FENCED] = 1
+        if is_alive(run):
+            pids = ", ".join(map(str, holders(alive)))
+            where = f"process {pids}" if pids else f"on {run.entry.host}"
+            notify(f"ending what is still alive of this job's last run ({where})")
         if not _wait(lambda: not kill(alive) and not is_alive(run), _PATIENCE_SECONDS):
             raise Refused(
                 f"the last run of this job is still alive on {run.entry.host}, and may change its"
@@ -63,6 +67,15 @@ def end(run: LoggedRun) -> None:
         if not kill(watch) and not _wait(lambda: not is_held(watch), _PATIENCE_SECONDS):
             break
     run.log[Head.FENCED] = 1
+
+
+def end_others(run: LoggedRun) -> None:
+    """The same, for this process's own run. It stays alive, but can change no more files."""
+    run.log[Head.FENCED] = 1
+    watch = f"{run.folder}/watch"
+    _wait(lambda: not kill(f"{run.folder}/alive"), _PATIENCE_SECONDS)
+    _wait(lambda: not kill(watch) and not is_held(watch), _PATIENCE_SECONDS)
+    Path(run.folder, "ended").touch()
 
 
 def is_held(file: str) -> bool:

@@ -248,7 +248,12 @@ class Files:
                 if kind == "named":
                     self._scratch.name(subject)
                     continue
+                if kind == "removed":
+                    for name in subject[1]:
+                        self._disk.run.saw_removed(subject[0] + name)
+                    continue
                 if kind == "absent":
+                    self._disk.run.saw_removed(subject[0])
                     self._history.absent[subject[0]] = ticket + subject[1]
                     continue
                 if kind == "size":

@@ -283,6 +283,8 @@ class Collector:
         # A scratch folder may have another number in a later run, so it goes by its output.
         folder = version - self._ticket if mentions.SCRATCH in use.real else use.real
         self._notes.append(("listing", (folder, names, overlaid, has_grown)))
+        if folder == use.real and (removed := sorted(changes.keys() - items.keys())):
+            self._notes.append(("removed", (folder, tuple(removed))))
         catalog.listed = use.real
 
     def _check_whole(self, use: Use, version: int, changes: Changes, overlaid: bool) -> str | None:
