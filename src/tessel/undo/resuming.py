@@ -73,8 +73,8 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         run.log[IS_AHEAD] = 0
         raise Refused(
             "the stopped run changed files before those of earlier tasks were on disk, so a marker"
-            " may be there without its work. To undo that run, leave out the flag. To go on from the"
-            " files as they are, give the same command again"
+            " may be there without its work. To undo that run, leave out the flag. To go on from"
+            " the files as they are, give the same command again"
         )
     run.entry.state = State.KEPT
 

@@ -46,14 +46,14 @@ def end(run: LoggedRun, notify: Notify) -> None:
             )
         if not any(map(_is_paused, holders(alive))):
             _wait(lambda: not holders(alive), _GRACE_SECONDS)
-        Path(run.folder, TAKEN).touch()
-        if any(map(_is_paused, holders(watch))):  # It could not tell the run's changes from yours.
-            kill(watch)
-        run.log[Head.FENCED] = 1
         if is_alive(run):
             pids = ", ".join(map(str, holders(alive)))
             where = f"process {pids}" if pids else f"on {run.entry.host}"
             notify(f"ending what is still alive of this job's last run ({where})")
+        Path(run.folder, TAKEN).touch()
+        if any(map(_is_paused, holders(watch))):  # It could not tell the run's changes from yours.
+            kill(watch)
+        run.log[Head.FENCED] = 1
         if not _wait(lambda: not kill(alive) and not is_alive(run), _PATIENCE_SECONDS):
             raise Refused(
                 f"the last run of this job is still alive on {run.entry.host}, and may change its"
