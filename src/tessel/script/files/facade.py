@@ -252,12 +252,8 @@ class Files:
                     for name in subject[1]:
                         self._disk.run.saw_removed(subject[0] + name)
                     continue
-                if kind == "absent":
-                    self._disk.run.saw_removed(subject[0])
-                    self._history.absent[subject[0]] = ticket + subject[1]
-                    continue
-                if kind == "size":
-                    self._history.sizes[subject[0]] = ticket + subject[1], subject[2]
+                if kind == "left":
+                    self._history.note_left(ticket, *subject)
                     continue
                 if kind == "moves":
                     self._disk.followers.note(ticket, subject)
@@ -268,7 +264,7 @@ class Files:
                 if kind == "incomplete":
                     fault = self._publisher.incomplete(ticket, *subject)
                 else:
-                    fault = self._left_out(ticket, *subject)
+                    fault = self._left_out(ticket, *subject) if kind == "listing" else None
                 if fault and not self._fault:
                     self._fault, self._checked = fault, False
         if self._scratch.ended and self._lock.acquire(blocking=False):
