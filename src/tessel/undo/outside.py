@@ -2,9 +2,11 @@
 
 import os
 import stat
+import tempfile
+from bisect import bisect
 from collections.abc import Iterator, Sequence
 
-from tessel.undo import files, stores
+from tessel.undo import files, looks, stores
 from tessel.undo.choices import Choice, Notify, Refused, named
 from tessel.undo.jobs import LoggedRun
 from tessel.undo.records import Kind, Look, Record, changed_paths
@@ -53,11 +55,14 @@ def check(run: LoggedRun, seal: Seal, choice: Choice, notify: Notify) -> None:
 
 
 def _marker(records: Sequence[Record], remote: Sequence[Record]) -> str | None:
-    """Return a path that was missed before a connection, and that the run has made."""
-    last = max(at for at, each in enumerate(records) if each is remote[-1])
-    made = {each.path for each in records if each.kind == Kind.NEW}
-    missed = (e.path for e in records[:last] if e.kind == Kind.LOOK and e.a == Look.MISSED)
-    found = [path for path in missed if files.is_within(path, made) and files.exists(path)]
+    """Return a path that was missed before a connection, and made after it."""
+    wanted = set(remote)
+    connections = [at for at, each in enumerate(records) if each in wanted]
+    found = [
+        path
+        for path, (missed, made) in looks.markers(records).items()
+        if bisect(connections, missed) < bisect(connections, made)
+    ]
     return min(found, key=files.is_folder, default=None)
 
 
@@ -76,7 +81,7 @@ def _unexplained(
     beside = {os.path.dirname(path) for path in used if not stores.is_inside(path)}
     beside = {each for each in beside if not files.is_within(each, {run.index.directory})}
     beside -= set(files.upwards(run.index.directory)) - set(map(os.path.dirname, changed))
-    beside = {each for each in beside if os.access(each, os.W_OK) and not stores.is_shared(each)}
+    beside = {each for each in beside if os.access(each, os.W_OK) and not _is_common(each)}
     near = (f"{folder}/{name}" for folder in beside for name in files.names_in(folder))
     for path in *_under(run.index.directory, spared), *filter(files.is_file, near):
         status = files.status_of(path)
@@ -86,6 +91,11 @@ def _unexplained(
         changed_ns = status.st_mtime_ns if is_dated else status.st_ctime_ns
         if changed_ns > run.entry.began_ns and (is_open_ended or changed_ns <= seal.ended_ns):
             yield path
+
+
+def _is_common(folder: str) -> bool:
+    """Whether unrelated programs come and go there."""
+    return stores.is_shared(folder) or folder == os.path.realpath(tempfile.gettempdir())
 
 
 def _under(folder: str, spared: set[str]) -> Iterator[str]:

@@ -248,6 +248,10 @@ class Files:
                 if kind == "named":
                     self._scratch.name(subject)
                     continue
+                if kind == "removed":
+                    for name in subject[1]:
+                        self._disk.run.saw_removed(subject[0] + name)
+                    continue
                 if kind == "left":
                     self._history.note_left(ticket, *subject)
                     continue

@@ -209,6 +209,8 @@ class Collector:
         if (item := catalog.census.items.get("")) or not (failed or fault):
             self.left[use.real] = mode, size = item[1:3] if item else (0, 0)
             self._notes.append(("left", (version - self._ticket, mode, size)))
+            if not item and mentions.SCRATCH not in use.real:
+                self._notes.append(("removed", (use.real, ("",))))
         if failed or fault:
             self._unstored.discard(version)
         needed, is_shared = version in self._shelf.readers, self._layout.is_nested or self._is_open
@@ -284,6 +286,8 @@ class Collector:
         # A scratch folder may have another number in a later run, so it goes by its output.
         folder = version - self._ticket if mentions.SCRATCH in use.real else use.real
         self._notes.append(("listing", (folder, names, overlaid, has_grown)))
+        if folder == use.real and (removed := sorted(changes.keys() - items.keys())):
+            self._notes.append(("removed", (folder, tuple(removed))))
         catalog.listed = use.real
 
     def _check_whole(self, use: Use, version: int, changes: Changes, overlaid: bool) -> str | None:
