@@ -73,6 +73,7 @@ def cluster_apart(tmp_path, mounting):
     if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode:
         pytest.skip("needs mount namespaces")
     (users := tmp_path / "users").mkdir()
+    tmp_path.chmod(0o1700)  # As on /tmp. Outputs are staged in the undo store, which lies below.
     cluster = Cluster(tmp_path / "cluster", 2, 2)
     up = TESSEL, "up", "--cluster", cluster.folder, "--nodes", "2", "--slots", "2"
     try:

@@ -32,6 +32,7 @@ typedef struct {
     int32_t wants;       /* See `stand_ins.c`. */
     uint32_t denials;    /* See `locks.c`. */
     uint32_t home;       /* The worker's; see `home`. */
+    uint32_t outings;    /* Whether the unit has connected, or changed an untracked path. */
     dev_t device;        /* Of the private tree. */
     uint32_t root_length;
     char root[ROOT_MAX];
@@ -95,6 +96,13 @@ unsigned flags_of(const char *name) {
     Entry *lasting = search(table->lasting[bucket], name);
     Entry *entry = search(__atomic_load_n(&table->chains[bucket], __ATOMIC_ACQUIRE), name);
     return (lasting ? lasting->flags : 0) | (entry ? entry->flags : 0);
+}
+
+/* Goes through the call's entries. */
+void each_flagged(void (*visit)(const char *name, unsigned flags, void *context), void *context) {
+    for (uint32_t at = table->first; at < table->end && ENTRY(at)->bytes; at += ENTRY(at)->bytes)
+        if (ENTRY(at)->flags)
+            visit(ENTRY(at)->name, ENTRY(at)->flags, context);
 }
 
 static int64_t nanoseconds(struct timespec time) { return time.tv_sec * 1000000000 + time.tv_nsec; }
@@ -212,7 +220,7 @@ void attach(const char *address) {
     }
 }
 
-static long read_start(const char *path, char *text, size_t size) {
+long read_start(const char *path, char *text, size_t size) {
     int file = KERNEL(openat, AT_FDCWD, path, O_RDONLY | O_CLOEXEC);
     long length = KERNEL(read, file, text, size);
     KERNEL(close, file);
@@ -310,6 +318,10 @@ void tessel_view_keep(void) {
 int tessel_view_fault(void) { return table->fault; }
 
 void tessel_view_retain(int change) { table->retaining += change; }
+
+void note_outing(void) { table->outings = 1; }
+
+unsigned tessel_view_take_outings(void) { return __atomic_exchange_n(&table->outings, 0, __ATOMIC_ACQ_REL); }
 
 unsigned tessel_view_opens(void) { return table ? table->opens : 0; }
 

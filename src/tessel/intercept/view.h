@@ -74,13 +74,14 @@ enum {
 /* These share bits with flags that their paths never have. */
 enum {
     BAITED = GIVEN,      /* Of a declared file; see `stand_ins.c`. */
+    ONLY_READ = LOADED,  /* Of a declared path; see `untraced.c`. */
     FORTRANS = EXECUTED, /* Of a bait: a Fortran program was given it, */
     NOTICED = LISTED,    /* and its path has been used since. */
     FORBIDDEN = STOOD_IN, /* Without OCCUPIED: another's file, which the task may only replace. */
     EXPIRING = CLEARED,   /* Without OCCUPIED: given, but only until the task polls it. */
 };
 
-enum { POLLED = 'p', TRIED_LOCK = 'l' }; /* Events. `table.py` has the same letters. */
+enum { POLLED = 'p', TRIED_LOCK = 'l', REPLACED = 'r' }; /* Events. `table.py` has the same letters. */
 
 #define DATED (1u << 31) /* Of a private folder: the task has set its time. */
 
@@ -88,6 +89,7 @@ enum { POLLED = 'p', TRIED_LOCK = 'l' }; /* Events. `table.py` has the same lett
 enum { TOUCHED = 1, NOTED = 2, FULL = 4 };
 enum { OUT_OF_TURN = 8, TOOK_TURN = 16, HAS_LOCK = 32, HAS_UNTRACKED_OPEN = 64 }; /* `locks.c` */
 enum { CHANGED_UNTRACKED = 4096, DIVERTED = 16384 };                              /* `locks.c` */
+enum { HAS_UNTRACED = 32768 };                  /* `untraced.c` */
 enum { LOST_PROGRAM = 128, SENT_SIGNAL = 256 }; /* `children.c` */
 enum { HAS_REMOVED = 512, HAS_OWNERS = 1024, HAS_DATES = 2048 }; /* The first, of declared paths. */
 
@@ -183,6 +185,8 @@ bool is_viewing(void);
 const char *view_root(void);
 char *without_root(char *path);
 unsigned flags_of(const char *name);
+void each_flagged(void (*visit)(const char *name, unsigned flags, void *context), void *context);
+long read_start(const char *path, char *text, size_t size);
 long count_event(char event, const char *name);
 void note_listing(const char *folder, char *names, size_t size);
 void add_flags(const char *name, unsigned flags, const struct stat *found);
@@ -210,6 +214,7 @@ void excuse_if_unread(FILE *stream);
 void note_probe(const Place *place, int flags);
 void excuse_probes(const Place *place);
 void clear_old_file(const Place *place);
+void replace_old_file(const Place *place);
 void open_old_file(Place *place, int flags);
 bool needs_bait(const Place *place, int flags);
 void saw_reopening(int file);
@@ -220,6 +225,7 @@ int check_lock_file(const Place *place);
 int check_lock(int descriptor, bool waits);
 int check_untracked_change(const Place *place, unsigned state);
 int check_untracked_open(const Place *place, int flags);
+void note_outing(void);
 void note_untracked(const Place *place);
 
 /* descriptors.c */
@@ -242,7 +248,11 @@ void start(void);
 const char *library_path(void);
 
 /* foreign.c */
+bool is_traced(void);
 void run_foreign(const char *path, char **arguments);
+
+/* untraced.c */
+bool prepare_untraced(const char *program, char **arguments); /* Returns whether it may start. */
 
 /* tracer.c */
 bool seize(pid_t program);

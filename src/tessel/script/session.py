@@ -86,7 +86,7 @@ class Session(engine.Engine):
             layers_of=self._layers_of,
         )
         self._progress = Progress(link, options, started)
-        self._sites = Sites(link)
+        self._sites = Sites(link, lambda: loader.has_script)
         self._failures = Failures(
             link, self._sites, self._on_raise, lambda: bool(self._files.retirer.behind)
         )
@@ -208,7 +208,7 @@ class Session(engine.Engine):
 
     def note_end(self, error: BaseException | None) -> None:
         if is_own_error(error):
-            self._failures.retry_on_resume()
+            self._failures.retry_on_resume(error)
 
     def finish(self, error: BaseException | None) -> BaseException | None:
         summary = None

@@ -15,7 +15,7 @@ from tessel.undo import (
     seals,
     tidying,
 )
-from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
+from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.records import CHANGES, IS_AHEAD, Head
 from tessel.undo.saving import Saver
@@ -47,6 +47,7 @@ def undo(index: Index, choice: Choice, notify: Notify) -> bool:
     plan = conflicts.plan_undo(run, seal, choice, notify)
     if not choice.undo:
         neighbours.check(run, plan)
+    _warn_of_circles(run, seal, notify)
     applying.start_undo(run, plan)
     index.save()
     complete_steps(index, notify)
@@ -57,7 +58,7 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
     """Leave the files as the last run that did any work left them."""
     complete_steps(index, notify)
     if (run := index.standing()) is None:
-        if not index.runs or index.runs[-1].state != State.UNDONE:
+        if not index.runs or index.runs[-1].state != State.UNDONE or index.runs[-1].is_withdrawn:
             return
         applying.start_redo(index.logged()[-1])  # Its undo was all that the next run came to.
         index.save()
@@ -68,19 +69,12 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         if earlier := better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
-    if choice.fresh and not choice.undo and run.log[IS_AHEAD] and (late := looks.overtaken(run)):
-        run.log[IS_AHEAD] = 0
-        raise Refused(
-            f"the stopped run had yet to update {named(late)}, and its later work is on disk. To"
-            " undo that run, leave out --fresh. To start from the files as they are, give the same"
-            " command again"
-        )
-    if not choice.fresh and run.log[IS_AHEAD]:
+    if run.log[IS_AHEAD] and choice.asks and (not choice.fresh or looks.markers(run.records())):
         run.log[IS_AHEAD] = 0
         raise Refused(
             "the stopped run changed files before those of earlier tasks were on disk, so a marker"
-            " may be there without its work. To undo that run, leave out --keep. To go on from the"
-            " files as they are, give the same command again"
+            " may be there without its work. To undo that run, leave out the flag. To go on from"
+            " the files as they are, give the same command again"
         )
     run.entry.state = State.KEPT
 
@@ -89,6 +83,7 @@ def withdraw(run: LoggedRun, earlier: LoggedRun | None, notify: Notify) -> None:
     """Undo a run. If it missed an earlier one's work, put that work back."""
     plan = conflicts.plan_undo(run, sealed(run), Choice(undo=True), notify)
     applying.start_undo(run, plan)
+    run.entry.is_withdrawn = True
     if earlier:
         applying.start_redo(earlier)
     run.index.save()
@@ -113,6 +108,18 @@ def sealed(run: LoggedRun) -> Seal:
     tidying.sweep(run)
     tidying.shrink(run)
     return seal
+
+
+def _warn_of_circles(run: LoggedRun, seal: Seal, notify: Notify) -> None:
+    """A script that goes on from its own files, and ends by itself, would only repeat itself."""
+    if not run.entry.number or looks.may_differ_from(last := run.index.logged()[-2]):
+        return
+    earlier = seals.load(last) if last.entry.state == State.UNDONE else None
+    if earlier and earlier.contents() == seal.contents() and looks.has_seen_own_paths(run):
+        notify(
+            "the last two runs stopped with the same files, and each was undone. If the script is"
+            " to go on from its own files, run it with --keep"
+        )
 
 
 def better_than(run: LoggedRun) -> LoggedRun | None:

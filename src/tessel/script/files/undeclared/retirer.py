@@ -9,6 +9,7 @@ import os
 import threading
 from collections import deque
 from collections.abc import Callable
+from functools import cached_property
 from itertools import islice
 from typing import TYPE_CHECKING
 
@@ -18,6 +19,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.undeclared.checks import Checker, Settled, Stale, Written
 from tessel.script.files.undeclared.gifts import Gifts
 from tessel.script.files.undeclared.hints import Hints
+from tessel.script.files.undeclared.old_folders import OldFolders
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.undeclared.writes import Writes
 from tessel.script.link import JobStopped, Link
@@ -166,9 +168,11 @@ class Retirer:
 
     def _retire(self, batch: list[Settled]) -> None:
         self._load(batch)
-        for task in batch:
-            if task.uses and any(read.old for read in task.uses.reads):
-                self._past.await_entry(task.report.ticket)
+        replacing = [t for t in batch if t.uses and any(read.old for read in t.uses.reads)]
+        for task in batch if replacing else ():
+            self._past.learn(task.report.ticket, task.report.data)
+        if replacing:
+            self._past.await_entry(replacing[-1].report.ticket)
         with self._disk.lock:
             if self._is_closed:
                 return
@@ -192,6 +196,10 @@ class Retirer:
             self.judge.starts.send_redo()
             self._go_back_to(settled)
 
+    @cached_property
+    def _old_folders(self) -> OldFolders:
+        return OldFolders(self._link.ready().notes)
+
     def _check(self, batch: list[Settled]) -> tuple[int, list[Stale]]:
         """Return how many tasks can retire together, and what the next one read that is stale."""
         checker = Checker(self._past, self._written)
@@ -200,6 +208,9 @@ class Retirer:
                 continue
             if not checker.can_tell(task):
                 return count, []
+            self._old_folders.refuse(
+                use.path for uses in (task.uses.reads, task.uses.writes) for use in uses
+            )
             for read in task.uses.reads:
                 self._disk.run.saw(read.path, listed=read.is_listing)
             fetches, stale = self._past.fetches, checker.stale_reads(task)
