@@ -215,7 +215,7 @@ class Run:
             with locked(self.folder):
                 self._is_over = True
                 observer.detach()
-                survivors.end(self._logged)
+                survivors.end(self._logged, self._notify)
                 resuming.withdraw(self._logged, resuming.better_than(self._logged), self._notify)
         return True
 
