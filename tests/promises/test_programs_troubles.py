@@ -52,6 +52,21 @@ def simulate(marks):
 
 print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
 """
+AFTER_THE_SAME_SIGNAL = """
+import signal, subprocess
+
+@task
+def simulate(marks):
+    monitor = subprocess.Popen(["sleep", "600"], process_group=0)
+    os.killpg(monitor.pid, signal.SIGTERM)
+    monitor.wait()
+    if not os.listdir(marks):
+        START(f"mkdir {marks}/$$; exec sleep 600")
+        return "cut short"
+    return "again"
+
+print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))
+"""
 SURVIVOR = """
 import subprocess
 from pathlib import Path
@@ -90,7 +105,13 @@ int main(int count, char **words) {
 
 
 @pytest.mark.parametrize(
-    "source", [KILLED, SWALLOWED, AFTER_OWN_SIGNALS], ids=["raised", "swallowed", "own-signals"]
+    "source",
+    [
+        *(KILLED, SWALLOWED, AFTER_OWN_SIGNALS),
+        AFTER_THE_SAME_SIGNAL.replace("START", "subprocess.getoutput"),
+        AFTER_THE_SAME_SIGNAL.replace("START", "os.system"),
+    ],
+    ids=["raised", "swallowed", "own-signals", "same-signal", "same-signal-system"],
 )
 def test_a_task_whose_program_is_killed_runs_again(cluster, tmp_path, source):
     (marks := tmp_path / "marks").mkdir()
@@ -166,6 +187,8 @@ def test_a_task_that_ends_its_own_program_runs_once(cluster, tmp_path):
             os.system("sleep 600 & kill $!; wait; kill -INT $$")
             for program in [subprocess.Popen(["sleep", "600"]) for _ in range(3)]:
                 program.kill(), program.wait()
+            group = subprocess.Popen(["sleep", "600"], process_group=0)
+            os.killpg(group.pid, 15), group.wait()
             return subprocess.run(["timeout", "0.01", "sleep", "600"]).returncode
 
         print(tessel.sync(simulate(tessel.untracked(sys.argv[1]))))

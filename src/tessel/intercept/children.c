@@ -21,7 +21,7 @@ static bool is_outside_signal(int number) {
 static void note_end(pid_t child, int signal) {
     int error = errno;
     check_disk();
-    if (is_outside_signal(signal) && is_viewing() && !was_sent(child, signal))
+    if (is_viewing() && !was_sent(child, signal) && is_outside_signal(signal))
         add_state(LOST_PROGRAM);
     errno = error;
 }
@@ -55,9 +55,37 @@ int waitid(idtype_t kind, id_t child, siginfo_t *news, int options) {
 
 int pclose(FILE *stream) { return note_status(0, NEXT(pclose)(stream)); }
 
+static void note_target(pid_t process, int signal) {
+    char path[32], text[128] = "";
+    snprintf(path, sizeof path, "/proc/%d/stat", process);
+    read_start(path, text, sizeof text - 1);
+    const char *name_end = strrchr(text, ')'); /* The state and the parent follow. */
+    note_sent(process, name_end ? atoi(name_end + 4) : 0, signal);
+}
+
+typedef struct {
+    pid_t group;
+    int signal;
+} Sending;
+
+/* A dead child's group is not known, so the members are noted before they get the signal. */
+static int note_if_member(const struct dirent64 *entry, void *context) {
+    Sending *sending = context;
+    pid_t process = atoi(entry->d_name);
+    if (process && KERNEL(getpgid, process) == sending->group)
+        note_target(process, sending->signal);
+    return 0;
+}
+
 int kill(pid_t process, int signal) {
-    if (signal && is_viewing())
-        note_sent(process, signal);
+    int error = errno;
+    if (is_outside_signal(signal) && is_viewing()) {
+        if (process > 0)
+            note_target(process, signal);
+        else
+            each_entry("/proc", note_if_member, &(Sending){process ? -process : getpgrp(), signal});
+    }
+    errno = error;
     return KERNEL(kill, process, signal);
 }
 

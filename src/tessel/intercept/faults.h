@@ -19,7 +19,7 @@ int age_canary_by_descriptor(int descriptor, int result);
 int note_status(pid_t child, int status); /* Returns the status. */
 
 /* table.c */
-void note_sent(pid_t process, int signal);
+void note_sent(pid_t process, pid_t parent, int signal);
 bool was_sent(pid_t child, int signal);
 enum { UNSEEN_WRITES = -1 };
 bool is_on_nodes_disk(const struct stat *status);

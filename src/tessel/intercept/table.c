@@ -11,7 +11,7 @@
 #include <signal.h>
 #include <sys/mman.h>
 
-enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27, SIGNALS_KEPT = 256 };
+enum { BUCKETS = 1 << 16, TABLE_BYTES = 1 << 27, SIGNALS_KEPT = 1 << 16 };
 
 typedef struct {
     uint32_t next, bytes, flags, mode;
@@ -38,7 +38,7 @@ typedef struct {
     char root[ROOT_MAX];
     uint32_t signals; /* How many the call has sent. */
     struct {
-        pid_t process; /* As for `kill`. */
+        pid_t process, parent;
         int signal;
     } sent[SIGNALS_KEPT];
     uint32_t lasting[BUCKETS], chains[BUCKETS];
@@ -152,23 +152,28 @@ void note_fault(int error) {
 }
 
 /* Past the limit, the call is taken to have killed whichever of its programs is killed. */
-void note_sent(pid_t process, int signal) {
+void note_sent(pid_t process, pid_t parent, int signal) {
     uint32_t at = __atomic_fetch_add(&table->signals, 1, __ATOMIC_ACQ_REL);
     add_state(at < SIGNALS_KEPT ? TOUCHED : SENT_SIGNAL);
     if (at < SIGNALS_KEPT) {
         table->sent[at].process = process;
+        table->sent[at].parent = parent;
         table->sent[at].signal = signal;
     }
 }
 
-/* A dead child's group is not known, so for a group the kind of signal decides. */
+/* Call it for each child that has ended. One whose id is not known, 0, has just been waited for. */
 bool was_sent(pid_t child, int signal) {
+    bool is_found = false;
     for (uint32_t at = 0; at < table->signals && at < SIGNALS_KEPT; at++) {
         pid_t process = table->sent[at].process;
-        if (child > 0 && process > 0 ? child == process : signal == table->sent[at].signal)
-            return true;
+        if (child ? child == process
+                  : table->sent[at].parent == getpid() && KERNEL(kill, process, 0) < 0) {
+            is_found |= signal == table->sent[at].signal;
+            table->sent[at].parent = 0;
+        }
     }
-    return false;
+    return is_found;
 }
 
 void count_open(void) { table->opens++; }
