@@ -1,4 +1,5 @@
 import contextlib
+import zlib
 
 import hypothesis
 import pytest
@@ -13,6 +14,25 @@ _SHARED_CLUSTER = "shared-cluster"
 
 # The same examples in every run, however busy the machine is.
 hypothesis.settings.load_profile("ci")
+
+
+def pytest_addoption(parser):
+    parser.addoption(
+        "--share", metavar="K/N", help="run only share K, from 0, of the --shared tests"
+    )
+    parser.addoption("--shared", action="append", default=[], metavar="FOLDER")
+
+
+def pytest_collection_modifyitems(config, items):
+    if share := config.getoption("share"):
+        number, count = map(int, share.split("/"))
+        shared = tuple(config.getoption("shared"))
+        items[:] = [
+            item
+            for item in items
+            if not item.nodeid.startswith(shared)
+            or zlib.crc32(item.nodeid.encode()) % count == number
+        ]
 
 
 @pytest.fixture(scope="session", autouse=True)

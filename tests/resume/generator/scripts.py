@@ -95,7 +95,7 @@ STEPS = {
     ],
     "task": ['bump("@f")', 'print(load("@f"))', 'make(m, f"out@n_{m}")', 'make(m, "@f")'],
     "task's folder": ['advance(m, "data")', 'fill(m, f"parts@n_{m}")'],
-    "undeclared": ['undeclared("@f")\ntessel.barrier()'],
+    "undeclared": ['tessel.barrier()\nundeclared("@f")\ntessel.barrier()'],
     "log": ['logging.getLogger().warning("member %s", int(score(m)))'],
     "sqlite": [
         'db = sqlite3.connect("@d")\ndb.execute("pragma journal_mode=@j")\n'
