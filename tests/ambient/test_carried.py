@@ -110,8 +110,7 @@ def test_so_it_does_if_a_cache_sets_it_up(cluster, tmp_path):
         int run(int member) { return heat += member; }"""
     script = LOAD.format("cached.c") + "ready = functools.cache(lambda: (model.begin(), model)[1])"
     script += ENSEMBLE.replace("model.", "ready().")
-    write_files(tmp_path, {SCRIPT: script, "cached.c": source})
-    assert cluster.runner.run(tmp_path).stdout == f"{list(range(1, 8))}\n"
+    assert_right({SCRIPT: script, "cached.c": source}, cluster, tmp_path)
 
 
 @pytest.mark.parametrize("model", ["allocated_as_it_loads.c", "unit.f90", "threads_own.c"])

@@ -69,6 +69,7 @@ class Study:
         (self.notes / "go").touch()
         outcome = running.finish()
         assert (outcome.status, outcome.stdout) == (0, self.expected), str(outcome)
+        return outcome.stderr
 
 
 @pytest.mark.parametrize("routine", ROUTINES)
@@ -79,8 +80,8 @@ def test_a_resume_goes_on_from_the_state_and_repeats_no_trial(routine, cluster, 
         running.kill()
     before = len(study.runs())
     with study.start(cluster) as running:
-        study.finish(running)
-    assert min(member for member, _ in study.runs()[before:]) >= 12
+        stderr = study.finish(running)
+    assert min(member for member, _ in study.runs()[before:]) >= 12, stderr
 
 
 @pytest.mark.parametrize("routine", ROUTINES[:2])
@@ -93,3 +94,29 @@ def test_a_node_dies_with_its_workers(routine, tmp_path):
         (node,) = (each["pid"] for each in cluster.status()["nodes"] if each["pid"] in ancestors)
         os.kill(node, signal.SIGKILL)
         study.finish(running)
+
+
+def test_a_later_trial_finds_what_the_first_ones_missed(cluster, tmp_path):
+    source = """
+        static int last;
+        int run(int m) { int seen = m < 20 ? 0 : last; last = m + 1; return seen; }"""
+    script = """
+        import ctypes, os
+        from tessel import task
+        os.system("cc -shared -fPIC model.c -o model.so")
+        model = ctypes.CDLL("./model.so")
+        @task
+        def run(member):
+            return model.run(member)
+        results = []
+        for member in range(10**6 if os.path.exists("first") else 60):
+            results.append(int(run(member)))
+        print(results)
+        """
+    write_files(tmp_path, {"model.c": source, SCRIPT: script})
+    expected = ORACLE.run(tmp_path).stdout
+    (tmp_path / "first").touch()
+    stopped = cluster.runner.run(tmp_path)
+    assert stopped.status == 1 and "Earlier calls were not checked" in stopped.stderr, str(stopped)
+    (tmp_path / "first").unlink()
+    assert cluster.runner.run(tmp_path).stdout == expected

@@ -29,6 +29,7 @@ def test_writes():
     values = np.zeros(2)
     bump(values)
     assert sync(values).tolist() == [1, 1]
+    assert bump(values) is None
 def test_raises():
     with pytest.raises(KeyError):
         fail()
@@ -50,6 +51,13 @@ def test_a_lone_call_at_a_prompt_gives_its_value(cluster, tmp_path):
     lines = TASKS + "result = bump(np.zeros(2))\nprint(result is None)\n"
     outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=lines)
     assert (outcome.status, outcome.stdout) == (0, "True\n"), str(outcome)
+
+
+def test_so_do_calls_in_a_loop_there(cluster, tmp_path):
+    lines = TASKS + "results = [bump(np.zeros(2)) for _ in range(2)]\nprint(results[0] is None)\n"
+    outcome = python(cluster, "-q").run(tmp_path, "-i", stdin=lines)
+    assert (outcome.status, outcome.stdout) == (0, "True\n"), str(outcome)
+    assert "so its calls wait" in outcome.stderr
 
 
 def test_failure_that_no_sync_saw_sets_the_status_of_a_command(cluster, tmp_path):

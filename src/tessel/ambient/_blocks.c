@@ -159,6 +159,28 @@ static PyObject *listed(PyObject *module, PyObject *unused) {
     return data;
 }
 
+static PyObject *words_within(PyObject *module, PyObject *args) {
+    Py_buffer data;
+    unsigned long long low, high;
+    if (!PyArg_ParseTuple(args, "y*KK", &data, &low, &high)) {
+        return NULL;
+    }
+    PyObject *found = PyList_New(0);
+    uint64_t word, last = 0;
+    for (Py_ssize_t at = 0; found != NULL && at + 8 <= data.len; at += 8, last = word) {
+        memcpy(&word, (char *)data.buf + at, 8);
+        if (word >= low && word < high && word != last) {
+            PyObject *number = PyLong_FromUnsignedLongLong(word);
+            if (number == NULL || PyList_Append(found, number) < 0) {
+                Py_CLEAR(found);
+            }
+            Py_XDECREF(number);
+        }
+    }
+    PyBuffer_Release(&data);
+    return found;
+}
+
 static PyObject *adopt(PyObject *module, PyObject *args) {
     unsigned long long start, size;
     if (!PyArg_ParseTuple(args, "KK", &start, &size)) {
@@ -213,6 +235,7 @@ static PyObject *set_new(PyObject *module, PyObject *number) {
 
 static PyMethodDef functions[] = {
     {"listed", listed, METH_NOARGS},
+    {"words_within", words_within, METH_VARARGS},
     {"adopt", adopt, METH_VARARGS},
     {"allocate", allocate, METH_O},
     {"release", release, METH_O},

@@ -1,6 +1,7 @@
 def listed() -> bytes:
     """Return three words for each live block: its start, its size, and whether it was adopted."""
 
+def words_within(data: memoryview, low: int, high: int, /) -> list[int]: ...
 def adopt(start: int, size: int, /) -> None:
     """Enter a block that exists already."""
 

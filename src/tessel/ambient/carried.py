@@ -10,7 +10,7 @@ import time
 
 from tessel.ambient import compiled, heap, keepers
 from tessel.ambient.memory import is_there
-from tessel.values import caches, hooks
+from tessel.values import caches
 from tessel.values.residue import State, Variable
 
 #: A new worker takes about this long.
@@ -24,7 +24,7 @@ class Carried:
 
     def __init__(self) -> None:
         self.is_spent = False
-        self.start: State = {}  #: For the next task, or the running one.
+        self._start: State = {}  # The running task's.
         self.unfit: list[str] = []  #: The libraries that could not take that on.
         self.ran: list[str] = []  #: Those whose code the last task has run.
         #: Whether the next task is to leave its residue here, and whether the last one has.
@@ -32,15 +32,18 @@ class Carried:
         self._descriptors = 0
         self._names: dict[tuple[int, compiled.Library], bool] = {}  # By a program's id.
         self._is_marked, self._began = False, 0.0  # That time is 0 between tasks.
-        hooks.compiled_state = _checksum
         compiled.on_load.append(self._on_load)
 
     def unmark(self) -> None:
         """The script's state or a new program's imports may have set variables."""
         self._is_marked = False
 
-    def before_task(self) -> None:
+    def before_task(self, start: State) -> None:
+        self._start = start
         if self.has_kept:
+            return
+        if not compiled.LIBRARIES:
+            self._began = time.monotonic()
             return
         for library in () if self._is_marked else compiled.loaded():
             library.memory.mark()
@@ -58,8 +61,9 @@ class Carried:
         self.ran = [library.name for library in compiled.loaded() if _has_run(library)]
         used = [e for e in compiled.LIBRARIES if e.name in self.ran or self._is_named(e, code)]
         holders = set[str]().union(*(library.holders for library in used))
-        given = {variable.holder for variable in self.start}
+        given = {variable.holder for variable in self._start}
         changed = [each for each in compiled.LIBRARIES if each in used or each.holders & given]
+        self.has_kept, self.keeps, self._start = self.keeps, False, {}
         if not changed:
             return holders, {}
         look, descriptors = keepers.Look(changed), compiled.count_descriptors()
@@ -68,10 +72,9 @@ class Carried:
             has_files = descriptors > (self._descriptors or library.descriptors)
             if (has_files and is_changed) or (has_files and library.has_units):
                 look.state[Variable(library.name, "")] = keepers.stranded()
-        self.has_kept, self.keeps = self.keeps, False
         if look.state and not self.has_kept:
             limit = time.thread_time() + _FREE_SECONDS + _SHARE_OF_TASK * seconds
-            self.is_spent |= has_caches and caches.may_hold_compiled_state()
+            self.is_spent |= has_caches and caches.has_unwatched_entries()
             self.is_spent |= not _put_back(changed, look) or time.thread_time() > limit
         return holders, look.state
 
@@ -82,7 +85,7 @@ class Carried:
             self._is_marked = False
 
     def _give(self, library: compiled.Library) -> None:
-        if self.start and not keepers.give(library, self.start):
+        if self._start and not keepers.give(library, self._start):
             self.unfit.append(library.name)
 
     def _is_named(self, library: compiled.Library, code: bytes) -> bool:
@@ -123,5 +126,5 @@ def _put_back(libraries: list[compiled.Library], look: keepers.Look) -> bool:
     return True
 
 
-def _checksum() -> int:
+def checksum() -> int:
     return sum(library.checksum() for library in compiled.LIBRARIES)

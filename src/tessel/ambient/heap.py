@@ -107,9 +107,5 @@ def is_mapped(address: int) -> bool:
 
 
 def addresses_in(address: int, data: bytes) -> list[int]:
-    """Return the distinct words that may be addresses, in some data that lies at this one."""
-    if data.count(0) == len(data):
-        return []
-    data = data[-address % 8 :]
-    words = dict.fromkeys(memoryview(data)[: len(data) & ~7].cast("Q"))
-    return [word for word in words if LOWEST <= word < HIGHEST]
+    """Return the words that may be addresses, in some data that lies at this one."""
+    return _blocks.words_within(memoryview(data)[-address % 8 :], LOWEST, HIGHEST)

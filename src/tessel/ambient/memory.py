@@ -90,12 +90,32 @@ class Memory:
         for name, part in parts.items():
             yield from changes_in(name, part, blocks)
 
-    def contents(self, blocks: Heap) -> Iterator[tuple[int, bytes]]:
-        """Yield the address and bytes of all that it has now."""
+    def reach(self) -> list[tuple[int, int]]:
+        """Return the memory that its code can get at with no argument: its own, and each address
+        that it keeps. Each span is a start and an end.
+        """
+        spans = [(self.base + at, self.base + at + size) for at, size, _ in self._file.sections]
         seen: set[int] = set()
-        for start, data in self._spans():
-            yield self.base + start, data
-            yield from blocks.reachable(self.base + start, data, seen)
+        with Heap() as blocks:
+            pieces = [(self.base + start, data) for start, data in self._spans()]
+            pieces += (
+                [
+                    (
+                        self.start_of(OF_THREAD),
+                        blocks.read(self.start_of(OF_THREAD), len(self._thread)),
+                    )
+                ]
+                if self._thread
+                else []
+            )
+            for start, data in pieces:  # The list grows as it is read.
+                for word in heap.addresses_in(start, data):
+                    spans.append((word, word + 1))
+                    if (block := blocks.block_at(word)) and block.start not in seen:
+                        seen.add(block.start)
+                        spans.append((block.start, block.start + block.size))
+                        pieces.append((block.start, blocks.read(block.start, block.size)))
+        return spans
 
     def _static_changes(self, fresh: dict[int, bytes], blocks: Heap) -> Iterator[Change]:
         for start, now in self._spans():

@@ -103,7 +103,7 @@ class Blobs(Table):
         lent, self.extent[-blob] = self.extent[-blob], self._store(part)
         if lent in self._backlog:
             self._backlog ^= {lent, self.extent[-blob]}
-            self._backlog_bytes += self._size(blob)
+            self._backlog_bytes += self.size(blob)
         elif not self.references[-blob]:
             self.acquire(blob)
             self.release(blob)
@@ -127,7 +127,7 @@ class Blobs(Table):
     def drop(self, blob: int) -> None:
         """The script can no longer name the blob."""
         self._backlog.add(self.extent[-blob])
-        self._backlog_bytes += self._size(blob)
+        self._backlog_bytes += self.size(blob)
         self.release(blob)
 
     def release(self, blob: int) -> None:
@@ -137,9 +137,9 @@ class Blobs(Table):
         self._unused.append(self.extent[-blob])
         if self.extent[-blob] in self._backlog:
             self._backlog.remove(self.extent[-blob])
-            self._backlog_bytes -= self._size(blob)
+            self._backlog_bytes -= self.size(blob)
             self._stuck_bytes = min(self._stuck_bytes, self._backlog_bytes)
-        for old in (self._skipped if self.resuming else self._spares).add(blob, self._size(blob)):
+        for old in (self._skipped if self.resuming else self._spares).add(blob, self.size(blob)):
             self._shelf.erase(self._extents[self.extent[-old]])
             self._extents.references[self.extent[-old]] = FREED
 
@@ -153,7 +153,7 @@ class Blobs(Table):
         self._shelf.add(extent, part)
         return self._extents.add(extent)
 
-    def _size(self, blob: int) -> int:
+    def size(self, blob: int) -> int:
         """Return what it takes of our disk."""
         extents, extent = self._extents, self.extent[-blob]
         return extents.size[extent] if extents.pack[extent] == self._allocator.pack else 0

@@ -427,15 +427,12 @@ class Caller:
         site = self._sites.find(caller, task.name)
         site.function = task.function
         if loader.is_ungated(caller):
-            if loader.has_script or ipython():
-                site.is_direct = True
-                advice = "its calls wait. Import tessel at the script's top, or use `tessel run`."
-            elif loader.is_lone_line(caller):
-                site.is_direct = True
-                return site
-            else:
-                advice = "call tessel.sync on a result before `is`, `type` or a library sees it."
-            if not self._has_noticed:
+            site.is_direct = True
+            fix = "Import tessel at the script's top, or use `tessel run`"
+            fix = fix if loader.has_script or ipython() else "Use `tessel.map`, or import the loop"
+            if not (self._has_noticed or loader.is_lone_line(caller)):
                 self._has_noticed = True
-                site.advise(f"Tessel did not load this code and cannot check it, so {advice}")
+                site.advise(
+                    f"Tessel did not load this code and cannot check it, so its calls wait. {fix}."
+                )
         return site

@@ -32,8 +32,10 @@ from tessel.script.printing.output import Output
 from tessel.script.renaming.cell import Cell
 from tessel.script.renaming.objects import Objects
 from tessel.script.renaming.remains import with_old_items
+from tessel.script.residue.entries import Entries
 from tessel.script.residue.heir import Heir
 from tessel.script.residue.judge import Judge
+from tessel.script.residue.objects import Named
 from tessel.script.sharing.aliases import Aliases
 from tessel.script.sites import Sites
 from tessel.script.submit import Submitter
@@ -63,7 +65,11 @@ class Waiter:
         hooks.replay_updates = self._replay_updates
         self.objects = Objects(link.drop, lambda instance: self.release([instance]), lock)
         self.aliases = Aliases(link, sites, self.objects, output)
-        files.retirer.judge = judge = Judge(link, sites)
+        files.retirer.judge = judge = Judge(
+            link, sites, Named(lambda: min(link.settled, output.cleared()))
+        )
+        self.aliases.on_objects = judge.objects.note_call
+        Entries(link, judge, output)
         self.ambient = Follower(output, sites, Heir(link, judge, output), lambda: link.next_ticket)
         self.submitter = Submitter(link, self, sites, files, output)
         replays = self.submitter.replays

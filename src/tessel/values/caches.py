@@ -3,10 +3,12 @@
 What the script has put into a cache is a place of its own (see `definitions`), so it travels with
 each call. What tasks put in stays in their worker, and each worker fills its own. Line by line only
 the first would have, so each process tells of its fills, and the script hides what the later ones
-print and checks that they agree (see `script.printing.fills`).
+print and checks that they agree (see `script.ambient.fills`). What a task then does to an entry
+is residue (see `entries`).
 """
 
 import contextlib
+import ctypes
 import datetime
 import enum
 import functools
@@ -14,21 +16,24 @@ import gc
 import itertools
 import marshal
 import operator
-import random
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import PurePath
-from types import CodeType, SimpleNamespace
-from typing import Any
+from types import CodeType
+from typing import TYPE_CHECKING, Any
 
 from xxhash import xxh3_64_intdigest as hash64
 
-from tessel.values import cached_appends, hooks, memos
+from tessel.values import hooks
 from tessel.values.bytecode import summarize
 from tessel.values.catalog import catalog
-from tessel.values.errors import CannotTravel, TaskMisuse
+from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS, MARSHAL_VERSION, marshalled_list
+from tessel.values.residue import Variable
+
+if TYPE_CHECKING:
+    from tessel.values.entries import Entry as Kept
 
 __tessel__ = None  # A cached function may return futures through this module.
 Cache: Any = functools._lru_cache_wrapper
@@ -76,7 +81,7 @@ def _may_call_itself(code: CodeType) -> bool:
     return code.co_name in (summary.globals if is_plain else summary.words)
 
 
-class _Watched:
+class Watched:
     """A cache whose function is a `partial`, which can be aimed elsewhere. That adds no frame."""
 
     def __init__(self, cache: Any, inner: Any) -> None:
@@ -97,25 +102,29 @@ class _Watched:
 
     def _clear(self) -> None:
         Cache.cache_clear(self.cache)
+        hooks.forget_entries(holder_of(self.cache))
         hooks.tell("cleared", catalog.keys.get(id(self.cache), ""))
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
         key, arguments = catalog.keys.get(id(self.cache)), (args, tuple(kwargs.items()))
-        is_large = not self._tells_all and self.cache.cache_info().currsize >= _MAX_FILLS_TOLD
-        if key is None or is_large or not _is_constant(arguments):
-            return self._function(*args, **kwargs)
-        digests, opens, appended = None, cached_appends.files_opened(), None
-        hooks.tell("filling", key, repr(arguments))
+        name = key and _name_of(arguments)
+        variable = Variable(holder_of(self.cache), name) if name else None
+        if variable:
+            hooks.before_entry(variable, self)
+        compute = functools.partial(self._function, *args, **kwargs)
+        if not name or not (self._tells_all or self.cache.cache_info().currsize < _MAX_FILLS_TOLD):
+            return hooks.make_entry(variable, compute, self)
+        digests, opens = None, _files_opened()
+        hooks.tell("filling", key, name)
         try:
-            with cached_appends.watching() as paths:
-                result = self._function(*args, **kwargs)
-            appended = paths if hooks.in_worker else None
+            result = hooks.make_entry(variable, compute, self)
             made = _digest(result)
             # What a file held is known only by what came of it.
-            self._tells_all |= (has_opened := cached_appends.files_opened() != opens)
-            digests = made, made if has_opened else _digest(tuple(self._settings()))
+            self._tells_all |= (has_opened := _files_opened() != opens)
+            objects = [each for each in _given((*arguments, None)) if not _is_constant(each)]
+            digests = made, made if has_opened else _digest((*self._settings(), *objects))
         finally:
-            hooks.tell("filled", key, repr(arguments), digests, appended)
+            hooks.tell("filled", key, name, digests)
         return result
 
     def _settings(self) -> Iterator[Any]:
@@ -129,7 +138,7 @@ class _Watched:
                 yield value
 
 
-class _Original(_Watched):
+class _Original(Watched):
     """A cache in the script, once a task has reached it."""
 
     def __init__(self, cache: Any) -> None:
@@ -198,69 +207,68 @@ class _Missing(Exception):
     pass
 
 
-class _Copy(_Watched):
+class Copy(Watched):
     """A cache in a worker."""
 
-    has_set_up = False  #: Whether filling it has changed a compiled library.
     _spare: Any = None  # The checksum and bytes of the running task's spare entries.
     _opened: tuple[int, Any] = 0, None  # The last such checksum that was needed, and its cache.
 
     def __init__(self, cache: Any, inner: Any) -> None:
         super().__init__(cache, inner)
-        #: By id, each result that a task has made here, its parts, and their marks then.
-        self.kept: dict[int, tuple[Any, list[Any], list[object]]] = {}
+        #: What tasks have made here that can change, or that no other process may make again.
+        self.kept: dict[Kept, None] = {}
 
     def _clear(self) -> None:
         super()._clear()
         self.kept.clear()
 
-    def load(self, entries: Any) -> None:
+    def load(self, given: Any) -> None:
         Cache.cache_clear(self.cache)
         self.kept.clear()
         self._spare = None
-        if type(entries) is not list:  # There are none, or they cannot travel.
+        if type(given) is not list:  # There are none, or they cannot travel.
             return
-        first, *others = entries
+        first, *others = given
         if others and type(others[-1]) is list:
             self._spare = others.pop()
-        try:
-            _replay((*marshal.loads(first), *others), self.cache, self._inner)
-        finally:
-            _aim(self._inner, self._usual)
+        self._fill_with((*marshal.loads(first), *others))
 
     def _fill(self, /, *args: Any, **kwargs: Any) -> Any:
         if self._spare is not None:
             with contextlib.suppress(_Missing):
                 return self._spare_cache()(*args, **kwargs)
-        result = self._compute(args, kwargs)
-        if len(self.kept) > 1.25 * self.cache.cache_info().currsize:
-            self.forget_evicted()
-        if found := parts(result):
-            self.kept[id(result)] = result, found, _marks(found)
-            _keeping.add(self)
-        return result
-
-    def forget_evicted(self) -> None:
-        present = set(map(id, _parts(self.cache)[1].values()))
-        self.kept = {key: kept for key, kept in self.kept.items() if key in present}
-
-    def changed(self) -> list[Any]:
-        """Return the parts of its entries that are not as they were made."""
-        changed: list[Any] = []
-        for _, found, marks in self.kept.values():
-            if (now := _marks(found)) != marks:
-                changed += itertools.compress(found, map(operator.ne, now, marks))
-        return changed
-
-    def _compute(self, args: tuple[Any, ...], kwargs: dict[str, Any]) -> Any:
-        is_early = self.cache.cache_info().currsize < _MAX_FILLS_TOLD
-        before = is_early and hooks.compiled_state()
         hooks.filling(self.cache, 1)
         try:
             return super()._fill(*args, **kwargs)
         finally:
             hooks.filling(self.cache, -1)
-            self.has_set_up |= is_early and hooks.compiled_state() != before
+
+    def keep(self, entry: "Kept") -> None:
+        if len(self.kept) > 1.25 * self.cache.cache_info().currsize:
+            self.forget_evicted()
+        self.kept[entry] = None
+        _keeping[self] = None
+
+    def forget_evicted(self) -> None:
+        present = set(map(id, _parts(self.cache)[1].values()))
+        self.kept = {entry: None for entry in self.kept if id(entry.result) in present}
+
+    def evict(self, entry: "Kept") -> None:
+        """A cache can only be emptied, so the rest is put in again."""
+        del self.kept[entry]
+        typed, results = self.cache.cache_parameters()["typed"], _parts(self.cache)[1]
+        rest = [
+            (*_arguments(k, typed), each) for k, each in results.items() if each is not entry.result
+        ]
+        self._fill_with(rest)
+        self.forget_evicted()
+
+    def _fill_with(self, made: Iterable[Entry]) -> None:
+        Cache.cache_clear(self.cache)
+        try:
+            _replay(made, self.cache, self._inner)
+        finally:
+            _aim(self._inner, self._usual)
 
     def _spare_cache(self) -> Any:
         checksum, data = self._spare
@@ -274,7 +282,7 @@ class _Copy(_Watched):
 
 
 _known: dict[int, Any] = {}  # By the cache's id.
-_keeping: set[_Copy] = set()  # Those that have kept something that can change.
+_keeping: dict[Copy, None] = {}  # Those that have kept something that can change.
 
 
 def decorate(decorator: Callable[[Any], Any], function: Any) -> Any:
@@ -289,7 +297,7 @@ def decorate(decorator: Callable[[Any], Any], function: Any) -> Any:
 def build(function: Callable[..., Any], size: int | None, typed: bool) -> Any:
     cache = decorate(functools.lru_cache(size, typed), function)
     if hooks.in_worker:
-        _known[id(cache)] = _Copy(cache, vars(cache)[_INNER])
+        _known[id(cache)] = Copy(cache, vars(cache)[_INNER])
     return cache
 
 
@@ -312,35 +320,63 @@ def load(cache: Any, entries: Any) -> None:
     _known[id(cache)].load(entries)
 
 
-def may_hold_compiled_state() -> bool:
-    """Say whether an entry in a worker may stand for state in a compiled library."""
-    return any(
-        each.has_set_up or (not each._is_watched and each.cache.cache_info().currsize)
-        for each in _known.values()
-        if type(each) is _Copy
-    )
+def are_reached() -> bool:
+    return bool(_known)
 
 
-def end_task() -> None:
-    """Raise if the task changed something that lives only in this worker's cache."""
-    for copy in [copy for copy in _keeping if copy.changed()]:
-        copy.forget_evicted()
-        if not (changed := copy.changed()):
-            continue
-        for each in _keeping:
-            Cache.cache_clear(each.cache)
-            each.kept.clear()
-        name = copy.cache.__name__
-        if any(map(is_stream, changed)):
-            raise TaskMisuse(
-                f"the task draws from a random generator that the cache of {name}"
-                " keeps, and tasks that run at once cannot share one stream. Pass each task a seed,"
-                " and use numpy.random.default_rng(seed) in it"
-            )
-        raise TaskMisuse(
-            f"the task changed a {type(changed[0]).__name__} that the cache of {name} keeps, which"
-            " the script and other tasks would never see. Change a copy, or remove the cache"
-        )
+def holder_of(cache: Any) -> str:
+    key = str(catalog.keys.get(id(cache))).removeprefix(Cache.__name__)
+    return f"the cache of {key.replace('(', '', 1).replace(')', '', 1)}"
+
+
+def holders() -> set[str]:
+    """In a worker, return those of the caches that keep entries."""
+    return {holder_of(copy.cache) for copy in _keeping if copy.kept}
+
+
+def kept_entries() -> list["Kept"]:
+    return [entry for copy in _keeping for entry in copy.kept]
+
+
+def has(entry: "Kept") -> bool:
+    for copy in _keeping:
+        if entry in copy.kept:
+            copy.forget_evicted()
+            return entry in copy.kept
+    return False
+
+
+def evict(entry: "Kept") -> None:
+    for copy in _keeping:
+        if entry in copy.kept:
+            copy.evict(entry)
+
+
+def has_unwatched_entries() -> bool:
+    """Say whether a worker has any whose making may have changed a compiled library unseen."""
+    copies = (each for each in _known.values() if type(each) is Copy)
+    return any(not each._is_watched and each.cache.cache_info().currsize for each in copies)
+
+
+def _files_opened() -> int:
+    """Return how many files that are not untracked the worker has opened."""
+    return int(ctypes.pythonapi.tessel_view_opens()) if hooks.in_worker else 0
+
+
+def _name_of(arguments: tuple[tuple[Any, ...], tuple[Any, ...]]) -> str:
+    """Return what all processes know a key by, if anything."""
+    if _is_constant(arguments):
+        return repr(arguments)
+    names = [
+        repr(each) if _is_constant(each) else _is_own_key(each) and hooks.name_of(each)
+        for each in _given((*arguments, None))
+    ]
+    return repr((names, [keyword for keyword, _ in arguments[1]])) if all(names) else ""
+
+
+def _is_own_key(item: object) -> bool:
+    cls: Any = type(item)
+    return is_user_class(cls) and cls.__hash__ is object.__hash__
 
 
 def _arguments(key: Any, typed: bool) -> tuple[tuple[Any, ...], tuple[Any, ...]]:
@@ -363,8 +399,7 @@ def _can_be_found_again(entry: Entry) -> bool:
     from tessel.values import members  # Not earlier: it imports this module.
 
     for item in _given(entry):
-        cls: Any = type(item)
-        if not (_is_constant(item) or (is_user_class(cls) and cls.__hash__ is object.__hash__)):
+        if not (_is_constant(item) or _is_own_key(item)):
             return False
     try:
         inside = members.mutable_objects([entry], members.stop_at_pending)
@@ -416,50 +451,6 @@ def _is_constant(value: Any) -> bool:
         or issubclass(cls, _CONSTANTS)
         or (is_frozen and cls.__eq__ is not object.__eq__)
     )
-
-
-def is_stream(value: Any) -> bool:
-    numpy = sys.modules.get("numpy.random")  # It is slow to import.
-    names = ("Generator", "RandomState", "BitGenerator", "SeedSequence") if numpy else ()
-    return issubclass(type(value), (random.Random, *(getattr(numpy, name) for name in names)))
-
-
-def parts(value: Any) -> list[Any]:
-    """Return the containers, arrays and generators in a value, outside libraries' other objects."""
-    array = getattr(sys.modules.get("numpy"), "ndarray", ())
-    found, seen, unvisited = [], set(), [value]
-    while unvisited:
-        cls = type(item := unvisited.pop())
-        if cls in ATOMS or id(item) in seen:
-            continue
-        seen.add(id(item))
-        is_writable = issubclass(cls, array) and item.flags.writeable
-        if cls is list or cls is dict or is_writable or is_stream(item):
-            found.append(item)
-        if issubclass(cls, dict):
-            unvisited += dict.values(item)
-        elif issubclass(cls, list | tuple):
-            unvisited += item
-        elif (cls is SimpleNamespace or is_user_class(cls)) and cls.__dictoffset__:
-            names = object.__getattribute__(item, "__dict__")
-            unvisited += (each for name, each in names.items() if not _is_memo(cls, name, each))
-    return found
-
-
-def _is_memo(cls: type, name: object, value: Any) -> bool:
-    """Say whether an attribute is taken for the object's own cache, which each worker may fill."""
-    is_private = type(value) is dict and not value and str(name).startswith("_")
-    return is_private and not memos.is_tally(cls, str(name))
-
-
-def _marks(found: list[Any]) -> list[object]:
-    from tessel.values import digests, outlines  # Not earlier: they import this module.
-
-    def mark(part: Any) -> object:
-        return _digest(part) if is_stream(part) else outlines.outline(part.__array__())
-
-    digest = digests.digest  # A table has a list or dict for each row, so those need to be quick.
-    return [digest(p) if type(p) is dict or type(p) is list else mark(p) for p in found]
 
 
 def _digest(value: Any) -> int | None:

@@ -16,13 +16,13 @@ from typing import Any
 
 import numpy as np
 
-from tessel.values import arrays, codec, definitions, reducers
-from tessel.values.caches import is_stream, parts
+from tessel.values import arrays, codec, definitions, hooks, reducers
 from tessel.values.catalog import catalog
 from tessel.values.encoder import in_order
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
+from tessel.values.parts import is_stream, parts
 
 _ABSENT = object()
 _BAGS = "types", "argparse"  # Their classes hold the user's own attributes.
@@ -168,7 +168,9 @@ def _is_of_code(key: Any) -> bool:
 
 def _is_stream(cls: type, old: dict[Any, Any], new: dict[Any, Any], name: Any) -> bool:
     """A generator in a `cached_property` is no cache: each worker would start it anew."""
-    return name not in old and is_user_class(cls) and any(map(is_stream, parts(new.get(name))))
+    if name in old or not is_user_class(cls) or hooks.is_followed(new.get(name)):
+        return False
+    return any(map(is_stream, parts(new.get(name))[0]))
 
 
 def is_cache(cls: type, name: str, before: Any) -> bool:

@@ -43,6 +43,9 @@ before_redirect: Callable[[], None] = lambda: None  # noqa: E731
 #: Told that the script is changing something in the state of its process.
 state_changed: Callable[[], None] = lambda: None  # noqa: E731
 
+#: Says whether a compiled library in the script owns an array's memory, or keeps an address in it.
+is_within_reach: Callable[[Any], bool] = lambda array: False  # noqa: E731
+
 #: Returns what to assign to, in place of one of f2py's objects.
 assigning: Callable[[Any], Any] = lambda owner: owner  # noqa: E731
 
@@ -53,8 +56,17 @@ inspect_object: Callable[[Any, Any], tuple[Any, Any] | None] = lambda encoder, i
 #: Told of bytes that Tessel holds during a task, which do not count against its `memory`.
 set_aside: Callable[[int], None] = lambda size: None  # noqa: E731
 
-#: In a worker, returns a checksum of what has changed inside the user's compiled libraries.
-compiled_state: Callable[[], int] = int
+#: Makes an entry of a cache or a `cached_property`, given its `values.residue.Variable` if other
+#: processes know it, a function that computes it, and the cache or the object.
+make_entry: Callable[[Any, Any, Any], Any] = lambda variable, compute, owner: compute()  # noqa: E731
+#: In a worker, says whether a property's value is such an entry, so that changes to it are kept.
+is_followed: Callable[[object], bool] = lambda value: False  # noqa: E731
+#: Told the variable and the owner before an entry is made.
+before_entry: Callable[[Any, Any], None] = lambda variable, owner: None  # noqa: E731
+#: Told the holder of a cache that has been cleared.
+forget_entries: Callable[[str], None] = lambda holder: None  # noqa: E731
+#: Returns what other processes can know one of the script's objects by, if anything.
+name_of: Callable[[object], str] = lambda instance: ""  # noqa: E731
 
 #: In a worker, told with 1 that a cache is about to be filled, and with -1 that it has been.
 filling: Callable[[Any, int], None] = lambda cache, change: None  # noqa: E731

@@ -53,6 +53,16 @@ def is_mixture(found: Pieces, before: Pieces, start: Pieces, end: Pieces) -> boo
     return True
 
 
+def overlapping(before: Pieces, start: Pieces, end: Pieces) -> set[str]:
+    """Return the parts where the changes from `start` to the other two have cells in common."""
+    found = set()
+    for key in before.keys() & end.keys():
+        if key[1] >= 0 and start.get(key) not in (before[key], end[key]):
+            old, last = (int.from_bytes(each[key].mask, "little") for each in (before, end))
+            found |= {key[0]} if old & last or not (old and last) else set()
+    return found
+
+
 def _covers(last: Piece, old: Piece, first: Piece | None) -> bool:
     return first is None and last.mask == old.mask
 

@@ -1,10 +1,11 @@
 """*Residue*: what tasks leave in their process, in a form that another process can take on.
 
-A *holder*, such as a compiled library, has variables. A `State` has those that are not as they are
-in a new process. A call starts from such a state, by default the empty one, and its ticket says
+A *holder*, a compiled library or a cache, has variables. A `State` has those that are not as in a
+new process. A call starts from such a state, by default the empty one, and its ticket says
 what it `Left`. The script judges whether that start was good enough; see `script.residue`.
 """
 
+import re
 from typing import NamedTuple
 
 import msgspec
@@ -12,14 +13,21 @@ from xxhash import xxh3_64_intdigest as hash64
 
 #: Where a pointer leads if no other process can have that: to an open file, say.
 NOWHERE = ""
+#: In a variable's name, one of the script's objects: as a worker knows it, and as the script does.
+OBJECT, SERIAL = re.compile(r"<object (\d+)>"), re.compile(r"<#([\d.]+)>")
 
 
 class Variable(NamedTuple):
     holder: str
     name: str
 
+    @property
+    def kind(self) -> "Variable":
+        """What stands for all entries of one cache or property, or else itself."""
+        return Variable(self.holder, "") if self.name.startswith(("(", "<")) else self
+
     def __str__(self) -> str:
-        return f"`{self.name}` in {self.holder}" if self.name else self.holder
+        return f"`{self.name}` in {self.holder}" if self.kind.name else self.holder
 
 
 class Piece(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -65,6 +73,7 @@ class Start(msgspec.Struct, array_like=True):
     most_bytes: int | None = None  #: Of values in its ticket. By default that goes by its duration.
     #: It is to run twice in one process, since what it leaves cannot travel. The second run counts.
     is_repeated: bool = False
+    is_own: bool = False  #: The script asked nothing, and the worker had this from earlier calls.
 
 
 class Left(msgspec.Struct, array_like=True):

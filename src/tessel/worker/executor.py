@@ -23,11 +23,11 @@ from tessel.ambient.guest import Guest
 from tessel.ambient.installed.replayer import GoneTooFar
 from tessel.values import (
     blanks,
-    caches,
     codec,
     errors,
     finalizers,
     hooks,
+    properties,
     recorder,
     setup,
 )
@@ -44,7 +44,7 @@ from tessel.worker.arguments import Arguments
 from tessel.worker.files.sandbox import Sandbox
 from tessel.worker.output import Capture
 from tessel.worker.programs import Program
-from tessel.worker.residue import Residue, start_of
+from tessel.worker.residue import Residue
 from tessel.worker.sharing import Matching, Sharing
 from tessel.worker.storage import CorruptInput, Inputs, NodeFault, Outputs
 from tessel.worker.stragglers import MIN_SECONDS, Stragglers
@@ -59,6 +59,7 @@ def prepare(job: Setup) -> None:
     hooks.in_worker = True
     setup.adopt(job)
     compiled.watch()
+    properties.watch()
 
 
 class Executor:
@@ -81,7 +82,7 @@ class Executor:
         self._blanks: list[Any] = []  # Of the running call.
         self._arguments: Arguments | None = None
         self._guest = Guest(self._view.enter_directory, self._discard)
-        self._residue = Residue(self._guest.carried)
+        self._residue = Residue(self._guest.carried, self._view)
         self._stragglers = Stragglers(self._view, self._sandbox.is_declared_output)
 
     @property
@@ -101,7 +102,7 @@ class Executor:
         may_start: Callable[[int], bool],
     ) -> tuple[list[float], bool]:
         """Run calls in order. Return each started one's seconds, and whether the last failed."""
-        if body.starts and (start := start_of(body.calls[0], body, inputs)) and start.is_repeated:
+        if body.starts and self._residue.is_repeated(body, inputs):
             self._guest.carried.keeps, spare = True, outputs.spare()
             try:
                 self._run(replace(body, calls=body.calls[:1]), inputs, spare, lambda _: True)
@@ -184,6 +185,7 @@ class Executor:
             self._fail(call, errors.raised[0] if errors.raised else error)
             failed = True
         if self._arguments is not None:
+            self._residue.entries.bring([], 0)
             self._arguments.release(reusable=not failed)
             self._arguments = None
         if self._is_touched or failed:
@@ -296,11 +298,12 @@ class Executor:
         if not program.ready:
             program.settle()
         arguments.watch()
+        self._residue.entries.bring(arguments.objects, arguments.first_read)
         return arguments
 
     def _call(self, program: Program, function: Any, args: Any, kwargs: dict[str, Any]) -> Any:
-        if _libraries or self._residue.is_busy:
-            self._residue.before_task()
+        if is_followed := _libraries or program.caches or self._residue.is_busy:
+            self._residue.before_task(program)
         if program.has_finalizers:
             finalizers.begin_task()
         if (replayer := self._guest.replayer).needs_tasks:
@@ -325,9 +328,8 @@ class Executor:
             if may_have_started:
                 with self._view.table:
                     self._stragglers.await_programs(program.name)
-            if _libraries:
-                with self._view.table:
-                    self._residue.after_task(program)
+            if is_followed or _libraries or self._residue.entries.has_any:
+                self._residue.after_task(program)
                 if self._residue.is_compared:
                     self._versions.unstored.difference_update(self._running.outputs)
             if not self._guest.is_untouched():
@@ -337,8 +339,6 @@ class Executor:
             raise errors.raised[0]
         if not program.intact():
             program.verify()
-        if program.caches:
-            caches.end_task()
         return result
 
     def _bind(self, number: int) -> Program:

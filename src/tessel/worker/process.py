@@ -18,7 +18,7 @@ from typing import Any
 import msgspec
 
 from tessel.intercept.preload import LIBRARY
-from tessel.values import _audit, cached_appends
+from tessel.values import _audit
 from tessel.wire.framing import Channel, Message
 from tessel.wire.gauge import Gauge
 from tessel.wire.work import Body, Corrupt, Define, Feed, Finished, Full, Outcome, Part, Spent, Work
@@ -43,10 +43,7 @@ class _Unit:
 
 
 def _on_event(gauge: Gauge, event: str, arguments: tuple[Any, ...]) -> None:
-    if event in _SENDING:
-        gauge.note_signal()
-    elif event == "open":
-        cached_appends.on_open(*arguments)
+    gauge.note_signal()
 
 
 class Worker:
@@ -56,7 +53,7 @@ class Worker:
         self._executor = Executor(folder, gauge)
         self._screen_interrupts = ctypes.PyDLL(LIBRARY).tessel_screen_interrupts
         _audit.install(partial(_on_event, gauge))
-        for event in *_SENDING, "open":
+        for event in _SENDING:
             _audit.want(event)
         self._outbox = str(outbox)
         self._lock = threading.Lock()

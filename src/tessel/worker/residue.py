@@ -8,7 +8,7 @@ from typing import Any
 
 from xxhash import xxh3_64_intdigest as hash64
 
-from tessel.ambient.carried import Carried
+from tessel.ambient.carried import Carried, checksum
 from tessel.values import codec, residue
 from tessel.values.errors import CannotTravel
 from tessel.values.modules import is_user_class
@@ -16,6 +16,8 @@ from tessel.values.report import TaskReport, read_report
 from tessel.values.residue import FRESH, Left, Start, State
 from tessel.values.uses import Uses
 from tessel.wire.work import Body, Call, Kind
+from tessel.worker.entries import Entries
+from tessel.worker.files.view import View
 from tessel.worker.programs import Program
 from tessel.worker.storage import Inputs, Outputs
 
@@ -28,32 +30,46 @@ _MOST_PARTS = 32
 class Residue:
     """Of the running call."""
 
-    def __init__(self, carried: Carried) -> None:
-        self._carried = carried
-        self._start = Start()
+    def __init__(self, carried: Carried, view: View) -> None:
+        self._carried, self._view = carried, view
+        self.entries = Entries(view, checksum)
+        self._start = Start(is_own=True)
         self._holders: set[str] = set()
         self._end: State = {}
         self._parts: dict[int, dict[str, int]] = {}  # By version.
         self.is_busy = False  #: Whether the call needs `finish`.
         self.is_compared = False  #: Whether its outputs need digests, and so have to be stored.
 
+    def is_repeated(self, body: Body, inputs: Inputs) -> bool:
+        """Say whether a unit's first call is to run twice. The view has yet to hear of the unit."""
+        with self._view.table:
+            start = _start_of(body.calls[0], body, inputs)
+        return start is not None and start.is_repeated
+
     def begin(self, call: Call, body: Body, inputs: Inputs) -> None:
-        if (start := start_of(call, body, inputs)) is not None:
+        if (start := _start_of(call, body, inputs)) is not None:
             start.is_repeated = self._carried.has_kept
             self._start, self.is_busy = start, True
-            self._carried.start = {v: e for v, e in start.state.items() if e.pieces is not None}
 
-    def before_task(self) -> None:
-        if self._carried.start.keys() != self._start.state.keys():
+    def before_task(self, program: Program) -> None:
+        start = self._start
+        if any(value.pieces is None for value in start.state.values()):
             # It is done, and runs again. The master then stops the job, which a resume mends.
             raise RuntimeError("the state from which this task first ran is no longer stored")
-        self._carried.before_task()
+        self._carried.before_task(start.state)
+        if not start.is_repeated:
+            start.state = self.entries.before_task(None if start.is_own else start.state)
+        self.entries.count(program.caches)
 
     def after_task(self, program: Program) -> None:
-        self._holders, end = self._carried.after_task(program.encoded, bool(program.caches))
-        self._end = residue.held_by(end, self._holders)
-        self.is_compared = bool(self._holders and (self._end or self.is_busy))
-        self.is_busy |= bool(self._holders)
+        with self._view.table:
+            holders, end = self._carried.after_task(program.encoded, bool(program.caches))
+        self._end = residue.held_by(end, holders)
+        self._holders, end = self.entries.after_task()
+        self._holders |= holders
+        self._end |= end
+        self.is_compared = bool(self._holders and (self._end or self._start.state or self.is_busy))
+        self.is_busy |= bool(self._holders or self._start.state)
 
     def note_output(self, version: int, group: list[Any]) -> None:
         parts = [*islice(_parts_of(group[0], "", set()), _MOST_PARTS + 1)]
@@ -74,10 +90,10 @@ class Residue:
             )
             if residue.size_of(changes) > room:
                 changes = {variable: value.bare() for variable, value in changes.items()}
-            if residue.size_of(state) > min(room, _BYTES):
+            if start.is_own or residue.size_of(state) > min(room, _BYTES):
                 state = {variable: value.bare() for variable, value in state.items()}
             made = dict(self._digests(call, report, outputs)) if self.is_compared else None
-            start = Start(state, start.most_bytes, start.is_repeated)
+            start = Start(state, start.most_bytes, start.is_repeated, start.is_own)
             report.uses = report.uses or Uses()  # So that its results wait until it has retired.
             report.residue = residue.encode(
                 Left(
@@ -93,8 +109,8 @@ class Residue:
         self.forget()
 
     def forget(self) -> None:
-        self._start, self._holders, self._end, self._parts = Start(), set(), {}, {}
-        self._carried.start, self._carried.unfit = {}, []
+        self._start, self._holders, self._end, self._parts = Start(is_own=True), set(), {}, {}
+        self._carried.unfit = []
         self.is_busy = self.is_compared = False
 
     def _digests(
@@ -112,12 +128,12 @@ class Residue:
             yield f"{write.deed} {write.name!r}", write.sight.digest
 
 
-def start_of(call: Call, body: Body, inputs: Inputs) -> Start | None:
+def _start_of(call: Call, body: Body, inputs: Inputs) -> Start | None:
     if call.ticket in body.starts:
         return residue.decode_start(inputs.read(body.starts[call.ticket]))
     if call.ticket in body.given.get(call.ticket, ()):  # It is done, and runs again.
         left = read_report(Uses.load(inputs.read(call.ticket))[1]).residue
-        if left and (first := residue.decode_left(left)).outputs is not None:
+        if left and not (first := residue.decode_left(left)).start.is_own:
             return Start(first.start.state, first.start.most_bytes)
     return None
 

@@ -33,6 +33,9 @@ class Reserve:
         self.replaced = Replaced(graph, self.trust, self._doubts)
         self._needed: _Lots = []
         self._spare: _Lots = []
+        self._blobs: dict[int, int] = {}  # Each with the last ticket that it is kept for.
+        self._blob_turns: list[tuple[int, int]] = []  # The same as a heap, which may lag.
+        self._blob_room = _MAX_BYTES
 
     @property
     def is_idle(self) -> bool:
@@ -82,6 +85,7 @@ class Reserve:
             self.replaced.review_all()
         trust.was_lost = trust.was_gained = False
         self._release(self._spare, math.inf if is_short_of_space else retired)
+        self._release_blobs(math.inf if self._order.behind else retired)
         if is_short_of_space and self._order.behind:  # No retirement may ever come.
             retired = graph.tasks.ticket[graph.settled()]
         self._release(self._needed, retired)
@@ -102,12 +106,34 @@ class Reserve:
     def _keep_spare(self, unit: Sequence[int]) -> None:
         """Whole units, since an input from within one was never stored."""
         graph = self._graph
-        kept = self._stored(
-            chain.from_iterable(spans(graph.edges.version, graph.tasks.edges, unit))
-        )
+        read = set(chain.from_iterable(spans(graph.edges.version, graph.tasks.edges, unit)))
+        self._keep_blobs(graph.tasks.ticket[unit[-1]], [each for each in read if each < 0])
+        kept = self._stored(read)
         size = sum(gather(graph.versions.size, kept)) + _VERSION_BYTES * len(kept)
         if size <= self._room:
             self._keep(self._spare, graph.tasks.ticket[unit[-1]], size, kept)
+
+    def _keep_blobs(self, until: int, read: list[int]) -> None:
+        """Only the script could supply one again. They have a limit of their own."""
+        blobs = self._graph.blobs
+        for blob in read:
+            if blob in self._blobs:
+                self._blobs[blob] = max(until, self._blobs[blob])
+            elif blobs.exists(blob) and 0 < blobs.size(blob) <= self._blob_room:
+                blobs.acquire(blob)
+                self._blobs[blob] = until
+                self._blob_room -= blobs.size(blob)
+                heapq.heappush(self._blob_turns, (until, blob))
+
+    def _release_blobs(self, ticket: float) -> None:
+        while self._blob_turns and self._blob_turns[0][0] < ticket:
+            blob = heapq.heappop(self._blob_turns)[1]
+            if self._blobs[blob] >= ticket:
+                heapq.heappush(self._blob_turns, (self._blobs[blob], blob))
+            else:
+                del self._blobs[blob]
+                self._blob_room += self._graph.blobs.size(blob)
+                self._graph.release([blob])
 
     def _stored(self, read: Iterable[int]) -> list[int]:
         extent = self._graph.versions.extent

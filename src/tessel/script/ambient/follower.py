@@ -30,8 +30,8 @@ class Follower:
     ) -> None:
         self._output, self._sites, self._heir = output, sites, heir
         self._relays = Relays(output, Figures(output), next_ticket)
-        for listener in Fills, Logs:
-            listener(output)
+        Fills(output, heir.objects)
+        Logs(output)
         self._leftovers = Leftovers(output)
         self._exit_handlers: list[bytes] = []
         output.notices["at exit"] = self._exit_handlers.append

@@ -3,8 +3,10 @@
 from tessel.ambient import compiled, generators, limits, media, signals, variables  # noqa: F401  (They watch.)
 from tessel.script.ambient import recordings
 from tessel.script.printing.output import Output
+from tessel.values import properties
 
 
 def watch(output: Output) -> None:
     compiled.watch()
+    properties.watch()
     recordings.watch(output)

@@ -75,7 +75,7 @@ class Widening:
 
     def _may_change(self, place: Global, value: object, given: dict[Any, Any]) -> bool:
         if place.keys:
-            return _makes_entries(value) and self._lacks(value, place.keys, given)
+            return self._may_add(value, place.keys, given)
         return is_user_class(native.real_type(value))
 
     def _may_add(self, table: Any, keys: list[side_writes.Key], given: dict[Any, Any]) -> bool:
@@ -105,13 +105,6 @@ class Widening:
         if type(table) in native.real_types or (keys := self._keys(key, given)) is None:
             return False
         return all(_is_plain(each) and dict.__contains__(table, each) for each in keys)
-
-    def _lacks(self, table: Any, keys: list[side_writes.Key], given: dict[Any, Any]) -> bool:
-        """Say whether a table is seen to lack one, or is being written."""
-        if type(table) in native.real_types or not table:
-            return True
-        shown = (each for key in keys for each in self._keys(key, given) or ())
-        return any(_is_plain(each) and not dict.__contains__(table, each) for each in shown)
 
     def _keys(self, key: side_writes.Key, given: dict[Any, Any]) -> Any:
         """Return what a look-up asks for in this call, or None if that cannot be told."""

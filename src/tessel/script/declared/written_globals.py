@@ -37,10 +37,6 @@ def written_globals(function: Any, caller: FrameType, task: str) -> Iterator[Glo
                     keys = [
                         k for key in keys for k in side_writes.as_callers(first, code.co_name, key)
                     ]
-                # Most look-ups find their key, so one that the text does not show is taken to.
-                keys = (
-                    keys if hooks.is_pending(value) or not value else [key for key in keys if key]
-                )
                 if keys and (does_more or side_writes.global_may_be_listed(caller, task, name)):
                     yield Global(user.__globals__, name, keys)
             elif (

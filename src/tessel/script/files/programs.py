@@ -5,27 +5,30 @@ The script's hooks do not see what they read, so nothing pending may be left sta
 
 import os
 import re
-import time
+import resource
 from contextlib import suppress
 
 import psutil
 
 from tessel.script.files.hooks import unwatched
-from tessel.values import origin
 
 _TESSELS = re.compile(r"-m tessel\.|tessel\.script\.files\.sealing|^/bin/sh -c read line; printf")
 _HELPERS = re.compile(r"multiprocessing\.(resource_tracker|forkserver)|loky\.backend\.resource_t")
 _PIPELINE_SECONDS = 0.05  # The other commands of the script's pipeline start with it.
-_SHELLS_OWN = "_", "SHLVL", "PWD", "OLDPWD"
+_UNUSED_LIMIT = 10  # RLIMIT_LOCKS, which Linux ignores. A random one marks the script's programs.
 
 
 class Programs:
     def __init__(self) -> None:
         self._may_run = True
-        self._since = 0.0  # When it started the first of those that may have left a daemon.
+        self._mark = int.from_bytes(os.urandom(7))
+        self._has_started = False  # Whether any may have left a daemon.
 
     def saw_start(self) -> None:
-        self._may_run, self._since = True, self._since or time.time()
+        self._may_run = self._has_started = True
+        hard = resource.getrlimit(_UNUSED_LIMIT)[1]
+        self._mark %= hard + 1 or 2**63
+        resource.setrlimit(_UNUSED_LIMIT, (self._mark, hard))
 
     def are_running(self) -> bool:
         if self._may_run:
@@ -34,9 +37,9 @@ class Programs:
                 users = [(child, text) for child, text in commands if not _TESSELS.search(text)]
                 if any(_is_working(child, text) for child, text in users) or _has_orphans():
                     return True
-                if self._since and _has_daemons(self._since):
+                if self._has_started and _has_daemons(self._mark):
                     return True
-            self._since = 0.0
+            self._has_started = False
             # A fork server starts workers with no event here.
             self._may_run = any("forkserver" in text for _, text in users)
         return False
@@ -54,22 +57,13 @@ def _has_orphans() -> bool:
     return False
 
 
-def _has_daemons(since: float) -> bool:
-    """One that has left the group is an orphan with the script's directory or environment."""
-    script = psutil.Process()
-    adopters = {1, *(each.pid for each in script.parents())}
-    # Start times count from the boot, which is known only to the second.
-    earliest = since - time.time() + time.clock_gettime(time.CLOCK_BOOTTIME) - _PIPELINE_SECONDS
-    earliest += psutil.boot_time()
-    variables = {item for item in os.environ.items() if item[0] not in _SHELLS_OWN}
+def _has_daemons(mark: int) -> bool:
+    """Whatever else one has given up, it has the limit that it inherited."""
     for pid in psutil.pids():
         with suppress(psutil.Error, OSError):
-            process = psutil.Process(pid)
-            is_new = process.create_time() > earliest and process.ppid() in adopters
-            if is_new and os.getpgid(pid) != os.getpgrp():
-                is_near = f"{process.cwd()}/".startswith(origin.directory.rstrip("/") + "/")
-                is_heir = is_near or variables <= process.environ().items()
-                if is_heir and (text := _command(process)) and not _TESSELS.search(text):
+            if resource.prlimit(pid, _UNUSED_LIMIT)[0] == mark and os.getpgid(pid) != os.getpgrp():
+                process = psutil.Process(pid)
+                if _is_working(process, text := _command(process)) and not _TESSELS.search(text):
                     return True
     return False
 

@@ -17,6 +17,7 @@ from typing import Any
 
 import numpy as np
 
+from tessel.ambient.compiled import LIBRARIES
 from tessel.ambient.installed.wholeness import is_opaque
 from tessel.script import _births, native
 from tessel.script.gating import addresses, sources
@@ -48,6 +49,8 @@ def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bo
         site.has_escapes = site.times_lent >= TRIALS
         return True
     arrays = list(filter(is_array, members))
+    if LIBRARIES and any(hooks.is_within_reach(_plain(array)) for array in arrays):
+        return True
     if dict in map(type, members):
         in_full = _gained_references(site, members)
     else:
@@ -61,6 +64,11 @@ def has_escapes(site: Site, members: list[object], blocks: Container[int]) -> bo
         )
     )
     return site.has_escapes
+
+
+def _plain(array: Any) -> np.ndarray:
+    """Return a view that no trap guards."""
+    return np.ndarray.view(array, np.ndarray)
 
 
 def _is_early(site: Site) -> bool:

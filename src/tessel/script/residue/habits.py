@@ -3,21 +3,27 @@
 It is kept in the ledger, so that a resumed run takes the calls that the last one took.
 """
 
+import dataclasses
 import enum
 import functools
 import os
 from collections.abc import Callable
-from typing import NamedTuple
 
 import msgspec
 
+from tessel.ambient.memory import STATIC
 from tessel.values import pieces
+from tessel.values.entries import SHAPE
 from tessel.values.residue import FRESH, Value, Variable
 
 ENOUGH_PASSES = 3  #: With as many values in a variable, the calls are taken not to read it.
+_ANYWHERE = -1  # In a key, if the values are not known.
+#: A kind of variable, whether a call changes it, and where it does so on top of earlier changes.
+Key = tuple[Variable, bool, int]
 
 
-class Meeting(NamedTuple):
+@dataclasses.dataclass
+class Meeting:
     """A variable that a call did not find as it is line by line."""
 
     variable: Variable
@@ -29,6 +35,15 @@ class Meeting(NamedTuple):
     def is_written(self) -> bool:
         return self.start.digest != self.end.digest
 
+    @functools.cached_property
+    def key(self) -> Key:
+        """Calls that add to other items of an array prove nothing of one that adds to the same."""
+        truth, start, end = self.truth.pieces, self.start.pieces, self.end.pieces
+        if truth is None or start is None or end is None:
+            return self.variable.kind, self.is_written, _ANYWHERE * self.is_written
+        parts = pieces.overlapping(truth, start, end) - {SHAPE}
+        return self.variable.kind, self.is_written, (STATIC in parts) + 2 * bool(parts - {STATIC})
+
 
 def unknown(last: Value) -> Value:
     """Return a value that equals no other."""
@@ -36,7 +51,7 @@ def unknown(last: Value) -> Value:
 
 
 def _overlaid(width: int, meeting: Meeting) -> Value:
-    _, truth, start, end = meeting
+    truth, start, end = meeting.truth, meeting.start, meeting.end
     if not meeting.is_written or truth.digest == end.digest:
         return truth
     if truth.pieces is None or start.pieces is None or end.pieces is None:
@@ -62,7 +77,7 @@ _WAYS: dict[Way, Callable[[Meeting], Value]] = {
 
 def is_explained(meeting: Meeting, found: Value) -> bool:
     """Say whether a call that left this from the true state only wrote, or left things alone."""
-    _, truth, start, end = meeting
+    truth, start, end = meeting.truth, meeting.start, meeting.end
     if found.digest == end.digest or (found.digest == truth.digest and not meeting.is_written):
         return True
     if found.pieces is None or truth.pieces is None or start.pieces is None or end.pieces is None:
@@ -79,11 +94,17 @@ class _Record(msgspec.Struct, array_like=True):
 
 
 class Habits(msgspec.Struct, array_like=True):
-    records: dict[tuple[Variable, bool], _Record] = {}
+    records: dict[Key, _Record] = {}
     is_ordered: bool = False
 
+    def _record(self, meeting: Meeting) -> _Record | None:
+        if meeting.key[2] != _ANYWHERE:
+            return self.records.get(meeting.key)
+        alike = [key for key in self.records if key[:2] == meeting.key[:2]]
+        return self.records[max(alike)] if alike else None
+
     def has_passed(self, meeting: Meeting) -> bool:
-        record = self.records.get((meeting.variable, meeting.is_written))
+        record = self._record(meeting)
         return record is not None and (
             record.is_overwritten
             or len(record.passed) >= ENOUGH_PASSES
@@ -92,25 +113,26 @@ class Habits(msgspec.Struct, array_like=True):
 
     def outcome(self, meeting: Meeting) -> Value | None:
         """Return what a call leaves line by line, or None if only a trial can tell."""
-        if not self.has_passed(meeting):
+        if (record := self._record(meeting)) is None or not self.has_passed(meeting):
             return None
-        values = [
-            _WAYS[way](meeting) for way in self.records[meeting.variable, meeting.is_written].ways
-        ]
+        values = [_WAYS[way](meeting) for way in record.ways]
         if len({value.digest for value in values}) == 1:
             return values[0]
         is_known = values and all(value.pieces is not None for value in values)
         return None if is_known else unknown(meeting.truth)
 
-    def learn(self, meeting: Meeting, given: Value, found: Value | None) -> None:
-        """A trial has passed, and made one value of another. None differs in every run."""
-        record = self.records.setdefault((meeting.variable, meeting.is_written), _Record([*Way]))
+    def count_pass(self, meeting: Meeting) -> None:
+        record = self.records.setdefault(meeting.key, _Record([*Way]))
         if len(record.passed) < ENOUGH_PASSES:
             record.passed.add((meeting.truth.digest, meeting.end.digest))
+
+    def learn(self, meeting: Meeting, given: Value, found: Value | None) -> None:
+        """A trial has passed, and made one value of another. None differs in every run."""
+        record = self.records[meeting.key]
         if found is None:
             record.ways, record.is_overwritten = [Way.REPLACES], True
             return
-        meeting = meeting._replace(truth=given)
+        meeting = dataclasses.replace(meeting, truth=given)
         record.ways = [way for way in record.ways if _WAYS[way](meeting).digest == found.digest]
         is_new = meeting.is_written and meeting.truth.digest not in (found.digest, FRESH.digest)
         record.is_overwritten |= is_new and found.digest == meeting.end.digest

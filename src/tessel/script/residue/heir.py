@@ -12,6 +12,9 @@ from collections.abc import Iterable
 from types import FrameType
 from typing import Any
 
+import numpy as np
+from numpy.lib.array_utils import byte_bounds
+
 from tessel.ambient import compiled, heap, images, keepers
 from tessel.script.gating import sources
 from tessel.script.link import Link
@@ -33,11 +36,20 @@ class _Copy:
         self.taken: State = {}  #: What it was last given,
         self.found: State | None = None  #: and how it was after that.
         self.awaited = 0  #: The last call that seems to reach it has this ticket, or a later one.
+        self.spans: np.ndarray | None = None  #: Its `reach`, until the script next runs its code.
         #: Whether the script has run its code since that was last asked. The collector runs some
         #: of most extension modules' in any task, so what a worker sees of those proves nothing.
         self.may_have_changed = self.can_tell = (
             type(library) is compiled.Loaded and library.is_inert
         )
+
+    def reaches(self, array: np.ndarray) -> bool:
+        if not isinstance(self.library, compiled.Loaded):
+            return False
+        if self.spans is None:
+            self.spans = np.array(self.library.memory.reach(), np.uint64).reshape(-1, 2).T
+        low, high = byte_bounds(array)
+        return bool(((self.spans[0] < high) & (self.spans[1] > low)).any())
 
     def state(self) -> State:
         state, library = keepers.Look([self.library]).state, self.library
@@ -47,10 +59,12 @@ class _Copy:
 class Heir:
     def __init__(self, link: Link, judge: Judge, output: Output) -> None:
         self._link, self._judge, self._output = link, judge, output
+        self.objects = judge.objects
         self._copies: dict[compiled.Library, _Copy] = {}
         self._offered: State = judge.state
         self._is_closed = False
         hooks.assigning = lambda owner: _Assignment(self, owner)
+        hooks.is_within_reach = self.is_within_reach
         compiled.on_load.append(self._on_load)
         atexit.register(self._close)
         os.register_at_fork(before=self._before_fork, after_in_child=self._close)
@@ -84,10 +98,15 @@ class Heir:
         for copy in map(self._copy, libraries):
             if copy.awaited >= self._link.settled:
                 self._output.drain_past_failure()
-            copy.may_have_changed = copy.can_tell
+            copy.may_have_changed, copy.spans = copy.can_tell, None
             self._judge.used_before |= dict.fromkeys(copy.library.holders, self._link.next_ticket)
             if (lost := self._take_on(copy)) is not None:
                 raise self._judge.refusal([], lost, f"the script, at {where},")
+
+    def is_within_reach(self, array: np.ndarray) -> bool:
+        """Say whether a library could use an array without being given it, unseen by traps."""
+        self._arm()
+        return any(self._copy(library).reaches(array) for library in compiled.loaded())
 
     def after_sync(self) -> None:
         if self._judge.state is not self._offered and self._link.settled >= self._link.next_ticket:
@@ -107,7 +126,9 @@ class Heir:
             for variable in library.memory.named(f"_MOD_{name}", address):
                 size = library.memory.extent_of(variable)[1]
                 if not variable.endswith(f"_MOD_{name}") and getattr(owner, name).nbytes < size:
-                    self.catch_up([library], _where(sys._getframe()))  # It is in a common block.
+                    self.catch_up(
+                        [library], users_line(sys._getframe())
+                    )  # It is in a common block.
                     setattr(owner, name, value)
                 self._override(self._copy(library), {Variable(library.name, variable)})
 
@@ -135,7 +156,7 @@ class Heir:
         if not keepers.give(library, wanted, copy.writer, reset=set(news) - own):
             return library.name
         library.was_called |= bool(own)
-        copy.taken, copy.found = state, copy.state()
+        copy.taken, copy.found, copy.spans = state, copy.state(), None
         if carried := {variable for variable in state if _is_carried(library, variable)}:
             self._override(copy, carried)  # From now on, calls bring those along.
             hooks.state_changed()
@@ -163,7 +184,7 @@ class Heir:
 
     def _on_use(self, index: int) -> bool | BaseException:
         try:
-            if is_own_thread() or not (where := _where(sys._getframe().f_back, stop="tessel.")):
+            if is_own_thread() or not (where := users_line(sys._getframe().f_back, stop="tessel.")):
                 return False
             self.catch_up([compiled.loaded()[index]], where)
         except BaseException as error:
@@ -189,7 +210,7 @@ class _Assignment:
         vars(self).update(_tessel_heir=heir, _tessel_owner=owner)
 
     def __getattr__(self, name: str) -> Any:
-        self._tessel_heir.catch_up(compiled.loaded(), _where(sys._getframe()))
+        self._tessel_heir.catch_up(compiled.loaded(), users_line(sys._getframe()))
         return getattr(self._tessel_owner, name)
 
     def __setattr__(self, name: str, value: object) -> None:
@@ -203,7 +224,7 @@ def _is_carried(library: compiled.Library, variable: Variable) -> bool:
     return type(library) is compiled.Loaded and library.is_carried(variable.name)
 
 
-def _where(frame: FrameType | None, stop: str = "\0") -> str:
+def users_line(frame: FrameType | None, stop: str = "\0") -> str:
     """Return the user's innermost line, or "" if a module whose name starts so comes first."""
     while frame is not None and not sources.is_users(frame.f_code.co_filename):
         if str(frame.f_globals.get("__name__")).startswith(stop):

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from tessel.script.link import JobStopped, Link
 from tessel.script.residue import habits
 from tessel.script.residue.habits import Habits, Meeting
+from tessel.script.residue.objects import Named, Names
 from tessel.script.residue.starts import Starts
 from tessel.script.sites import Site, Sites
 from tessel.values import residue
@@ -22,7 +23,7 @@ _MOST_PRIMINGS, _FEW_CALLS = 2, 4
 _SAMPLE_CALLS, _SAMPLE_PAUSE = 32, 16
 #: Tickets stay until the job ends. Past this much residue, a trusted line's have only a little.
 _STORED_BYTES, _LITTLE_BYTES, _MOST_BYTES = 2**30, 2048, 2**30
-_MOST_ATTEMPTS = 12
+_MOST_ATTEMPTS, _FIRST_SWEEP = 12, 64
 
 
 def home_note(site: Site) -> str:
@@ -35,6 +36,8 @@ class _Line:
     note: str
     habits: Habits
     primer: Start = field(default_factory=Start)
+    names: Names = field(default_factory=lambda: Names(0, {}))  #: Those of its latest call.
+    is_primed: bool = False
     primings: int = 0
     since_priming: int = 0  #: Calls.
     untried: int = 0  #: Calls that were taken on trust.
@@ -53,7 +56,8 @@ class _Run:
 
     @property
     def is_whole(self) -> bool:
-        return all(value.pieces is not None for value in self.end.values())
+        """Whether all that it started from and left is known."""
+        return _is_known(self.start) and _is_known(self.end)
 
     def meetings(self, truth: State) -> list[Meeting]:
         return [
@@ -76,13 +80,14 @@ class _Trial:
 
 
 class Judge:
-    def __init__(self, link: Link, sites: Sites) -> None:
-        self._link, self._sites, self.starts = link, sites, Starts(link)
+    def __init__(self, link: Link, sites: Sites, objects: Named) -> None:
+        self.objects = objects
+        self._link, self._sites, self.starts = link, sites, Starts(link, objects)
         #: As it is line by line, after the calls that have retired. It is replaced, not changed.
         self.state: State = {}
         self.writers: dict[str, set[int]] = {}  #: Sites, by holder.
-        #: By holder, the ticket before which the script has used it without waiting.
-        self.used_before: dict[str, int] = {}
+        #: By holder or variable, the ticket before which the script has used it without waiting.
+        self.used_before: dict[str | Variable, int] = {}
         self.changed_before: dict[str, int] = {}  #: The same, if it has changed it.
         #: What the script has set for itself, each with the next call's ticket and a test.
         self.overridden: deque[tuple[int, Callable[[Variable], bool]]] = deque()
@@ -90,16 +95,20 @@ class Judge:
         self._lines: dict[tuple[int, int], _Line] = {}
         self._trial: _Trial | None = None
         self._attempts, self._stored = (0, 0), 0
+        self._sweep_at = _FIRST_SWEEP
         self._distrusted: set[int] = set()
 
     def accepts(self, report: Report, data: bytes) -> bool:
         """Take a call whose turn it is to retire. If it cannot, `starts` has it run again."""
         left, site = residue.decode_left(data), self._sites.by_number[report.site]
+        names = self.objects.names_in(report.ticket)
+        left.start.state, left.changes = map(names.for_script, (left.start.state, left.changes))
         self.catch_up(report.ticket)
         if left.changes and report.site not in self._distrusted:  # It may get a trial at any time.
             self._distrusted.add(report.site)
             self._link.tell(Distrust(report.site))
         line = self._line(left.code, site)
+        line.names = names
         run = _Run(report, left, [self._samples, line.primer.state])
         self._attempts = report.ticket, 1 + self._attempts[1] * (self._attempts[0] == report.ticket)
         self._stored += len(data)
@@ -154,12 +163,13 @@ class Judge:
         return self._lines[key]
 
     def _truth(self, run: _Run) -> State:
-        return residue.held_by(self.state, run.left.holders)
+        names = self.objects.names_in(run.report.ticket)
+        return names.within_reach(residue.held_by(self.state, run.left.holders))
 
     def _review(self, line: _Line, run: _Run) -> None:
         meetings, asked = run.meetings(self._truth(run)), run.left.start
-        needs_values = not run.is_whole and asked.most_bytes is None
-        if not meetings and not needs_values and _can_travel(run.start):
+        needs_values = not _is_known(run.end) and asked.most_bytes is None
+        if not meetings and not needs_values and (asked.is_own or _can_travel(run.start)):
             self._retire(line, run, {})
             return
         outcomes = {meeting.variable: line.habits.outcome(meeting) for meeting in meetings}
@@ -180,7 +190,7 @@ class Judge:
         is_repeated = any(not truth[v].can_travel for v in run.left.changes.keys() & truth.keys())
         if is_repeated:  # It makes those for itself.
             state = {v: value for v, value in state.items() if v not in run.left.changes}
-        is_behind = residue.differing(
+        is_behind = line.is_primed and residue.differing(
             run.start, residue.held_by(line.primer.state, run.left.holders)
         )
         if is_exact and (line.habits.is_ordered or is_behind or run.left.outputs is None):
@@ -217,7 +227,10 @@ class Judge:
         first, second = trial.first, trial.second
         assert second is not None
         noisy = set(residue.differing(first.end, third.end))
-        if first.unlike(second) - first.unlike(third) or self._unexplained(trial, second) - noisy:
+        is_other = (
+            first.unlike(second) - first.unlike(third) or self._unexplained(trial, second) - noisy
+        )
+        if is_other or residue.differing(first.start, third.start):
             self._fail(line, trial, second)
         else:
             self._pass(line, trial, second, noisy)
@@ -243,7 +256,11 @@ class Judge:
         }
 
     def _pass(self, line: _Line, trial: _Trial, second: _Run, noisy: set[Variable]) -> None:
+        counted = set()
         for meeting in trial.first.meetings(self._truth(trial.first)):
+            if (key := meeting.key) not in counted:
+                counted.add(key)
+                line.habits.count_pass(meeting)
             variable, found = meeting.variable, second.end.get(meeting.variable, FRESH)
             is_own = variable in noisy or (trial.start.is_repeated and meeting.is_written)
             given = trial.start.state.get(variable, FRESH)
@@ -286,8 +303,8 @@ class Judge:
         """Have a call and its line's later ones start from this state."""
         is_ordered, site = line.habits.is_ordered, run.report.site
         line.primer = Start(state, _MOST_BYTES if is_ordered else None)
-        line.since_priming, line.is_held = 0, is_ordered
-        self.starts.prime(site, line.primer)
+        line.since_priming, line.is_primed, line.is_held = 0, True, is_ordered
+        self.starts.prime(site, line.primer, line.names)
         self.starts.run_again(run.report, Start(state, _MOST_BYTES))
         self.starts.take_back_later(site, in_order=is_ordered)
 
@@ -302,23 +319,29 @@ class Judge:
             v: changes[v] for v in changes if changes[v].digest != self.state.get(v, FRESH).digest
         }
         site, line.since_priming = self._sites.by_number[run.report.site], line.since_priming + 1
-        for holder in {variable.holder for variable in changes}:
-            self.writers.setdefault(holder, set()).add(site.number)
-            if run.report.ticket < self.used_before.get(holder, 0):
-                raise self.refusal([site], holder, f"the script, after {site.file}:{site.line},")
+        for variable in changes:
+            self.writers.setdefault(variable.holder, set()).add(site.number)
+            used = (self.used_before.get(each, 0) for each in (variable, variable.holder))
+            if run.report.ticket < max(used):
+                raise self.refusal([site], variable, f"the script, after {site.file}:{site.line},")
         if changes:
             self.state = {v: value for v, value in (self.state | changes).items() if value != FRESH}
             self._samples |= {v: value for v, value in changes.items() if value.pieces is not None}
             self._prime_ordered()
-        if self._stored > _STORED_BYTES and outcomes and line.primer.most_bytes is None:
+        if len(self._samples) > self._sweep_at:
+            self.state, self._samples = map(
+                self.objects.without_the_dead, (self.state, self._samples)
+            )
+            self._sweep_at = _FIRST_SWEEP + 2 * len(self._samples)
+        if self._stored > _STORED_BYTES and not line.is_held and line.primer.most_bytes is None:
             line.primer = Start(line.primer.state, _LITTLE_BYTES)
-            self.starts.prime(site.number, line.primer)
+            self.starts.prime(site.number, line.primer, line.names)
 
     def _prime_ordered(self) -> None:
         for (_, site), line in self._lines.items():
             if line.is_held and _can_travel(self.state):
                 line.primer = Start(self._sample(self.state), _MOST_BYTES)
-                self.starts.prime(site, line.primer)
+                self.starts.prime(site, line.primer, line.names)
 
     def _sample(self, state: State) -> State:
         """Put the last known value in place of each that is not known."""
@@ -330,6 +353,10 @@ class Judge:
     def _refusal(self, run: _Run, truth: State) -> JobStopped:
         lost = [v for v, value in truth.items() if value.pieces is None or not value.can_travel]
         return self.refusal([self._sites.by_number[run.report.site]], max(lost or truth))
+
+
+def _is_known(state: State) -> bool:
+    return all(value.pieces is not None for value in state.values())
 
 
 def _can_travel(state: State) -> bool:

@@ -1,16 +1,21 @@
 """Telling the master what calls are to start from."""
 
 from tessel.script.link import Link
+from tessel.script.residue.objects import Named, Names
 from tessel.values import residue
 from tessel.values.residue import Start
 from tessel.wire.script import Redo, Report, Retired
 
 
+def _translated(start: Start, names: Names) -> Start:
+    return Start(names.for_worker(start.state), start.most_bytes, start.is_repeated)
+
+
 class Starts:
     """It collects orders, which the retiring thread then sends."""
 
-    def __init__(self, link: Link) -> None:
-        self._link = link
+    def __init__(self, link: Link, objects: Named) -> None:
+        self._link, self._objects = link, objects
         self._primes: dict[int, Start] = {}  # By site.
         self._again: tuple[int, Start] | None = None
         self._stale: list[int] = []
@@ -21,11 +26,11 @@ class Starts:
         return self._again is not None
 
     def run_again(self, report: Report, start: Start) -> None:
-        self._again = report.ticket, start
+        self._again = report.ticket, _translated(start, self._objects.names_in(report.ticket))
 
-    def prime(self, site: int, start: Start) -> None:
+    def prime(self, site: int, start: Start, names: Names) -> None:
         """This is for the calls that are not yet sent."""
-        self._primes[site] = start
+        self._primes[site] = _translated(start, names)
 
     def take_back_later(self, site: int, *, in_order: bool) -> None:
         """The site's calls that follow the one that runs again do so too."""

@@ -15,7 +15,7 @@ import functools
 import gc
 import math
 import time
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Sequence, Set
 from typing import Any
 
 import numpy as np
@@ -125,6 +125,9 @@ class Aliases:
             self._for_prints.spend(began)
             self.after_sync()
 
+    #: Told of each call that brings any.
+    on_objects: Callable[[int, Encoder], None] = staticmethod(lambda ticket, encoder: None)
+
     def note_call(
         self, ticket: int, site: int, inputs: list[int], writes: Sequence[Any], first: int,
         encoder: Encoder, checksums: dict[int, int],
@@ -144,6 +147,7 @@ class Aliases:
         if keeper.has_young:
             self._look_around(ticket)
         if encoder.objects:
+            self.on_objects(ticket, encoder)
             last = self._last_lent.get(site)
             is_usual = last and last[0] == encoder.numbers and not (written or encoder.sealed)
             if last and is_usual and keeper.lend_again(last[2], ticket):

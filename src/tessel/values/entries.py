@@ -1,0 +1,225 @@
+"""What a cache or a `cached_property` keeps, and what tasks have done to that, as residue.
+
+Any process can make an entry for itself, so mostly only the changes travel: by key for a dict or
+an object's attributes, by cell for an array, and whole for anything else. If making it had an
+effect, as on a file, no other process may make it again, and the entry itself travels too.
+"""
+
+import contextlib
+import io
+import operator
+import pickle
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+
+from tessel.values import codec, digests, outlines, pieces
+from tessel.values.compare import difference
+from tessel.values.errors import CannotTravel
+from tessel.values.parts import is_stream, parts
+from tessel.values.residue import FRESH, NOWHERE, Piece, Pieces, Value, Variable
+
+SHAPE = "shape"  #: Of its parts. It goes with any change, which would not fit another.
+_RESULT, _SHAPE = ("result", 0), (SHAPE, 0)
+#: Past these, no copy is kept of how its parts were made. A change is then told whole.
+_MOST_COPIES, _MOST_COPIED_BYTES = 4096, 4 * 2**20
+_MOST_OTHERS, _MOST_OTHER_BYTES = 64, 2**20
+
+
+class _Others:
+    """An entry's objects that are not looked into, such as frames. Only small ones are watched."""
+
+    def __init__(self, objects: list[Any]) -> None:
+        self._files = [(each, _position(each)) for each in objects if isinstance(each, io.IOBase)]
+        self._copies: list[tuple[Any, Piece]] = []
+        room = _MOST_OTHER_BYTES
+        for each in objects[:_MOST_OTHERS]:
+            with contextlib.suppress(Exception):  # A cache may keep anything.
+                if (size := sum(map(len, encoded := codec.encode([each])))) <= room:
+                    self._copies.append((each, Piece(b"".join(encoded))))
+                    room -= size
+        self._digests = [codec.fingerprint(each) for each, _ in self._copies]
+        self.are_watched = bool(self._files or self._copies)
+
+    def changed(self) -> Any:
+        """Merely reading an object can change its encoding, so that only says where to look."""
+        for at, (each, copy) in enumerate(self._copies):
+            try:
+                last, self._digests[at] = self._digests[at], codec.fingerprint(each)
+            except CannotTravel:
+                continue  # It has opened its file, say.
+            if last != self._digests[at] and difference(_decode(copy), each) is not None:
+                return each
+        return next((file for file, position in self._files if _position(file) != position), None)
+
+
+def _position(file: Any) -> int | None:
+    with contextlib.suppress(OSError, ValueError):
+        return int(file.tell()) if file.readable() else 0
+    return None
+
+
+class Entry:
+    def __init__(self, variable: Variable | None, result: Any) -> None:
+        self.variable = variable  #: None if no other process would know it by its key.
+        self.result = result
+        self.value = FRESH  #: As of the last `look` or `give`.
+        self._made: Pieces = {}
+        self._take_apart()
+
+    def _take_apart(self) -> None:
+        self.parts, others = parts(self.result)
+        self._others = _Others(others)
+        self.can_change = bool(self.parts or self._others.are_watched)
+        self._first = self._marks = _marks(self.parts)
+        is_small = len(self.parts) <= _MOST_COPIES
+        self._copies = [_copy(part) if is_small else None for part in self.parts]
+        self._shape = Piece(b"%d" % codec.fingerprint([*map(_shape, self.parts)] * is_small))
+
+    @staticmethod
+    def is_made_elsewhere(value: Value) -> bool:
+        return _RESULT in (value.pieces or {})
+
+    @classmethod
+    def made_by(cls, variable: Variable, value: Value) -> "Entry | None":
+        """Return the entry that another process has made, if it was not to be made again."""
+        if (piece := (value.pieces or {}).get(_RESULT)) is None or piece.links:
+            return None
+        entry = cls(variable, _decode(piece))
+        entry._made = {_RESULT: piece}
+        return entry
+
+    def note_effect(self, *, is_harmless_twice: bool) -> None:
+        """Call it before anything can have changed."""
+        piece = _encode(self.result)
+        if not (piece.links and is_harmless_twice):
+            self._made = {_RESULT: piece}
+            self.value = Value.of(self._made)
+
+    def look(self) -> Any:
+        """Bring `value` up to date. Return a part that has changed since the last look, if any."""
+        other, marks = self._others.changed(), _marks(self.parts)
+        if other is not None:  # Nothing says how to do the same to another, so it travels whole.
+            self._take_apart()
+            self.note_effect(is_harmless_twice=False)
+            return other
+        if marks == self._marks:
+            return None
+        pairs = zip(self.parts, marks, self._marks, strict=True)
+        changed = [part for part, mark, last in pairs if mark != last][-1]
+        self._marks = marks
+        found = dict(self._pieces()) if self.variable else {}
+        self.value = Value.of(self._made | found | ({_SHAPE: self._shape} if found else {}))
+        return changed
+
+    def give(self, value: Value) -> None:
+        """Do to a new entry what was done to another. One of another shape is no such entry."""
+        found = value.pieces or {}
+        for (key, index), piece in found.items() if found.get(_SHAPE) == self._shape else ():
+            if (key, index) not in (_RESULT, _SHAPE) and not piece.links:
+                _apply(self.parts[index], piece, is_item=bool(key))
+        self._marks, self.value = _marks(self.parts), value
+
+    def restore(self) -> bool:
+        """Make it as it was made, and return whether it can be kept."""
+        changed = self._changed()
+        if self._made or any(self._copies[index] is None for index in changed):
+            return False
+        for index in changed:
+            _put(self.parts[index], self._copies[index])
+        self._marks, self.value = _marks(self.parts), FRESH
+        self._first = self._marks
+        return True
+
+    def _changed(self) -> list[int]:
+        return [at for at, mark in enumerate(self._marks) if mark != self._first[at]]
+
+    def _pieces(self) -> Iterator[tuple[tuple[str, int], Piece]]:
+        for index in self._changed():
+            part, copy = self.parts[index], self._copies[index]
+            if is_stream(part):
+                yield ("", index), Piece(_copy(part))
+            elif copy is None:
+                yield ("", index), _encode(part)
+            elif isinstance(part, dict):
+                for key in copy | part:
+                    if part.get(key, copy) is not copy.get(key, copy):
+                        item = (key, part[key]) if key in part else (key,)
+                        yield (_name_of(key), index), _encode(item)
+            elif isinstance(part, np.ndarray):
+                cells = _cells(part)
+                if (is_changed := cells != _cells(copy)).any():
+                    yield ("", index), pieces.pack(cells, is_changed, {})
+            elif len(part) != len(copy) or not all(map(operator.is_, part, copy)):
+                yield ("", index), _encode(part)
+
+
+def _marks(found: list[Any]) -> list[object]:
+    def mark(part: Any) -> object:
+        if isinstance(part, np.ndarray):
+            return outlines.outline(part.__array__())
+        if is_stream(part):
+            return _copy(part)
+        return digest(dict(part) if isinstance(part, dict) else list(part))
+
+    digest = digests.digest  # A table has a list or dict for each row, so those need to be quick.
+    return [digest(p) if type(p) is dict or type(p) is list else mark(p) for p in found]
+
+
+def _shape(part: Any) -> object:
+    return (part.shape, part.dtype.str) if isinstance(part, np.ndarray) else type(part).__name__
+
+
+def _copy(part: Any) -> Any:
+    if is_stream(part):
+        return pickle.dumps(part.__reduce__()[2])
+    if not isinstance(part, np.ndarray):
+        return dict(part) if isinstance(part, dict) else list(part)
+    has_cells = type(part) is np.ndarray and part.flags.forc and not part.dtype.hasobject
+    is_small = not part.nbytes % 4 and part.nbytes <= _MOST_COPIED_BYTES
+    return part.copy("K") if has_cells and is_small else None
+
+
+def _cells(array: np.ndarray) -> np.ndarray:
+    return array.ravel("K").view(np.uint32)
+
+
+def _put(part: Any, contents: Any) -> None:
+    if is_stream(part):
+        part.__setstate__(pickle.loads(contents))
+    elif isinstance(part, np.ndarray):
+        part[...] = contents
+    elif isinstance(part, list):
+        part[:] = contents
+    else:
+        part.clear()
+        part.update(contents)
+
+
+def _apply(part: Any, piece: Piece, *, is_item: bool) -> None:
+    if piece.mask:
+        positions, values = pieces.unpack(piece)
+        _cells(part)[positions] = values
+    elif not is_item:
+        _put(part, piece.data if is_stream(part) else _decode(piece))
+    elif len(item := _decode(piece)) == 2:
+        part[item[0]] = item[1]
+    else:
+        part.pop(item[0], None)
+
+
+def _name_of(key: Any) -> str:
+    with contextlib.suppress(CannotTravel):
+        return f"{codec.fingerprint(key):x}"
+    return type(key).__name__
+
+
+def _encode(value: Any) -> Piece:
+    with contextlib.suppress(CannotTravel):
+        return Piece(b"".join(codec.encode([value])))
+    return Piece(b"", links={0: (NOWHERE, 0)})
+
+
+def _decode(piece: Piece) -> Any:
+    return codec.decode(memoryview(bytearray(piece.data)))[0]

@@ -1,0 +1,22 @@
+#: Wrong answers
+#: A compiled model or a cached object reads what an earlier call left, but only for an argument that no
+#: trial had. `--check` tries every call of a model. Set everything up in each call.
+#: Shows: another stdout: exit status 0
+"""A model reads its last call's argument in only one call, after its first calls' trials."""
+
+import ctypes
+import subprocess
+
+from tessel import task
+
+SOURCE = "static int last; int run(int m) { int seen = m == 9 ? last : 0; last = m; return seen; }"
+subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", "model.so"], input=SOURCE, text=True)
+model = ctypes.CDLL("./model.so")
+
+
+@task
+def run(member):
+    return model.run(member)
+
+
+print([run(member) for member in range(1, 12)])

@@ -1,0 +1,86 @@
+"""Ensembles that leave something in caches, but do not depend on it, stay parallel."""
+
+import pytest
+
+from tests.support.cases import with_imports
+from tests.support.scripts import SCRIPT, assert_same, run_with_oracle
+
+MEMBERS = 12
+GRID = """
+class Grid:
+    def __init__(self):
+        self._areas, self._table = {}, None
+    @functools.cached_property
+    def weights(self):
+        return np.cos(np.linspace(-1, 1, 96))
+    @functools.cached_property
+    def work(self):
+        return np.zeros(96)
+    def area(self, row):
+        return self._areas.setdefault(row, np.cos(row))
+    def table(self):
+        if self._table is None:
+            print("loaded", file=sys.stderr)
+            self._table = np.arange(100.0)
+        return self._table
+GRID = Grid()
+@functools.cache
+def shared(scenario=0):
+    return Grid()
+@functools.cache
+def frame():
+    import pandas
+    return pandas.DataFrame({"site": np.arange(99) % 7, "tas": np.arange(99.0)})
+@functools.cache
+def dataset():
+    import xarray
+    return xarray.Dataset({"tas": ("x", np.arange(99.0))}, {"x": np.arange(99)})
+@functools.cache
+def spline():
+    from scipy import interpolate
+    return interpolate.RegularGridInterpolator([np.arange(30.0)], np.arange(30.0) ** 2)
+def fill(work, member):
+    np.copyto(work[: 90 - member], member + 0.5)
+    return work[: 90 - member].sum()
+"""
+#: What each member returns, and the most runs that the ensemble may take besides one for each.
+ENSEMBLES = {
+    "a-property": ("GRID.weights.sum() * m", 0),
+    "a-loader": ("load(m // 4).sum()", 0),
+    "a-property-of-a-cached-object": ("shared().weights.sum() * m", 1),
+    "a-memo-for-each-member": ("shared().area(m)", 6),
+    "an-object-for-each-member": ("shared(m).table()[m]", 6),
+    "a-frame": ("frame().groupby('site').tas.mean().sum() + frame().loc[m].tas", 0),
+    "a-dataset": ("float(dataset().sel(x=m).tas + dataset().tas.mean())", 0),
+    "an-interpolator": ("spline()([m + 0.5])", 0),
+    "a-work-array-in-a-cache": ("fill(load(0), m)", 6),
+    "a-work-array-in-a-property": ("fill(GRID.work, m)", 6),
+}
+
+
+def run(expression, cluster, folder, members=MEMBERS):
+    script = f"""{GRID}
+@functools.cache
+def load(scenario):
+    return np.arange(100.0) * scenario
+@task
+def member(m):
+    print("ran", file=sys.stderr)
+    return {expression}
+print([member(m) for m in range({members})], shared().table()[3])
+"""
+    expected, outcome = run_with_oracle(cluster.runner, folder, {SCRIPT: with_imports(script)})
+    assert_same(expected, outcome)
+    assert "in order" not in outcome.stderr
+    return outcome.stderr
+
+
+@pytest.mark.parametrize("name", ENSEMBLES)
+def test_it_needs_few_trials(name, cluster, tmp_path):
+    expression, most_trials = ENSEMBLES[name]
+    assert run(expression, cluster, tmp_path).count("ran\n") <= MEMBERS + most_trials
+
+
+def test_a_worker_keeps_what_a_cached_object_loads_at_its_first_use(cluster, tmp_path):
+    stderr = run("shared().table()[m]", cluster, tmp_path, members=100)
+    assert stderr.count("loaded\n") <= 3 * cluster.nodes * cluster.slots
