@@ -175,3 +175,11 @@ def test_keep_asks_once_if_a_marker_may_have_got_ahead(cluster, work):
     assert outcome.status == 1 and "--keep" in outcome.stderr, str(outcome)
     assert not (work / "done1").exists()
     assert cluster.runner.run(work, options=["--keep"]).status == 0
+
+
+def test_a_file_that_the_script_only_writes_is_no_marker(cluster, work):
+    """Tessel itself looks at each path that the script opens, and at each output."""
+    write_files(work, {SCRIPT: MARKERS.replace('not os.path.exists(f"done{member}")', "True")})
+    cluster.runner.run(work, stdin="kill")
+    outcome = cluster.runner.run(work, options=["--fresh"])
+    assert outcome.status == 0, str(outcome)

@@ -8,6 +8,7 @@
 enum { FIRST_HOLD = 100 }; /* Above the descriptors that programs choose by number. */
 
 THREADS_OWN int log_pauses;
+static THREADS_OWN int own_looks; /* While Tessel itself looks, what is missing is not noted. */
 THREADS_OWN long childs_call; /* The recorded call that this thread's new programs belong to. */
 bool is_script;               /* Or a fork of it. */
 
@@ -114,7 +115,7 @@ bool end_call(Call *call, long result) {
         after_write(call, result);
     if (call->flags && result >= 0 && (subject || result == STDOUT_FILENO || result == STDERR_FILENO))
         expect_any_writes(result, call->flags);
-    if (result < 0 && error == ENOENT)
+    if (result < 0 && error == ENOENT && !own_looks)
         note_miss(call->wanted.at, call->wanted.path);
     bool is_tracked = call->is_tracked;
     abandon_call(call);
@@ -271,6 +272,8 @@ void tessel_log_finish(void) {
 bool tessel_log_is_joined(void) { return head && !head->finished; }
 
 void tessel_log_pause(int change) { log_pauses += change; }
+
+void tessel_log_own_looks(int change) { own_looks += change; }
 
 void tessel_log_set_mark(long mark) { own_mark = mark; }
 

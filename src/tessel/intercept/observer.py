@@ -76,6 +76,10 @@ class paused:
         pause(-1)
 
 
+#: Add this to a thread's count. Above 0, the paths that it misses are no looks of the script's.
+own_looks = _library.tessel_log_own_looks
+
+
 def exempt(prefix: str) -> None:
     """Leave out the real paths that begin so. With a final slash, that includes the folder."""
     _library.tessel_log_add_rule(os.fsencode(prefix), False)

@@ -55,19 +55,34 @@ def has_seen_own_paths(run: LoggedRun) -> bool:
 
 
 def markers(records: Sequence[Record]) -> dict[str, tuple[int, int]]:
-    """Return the paths that the script missed and then made, with the log's places of both.
-
-    Tessel itself does so for each output of a task, and those have odd marks.
-    """
-    outputs = {e.path for e in records if e.kind in (Kind.NEW, Kind.LINK) and e.mark % 2}
-    new = {e.path: at for at, e in enumerate(records) if e.kind == Kind.NEW and not e.mark % 2}
+    """Return the paths that the script missed and then made, with the log's places of both."""
+    new = {each.path: at for at, each in enumerate(records) if each.kind == Kind.NEW}
     return {
         each.path: (at, new.get(each.path, len(records)))
         for at, each in enumerate(records)
-        if each.kind == Kind.LOOK and each.a == Look.MISSED and each.path not in outputs
+        if each.kind == Kind.LOOK and each.a == Look.MISSED
         if each.path in new or (files.is_within(each.path, new) and files.is_file(each.path))
         if files.exists(each.path) and not stores.is_inside(each.path)
     }
+
+
+def overtaken(records: Sequence[Record]) -> list[str]:
+    """Return the files whose update a run never made, though it went on to later work.
+
+    That is a change of something that it had looked at, such as a marker or another such file.
+    """
+    seen = {each.path for each in _looks(records)}
+    moves = [each for each in records if each.kind == Kind.MOVED]
+    returned = {each.path for each in moves if stores.is_inside(each.path)}
+    waiting = {each.path: each for each in moves if each.other in returned}
+    found, pending = list[str](), list[str]()
+    for each in records:
+        if each is waiting.get(each.path):
+            pending += [each.path] * (each.path in seen)
+        elif each.kind in CHANGES and each.path in seen and each.path not in waiting:
+            found += pending
+            pending.clear()
+    return found
 
 
 def removed_by(run: LoggedRun) -> set[str]:

@@ -15,7 +15,7 @@ from tessel.undo import (
     seals,
     tidying,
 )
-from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused
+from tessel.undo.choices import AS_THEY_ARE, Choice, Notify, Refused, named
 from tessel.undo.jobs import Index, LoggedRun, State
 from tessel.undo.records import CHANGES, IS_AHEAD, Head
 from tessel.undo.saving import Saver
@@ -69,14 +69,22 @@ def keep(index: Index, choice: Choice, notify: Notify) -> None:
         if earlier := better_than(run):
             withdraw(run, earlier, notify)
             run = earlier
-    if run.log[IS_AHEAD] and choice.asks and (not choice.fresh or looks.markers(run.records())):
+    if run.log[IS_AHEAD] and choice.asks:
+        _ask_if_uneven(run, choice)
+    run.entry.state = State.KEPT
+
+
+def _ask_if_uneven(run: LoggedRun, choice: Choice) -> None:
+    """Its files may be those of two moments. A new job minds that only if they show it."""
+    late = looks.overtaken(records := run.records())
+    if late or not choice.fresh or looks.markers(records):
         run.log[IS_AHEAD] = 0
+        harm = f"{named(late)} lacks an update" if late else "a marker may lack its work"
         raise Refused(
-            "the stopped run changed files before those of earlier tasks were on disk, so a marker"
-            " may be there without its work. To undo that run, leave out the flag. To go on from"
+            f"the stopped run changed files before those of earlier tasks were on disk, so {harm}."
+            f" To undo that run, leave out --{'fresh' if choice.fresh else 'keep'}. To go on from"
             " the files as they are, give the same command again"
         )
-    run.entry.state = State.KEPT
 
 
 def withdraw(run: LoggedRun, earlier: LoggedRun | None, notify: Notify) -> None:

@@ -135,6 +135,8 @@ class Rewound:
     def _link(self, record: Record) -> None:
         """What was done through a new name is undone through the old one."""
         node, source = self._find(record.path), record.other and self._find(record.other)
+        if not source:  # It was that file's only name, so the run has made the file.
+            self.vanished.discard(record.path)
         if node and source and node.history:
             source.history += node.history
             node.history = []

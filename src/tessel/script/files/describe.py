@@ -246,11 +246,9 @@ class Describer:
         if entry.guarded and exists(path):
             entry.guarded = False
             self._publisher.overwriting[path] = ticket, _calling_line()
-            with unwatched:
-                entry.guarded = self._disk.guard(path, base, is_linked=bool(mode & LINKED))
+            entry.guarded = self._disk.guard(path, base, is_linked=bool(mode & LINKED))
         if entry.guarded and self._disk.run.is_resumed:
-            with unwatched:
-                self._disk.offer_old(path, version)
+            self._disk.offer_old(path, version)
 
     def items_of(self, iterator: Iterator[object]) -> list[object]:
         """Return the same items for as long as one call is described, which may be many times."""

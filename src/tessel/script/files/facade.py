@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+from tessel.intercept import observer
 from tessel.script import spent
 from tessel.script.files import databases, grounds, hooks
 from tessel.script.files.ahead import Ahead
@@ -134,7 +135,11 @@ class Files:
         with self._lock:
             if not self._checked or self._scratch.ended:
                 self._catch_up()
-            return self._describer.describe(paths, args, kwargs)
+            observer.own_looks(1)  # Not `unwatched`: a generator of paths runs the user's code.
+            try:
+                return self._describer.describe(paths, args, kwargs)
+            finally:
+                observer.own_looks(-1)
 
     def describer(self, paths: Paths) -> Describe:
         """Return a function that does as `describe`, for a site whose paths may recur."""
@@ -151,7 +156,8 @@ class Files:
                 absorbed = describer.clear_inside(path, ticket) if path in table.below else None
                 if (entry := table.entries.get(path)) is None:
                     self.has_pending = True
-                    describer.enter(name, end - back, ticket, mode)
+                    with unwatched:
+                        describer.enter(name, end - back, ticket, mode)
                     if not path.startswith(self._scratch.root) and path in table.entries:
                         with unwatched:
                             self._shower.entered(path, table.entries[path])

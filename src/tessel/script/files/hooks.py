@@ -11,7 +11,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from tessel.intercept import libraries
+from tessel.intercept import libraries, observer
 from tessel.script.files import commands
 from tessel.script.threads import is_own_thread
 from tessel.values import _audit
@@ -43,12 +43,15 @@ class _Unwatched(threading.local):
     """Inside `with unwatched`, and on Tessel's own threads, nothing is reported."""
 
     def __init__(self) -> None:
-        self.depth = int(is_own_thread())
+        self.depth, self._own_looks = int(is_own_thread()), observer.own_looks
+        self._own_looks(self.depth)
 
     def __enter__(self) -> None:
         self.depth += 1
+        self._own_looks(1)
 
     def __exit__(self, *_: object) -> None:
+        self._own_looks(-1)
         self.depth -= 1
 
 
