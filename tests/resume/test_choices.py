@@ -155,7 +155,7 @@ MARKERS = """
     for member in range(2):
         if not os.path.exists(f"done{member}"):
             model(member, f"out{member}")
-            Path(f"done{member}").touch()
+            Path(f"done{member}").write_text("")
         if order:
             os.kill(os.getpid(), 9)
 """
