@@ -29,3 +29,16 @@ The result of a call that overwrites a pending file is withheld until all earlie
 
 The plan was to repeat each rename and link on the real inode, and delete `followers.py`. That changes how files are published, which was being rebuilt.
 The search of the code for `chmod` stays too. For a lone file it now only spares a second attempt, but for the files inside a pending folder it still decides.
+
+## Times
+
+`os.stat(path)[stat.ST_MTIME]` gave the present time, since inputs got their real times only if the task's code had `st_mtime` or a similar word.
+
+| Option | Verdict |
+| --- | --- |
+| Put every input's time in the call | A script that writes its inputs would never resume. |
+| See whether the task looks at a time | Every `open` in Python asks for the file's status. |
+| Change the answer of `stat` in the library | Static programs would not get it. |
+| **Send the times after the description, outside the fingerprint, and always set them** | Chosen. Cached trees stay cached. A large file that is linked from the store gets the time once, and is copied for a call that needs another. |
+
+The words in the code still decide whether a new time makes a done task run again. Folders of over 256 items also go by them, since each call would carry all their times.

@@ -22,7 +22,14 @@ from tessel.core import _fingerprints
 from tessel.core.blobs import Blobs
 from tessel.core.columns import Column, Table, write
 from tessel.core.tables import Edges, Tasks, Versions
-from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, SCRATCH_FOLDER, SCRATCH_MARK
+from tessel.wire.work import (
+    OLD_SIZES_FOUND,
+    REPLACING_DIGITS,
+    SCRATCH_FOLDER,
+    SCRATCH_MARK,
+    TIMES_FOUND,
+    TIMES_MARK,
+)
 
 _ROOT_LENGTH = re.compile(rb"_(\d+)/")  # A scratch folder's name says how long TMPDIR is.
 #: What `marshal` puts before a description of files, which starts with a umask and a directory.
@@ -35,12 +42,12 @@ _MOVED_AT_ONCE = 2**19
 def context(arguments: bytes, inputs: list[int]) -> int:
     versions = [version for version in inputs if version > 0]
     order = sorted(range(len(versions)), key=versions.__getitem__)
-    return xxhash.xxh3_64_intdigest(arguments + str(order).encode()) or 1
+    return xxhash.xxh3_64_intdigest(_without(TIMES_FOUND, arguments) + str(order).encode()) or 1
 
 
-def _without_sizes(arguments: bytes) -> bytes:
-    """Take them out of the length that `marshal` puts before the description, too."""
-    if not (found := OLD_SIZES_FOUND.search(arguments)):
+def _without(ending: re.Pattern[bytes], arguments: bytes) -> bytes:
+    """Take it out of the length that `marshal` puts before the description, too."""
+    if not (found := ending.search(arguments)):
         return arguments
     start = found.start() - int(found[1])
     length = int.from_bytes(arguments[start - 4 : start], "little") - len(found[0])
@@ -91,8 +98,12 @@ class Fingerprints:
     def derive(self, rows: range, digests: Iterable[int], arguments: Sequence[bytes]) -> None:
         """Give the next tasks their `fingerprint` and their `record`."""
         together = b"".join(arguments)
+        if TIMES_MARK in together:
+            arguments = [_without(TIMES_FOUND, one) for one in arguments]
         if REPLACING_DIGITS.search(together):
-            arguments = [REPLACING_DIGITS.sub(b"", _without_sizes(one)) for one in arguments]
+            arguments = [
+                REPLACING_DIGITS.sub(b"", _without(OLD_SIZES_FOUND, one)) for one in arguments
+            ]
         if SCRATCH_MARK in together:
             arguments = [_renumbered(one) if SCRATCH_MARK in one else one for one in arguments]
         write(

@@ -40,7 +40,7 @@ def read_path_file(path: str, start: int, size: int) -> Buffer | Joined:
         return read_path_version(file.fileno(), start, size)
 
 
-def lay_bare(path: str, mode: int, size: int, lock: str) -> None:
+def lay_bare(path: str, mode: int, size: int, lock: str, time_ns: int | None = None) -> None:
     """Turn an extent's file, whose checksum is right, into its lone file. May raise OSError."""
     with open(lock, "ab") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
@@ -52,4 +52,4 @@ def lay_bare(path: str, mode: int, size: int, lock: str) -> None:
                 raise OSError(f"{path} cannot have other permissions")
             file.truncate(size)
             old = os.fstat(file.fileno()).st_ctime_ns - _AGE_NS
-            os.utime(file.fileno(), ns=(time.time_ns(), old))
+            os.utime(file.fileno(), ns=(time.time_ns(), time_ns or old))

@@ -36,6 +36,8 @@ LINKED = 128
 PERMISSIONS_SHIFT = 8
 #: Added if the script may not write one of the files. That holds for a task that runs as root too.
 PROTECTED = 1 << 29
+#: A tree with more gets its times only if it is `DATED`.
+MOST_DATED_ITEMS = 256
 #: The type of a path argument.
 STR, PATH, BYTES, PURE_PATH = range(4)
 

@@ -31,6 +31,10 @@ REPLACING_DIGITS = re.compile(rb"\0<replacing ([0-9a-f]+)>")
 #: If there are such older files, this comes next. It has the length of all before it, and then a
 #: space for each, with its size unless it is pending. Not even its own length is in a fingerprint.
 OLD_SIZES, OLD_SIZES_FOUND = b"\0<sizes %d%s>", re.compile(rb"\0<sizes (\d+)((?: \d*)+)>")
+#: Last come the times of the script's own files, in the same form, and in no fingerprint either.
+#: For each such input there is a space, its position, a colon, and `Snapshot.times`.
+TIMES, TIMES_FOUND = b"\0<times %d%s>", re.compile(rb"\0<times (\d+)((?: \d+:[0-9a-f]+)+)>")
+TIMES_MARK = TIMES[:8]
 #: Before an untracked path, this asks for the opposite: to follow a folder that is in TMPDIR.
 WATCHED = b"+"
 

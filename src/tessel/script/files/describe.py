@@ -66,7 +66,7 @@ from tessel.values.tree import (
     item_of,
     walk,
 )
-from tessel.wire.work import OLD_SIZES, REPLACING
+from tessel.wire.work import OLD_SIZES, REPLACING, TIMES
 
 Paths = list[tuple[int | str, int]]  #: The position or keyword of each, and its mode.
 Write = tuple[int, Name, int]
@@ -169,6 +169,7 @@ class Describer:
         self._hidden = Hidden(table, disk)
         self.vigils = Vigils(table, snapshots)
         self._inputs: list[int] = []
+        self._times: list[bytes] = []  # Of those that come from the disk.
         self._directory = ""
         self.link_names: set[str] = set()  #: Of those that tasks' code makes in output folders.
         self._linked: list[str] = []
@@ -188,6 +189,7 @@ class Describer:
     def describe(self, paths: Paths, args: Any, kwargs: Any) -> tuple[bytes, list[int], int]:
         self._inputs, self._writes, self._linked, self._directory = [], [], [], ""
         arguments, self._matched, self._sides, self.is_repeatable = [], [], [], True
+        self._times = []
         self._names.is_current()
         if self._grounds.bare:
             self._grounds.clear()
@@ -203,7 +205,7 @@ class Describer:
         arguments += self._sides
         if any(mode & LINKED for _, mode in self._writes):
             arguments += self._twins(list(_paths_in(arguments)))
-        count = len(self._writes)
+        count, replacing = len(self._writes), b""
         self.writes = (
             [(count - at, *write) for at, write in enumerate(self._writes)] if count else []
         )
@@ -216,10 +218,17 @@ class Describer:
             if occupied := [at for at, digit in enumerate(digits) if int(digit, 16) & 2]:
                 sizes = b"".join(self._old_size(self._writes[at][0].real) for at in occupied)
                 description += OLD_SIZES % (len(description), sizes)
-            if (grounds := self._grounds).bare and not grounds.is_plain:
-                bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
-                description = grounds.attach(description, bare + replacing, self._inputs)
+        if self._times:
+            description += TIMES % (len(description), b"".join(self._times))
+        if replacing and (grounds := self._grounds).bare and not grounds.is_plain:
+            bare = dumps((self._disk.umask, self._directory, grounds.strip(arguments)))
+            description = grounds.attach(description, bare + replacing, self._inputs)
         return description, self._inputs, count
+
+    def _note_times(self, path: str) -> None:
+        """The call's next input is what the disk has at a path."""
+        if times := self._snapshots.known[path].times:
+            self._times.append(b" %d:%s" % (len(self._inputs), times))
 
     def _old_size(self, path: str) -> bytes:
         status = None if path in self._entries else status_of(path)
@@ -255,10 +264,10 @@ class Describer:
         if id(iterator) not in self.drawn:
             # A generator may call tasks, and those are described in the meantime.
             state = self._inputs, self._writes, self._linked, self._directory, self.drawn
-            extra, self.drawn = (self._matched, self._sides), {}
+            extra, self.drawn = (self._matched, self._sides, self._times), {}
             items = list(iterator)
             self._grounds.clear()
-            self._matched, self._sides = extra
+            self._matched, self._sides, self._times = extra
             self._inputs, self._writes, self._linked, self._directory, self.drawn = state
             self.drawn[id(iterator)] = iterator, items
         return self.drawn[id(iterator)][1]
@@ -385,6 +394,7 @@ class Describer:
         ):
             if mode & (WRITE | DATED) or (version := self._unchanged_file(name)) is None:
                 return self._general_path(mode, form, spelling, name)
+            self._note_times(path)
         else:
             version = entry.version
             if entry.links and mode & READ:
@@ -474,9 +484,9 @@ class Describer:
             mode |= READ if top == path and mode & _MERGING else 0
             mode |= self._old_permissions(path, table.above(path)[-1]) << PERMISSIONS_SHIFT
             mode |= entries[top].mode & _PERMISSIONS | OCCUPIED if top == path else 0
-        # Line by line, the task would find other tasks' files in its folder, and might leave them.
+        # Line by line, the task would find other tasks' files there, and might leave parts of them.
         is_inside = top not in (None, path) and not nearest & GONE
-        if path in self._below or (mode & DIRECTORY and is_inside):
+        if path in self._below or is_inside:
             mode |= READ | (mode & WRITE and REPLACES)
         if is_scripts and mode & _PERMISSIONS:  # The operation itself decides what becomes of them.
             mode = mode & ~_PERMISSIONS | READ
@@ -578,6 +588,7 @@ class Describer:
                 version = self.vigils.take(path, self._hidden)
             if version is not None:
                 self._linked += self._snapshots.known[path].links
+                self._note_times(path)
                 self._inputs.append(version)
                 sources.append(("", ""))
         for inside in self._table.inside(path):

@@ -460,7 +460,8 @@ class Files:
             return None
         return (
             f"a task left part of its WriteDir {folder} unwritten: an earlier task put other files "
-            "there. Declare it as ReadWriteDir to keep them, or remove the folder in the task first"
+            "there, or gave them other permissions. Declare it as ReadWriteDir to keep them, or "
+            "remove the folder in the task first"
         )
 
     def _prune_listings(self, ticket: int) -> None:

@@ -85,6 +85,7 @@ class Repeats:
                 for folder in name.parents:
                     guard.keep_entry(table.entries, folder)
                 guard.keep_entry(snapshots.known, path)
+                guard.expect_attribute(source, "times", source.times)
                 guard.expect_equal(
                     functools.partial(snapshots.unchanged_file, path), source.version
                 )

@@ -4,12 +4,13 @@ The first few are copied to TMPDIR, so that nothing at all can change them under
 that, large files are lent: see `tessel.script.files.loans`.
 """
 
+import marshal
 import os
 import time
 from collections import OrderedDict
 from collections.abc import Callable, Container
 from os import lstat
-from stat import S_ISLNK, S_ISREG
+from stat import S_ISDIR, S_ISLNK, S_ISREG
 
 from tessel.script.files import databases, hooks
 from tessel.script.files.disk import Disk
@@ -18,6 +19,7 @@ from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Table
 from tessel.script.files.updates import Base, digests_of
 from tessel.script.link import Link
+from tessel.store.bare import BARE_FROM_BYTES
 from tessel.store.parts import checksum_all
 from tessel.values import tree
 from tessel.wire.work import LARGE_BYTES
@@ -38,6 +40,7 @@ class _Snapshot:
         "reused_at",
         "settles_at",
         "signature",
+        "times",
         "untrusted",
         "version",
     )
@@ -51,6 +54,7 @@ class _Snapshot:
         self.links: tuple[str, ...] = ()  #: Where the links in it lead, if out of it.
         self.digests: dict[str, int] = {}  #: Of its items, by name.
         self.is_database = False
+        self.times = b""  #: Of its items by name, marshalled and in hex. Empty if it has too many.
 
     def base(self) -> Base:
         return Base({item[0]: item for item in self.untrusted}, self.digests.copy())
@@ -127,7 +131,12 @@ class Snapshots:
         snapshot.links = _outward_links(path, packed)
         if snapshot.untrusted != signature:
             is_fine = all(item[4] % 10**9 for item in signature if item[4])
-            snapshot.untrusted = signature
+            snapshot.untrusted, snapshot.times = signature, b""
+            # A task's large output is read from the store's own file, which has its own time.
+            is_linked = snapshot.version > 0 and signature[0][2] >= BARE_FROM_BYTES
+            if len(signature) <= tree.MOST_DATED_ITEMS and not is_linked:
+                times = {item[0]: item[3] for item in signature if not S_ISDIR(item[1])}
+                snapshot.times = marshal.dumps(times, 2).hex().encode()
             snapshot.settles_at = seen_at + (_FINE_TICK_NS if is_fine else _COARSE_TICK_NS)
         is_settled = seen_at > snapshot.settles_at and not is_volatile
         snapshot.signature = snapshot.untrusted if is_settled else []

@@ -35,6 +35,7 @@ class Catalog:
         self.whole: tuple[int, int] | None = None
         self.key: object = None  #: Of the stored version that it equals, if it is worth caching.
         self.listed: str | None = None  #: The path under which the script knows all its names.
+        self.given: tree.Stamps = {}  #: Those that it came with, if it is only read.
         self.has_folder = False  #: Whether the path's folder is sure to be there.
         self.young: set[str] | None = set()  #: Items with other times. None: any may have.
 

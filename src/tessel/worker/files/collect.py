@@ -282,7 +282,10 @@ class Collector:
         catalog, items = use.catalog, use.catalog.census.items
         has_grown = catalog.listed == use.real and all(map(items.__contains__, changes))
         listed = [name for name, old in changes.items() if not old] if has_grown else items
-        names = b"".join(checksum(os.fsencode(name)).to_bytes(8) for name in listed)
+        # A file that is overwritten would keep its permissions, so those count as one more name.
+        modes = ((name, items[name][1]) for name in listed if S_ISREG(items[name][1]))
+        unusual = [f"{name}/{mode}" for name, mode in modes if mode != self._layout.usual_mode]
+        names = b"".join(checksum(os.fsencode(name)).to_bytes(8) for name in (*listed, *unusual))
         # A scratch folder may have another number in a later run, so it goes by its output.
         folder = version - self._ticket if mentions.SCRATCH in use.real else use.real
         self._notes.append(("listing", (folder, names, overlaid, has_grown)))

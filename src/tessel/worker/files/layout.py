@@ -10,7 +10,7 @@ import os
 import posix
 import time
 from collections.abc import Iterator
-from functools import cache, lru_cache
+from functools import cache, cached_property, lru_cache
 from pathlib import Path, PurePath
 from stat import S_IFREG, S_IWUSR
 from typing import Any
@@ -32,7 +32,7 @@ from tessel.values.tree import (
     WRITE,
     Tree,
 )
-from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, Call
+from tessel.wire.work import OLD_SIZES_FOUND, REPLACING_DIGITS, TIMES_FOUND, Call
 from tessel.worker.files import linking
 from tessel.worker.files.catalog import Catalog
 from tessel.worker.files.footprint import is_inside
@@ -56,6 +56,15 @@ _STEP_NS = 10**7  # Between the made-up times of inputs that tasks wrote.
 def _absolute(start: str, path: str) -> str:
     """Return a path that may be given from where the script started. The top is ""."""
     return os.path.normpath(os.path.join(start, path)).rstrip("/") if path else ""
+
+
+@lru_cache(maxsize=64)
+def _decode_times(text: bytes) -> tuple[tuple[str, int], ...]:
+    return tuple(marshal.loads(bytes.fromhex(text.decode())).items())
+
+
+def _is_small(catalog: Catalog) -> bool:
+    return len(catalog.census.items) <= tree.MOST_DATED_ITEMS
 
 
 def is_protected(mode: int) -> bool:
@@ -94,7 +103,7 @@ class Use:
         #: Version, the part of it to take, and the place under the path to put it.
         self.sources: list[tuple[int, str, str]] = []
         self.times: tuple[tuple[str, int], ...] = ()  #: By place under the path.
-        self.stamps: tree.Stamps = {}  #: Of its sources, if it is dated or written.
+        self.stamps: tree.Stamps = {}  #: Of its sources, if it is small, dated or written.
         self.pins: Pins | None = None
         self.is_checked = False  #: The task must not change it.
         self.is_held = False  #: It is the only copy here of an earlier call's output.
@@ -152,7 +161,10 @@ class Layout:
         self._protected: list[str] = []
         self._forbidden: list[str] = []
         self._twins = [each[1:] for each in arguments if type(each) is list and each[0] == "twin"]
-        versions = iter(call.inputs)
+        found = TIMES_FOUND.search(description)
+        pairs = (each.split(b":") for each in (found[2].split() if found else ()))
+        self._real_times = {int(at): times for at, times in pairs}
+        versions = enumerate(call.inputs)
         for argument in arguments:
             self._read(argument, versions)
         #: Files that it only writes, and that have older ones, with the sizes of those if known.
@@ -233,6 +245,7 @@ class Layout:
         catalog, census = use.catalog, use.catalog.census
         if use.mode & DATED and use.sources:
             self._date(use, path)
+            catalog.key = None
         is_read = use.mode & (READ | WRITE) == READ
         use.is_checked = is_read and not (self.is_nested and self.is_output(path))
         if use.is_checked and self.is_nested:
@@ -240,6 +253,12 @@ class Layout:
         is_opened = not self.is_nested and len(use.sources) == 1 and not use.mode & DATED
         if (use.is_checked or (use.sources and use.mode & WRITE)) and not is_opened:
             census.update(path)
+        is_few = use.sources and _is_small(catalog)
+        if is_few and not (use.mode & DATED or use.is_linked or self.is_nested):
+            self._date(use, path)
+            census.update(path)
+            # These times are in no fingerprint, so an output does not keep a copy of one.
+            self.times = {item[3]: False for item in census.items.values()} | self.times
         self.times.setdefault(catalog.time_ns, False)
         if use.mode & DATED:
             self.times = {item[3]: False for item in census.items.values()} | self.times
@@ -260,7 +279,7 @@ class Layout:
     def is_output(self, private: str) -> bool:
         return private in self.written or is_inside(private, self.written)
 
-    def _read(self, argument: Any, versions: Iterator[int]) -> None:
+    def _read(self, argument: Any, versions: Iterator[tuple[int, int]]) -> None:
         if type(argument) is list:
             for item in argument[1:]:
                 self._read(item[1] if argument[0] == "dict" else item, versions)
@@ -276,21 +295,31 @@ class Layout:
             if mode & PROTECTED:
                 self._protected.append(real)
             use = Use(mode & ~PROTECTED, spelling, real, Catalog(self._now_ns - _AGE_NS))
-            use.sources = [(next(versions), part, place) for part, place in sources]
+            for (part, place), (at, version) in zip(sources, versions, strict=False):
+                use.sources.append((version, part, place))
+                if at in self._real_times:
+                    use.times = _decode_times(self._real_times[at])
             if times:
                 use.times = times[0]
             self.uses.append(use)
 
+    @cached_property
+    def _ages(self) -> dict[int, int]:
+        """By version: 1 for the newest of the call's inputs, 2 for the one before, and so on."""
+        versions = sorted((each.sources[0][0] for each in self.uses if each.sources), reverse=True)
+        return {version: age for age, version in enumerate(versions, 1)}
+
     def _date(self, use: Use, path: str) -> None:
         """Give files the script's times. Those that tasks wrote are new, and keep their order."""
-        versions = sorted(each.sources[0][0] for each in self.uses if each.sources)
-        new = self._now_ns - self._step_ns * (len(versions) - versions.index(use.sources[0][0]))
+        new = self._now_ns - self._step_ns * self._ages[use.sources[0][0]]
         last = max((stamp.rank for stamp in use.stamps.values()), default=1)
-        times, use.catalog.key, use.catalog.young = dict(use.times), None, None
+        times, use.catalog.young = dict(use.times), None
         for place, _ in tree.walk(path):
             stamp = use.stamps.get(place, FRESH)
             ranked = new - self._step_ns * (last - stamp.rank) // (last + 1)
             when = times.get(place, ranked if stamp.time_ns is None else stamp.time_ns)
+            if abs(self._now_ns - when) < self._step_ns and not use.mode & DATED:
+                when = self._now_ns - self._step_ns  # So that a write changes it.
             os.utime(path + place, ns=(when, when), follow_symlinks=False)
             self._view.canary.saw(when, path + place)
 
@@ -330,14 +359,17 @@ class Layout:
             and not use.mode & DATED
             and (cached := self._shelf.uncache(key, path, to_write=is_written))
         ):
-            use.catalog = cached
+            use.catalog, use.stamps = (
+                cached,
+                cached.stamps if cached.stamper and _is_small(cached) else cached.given,
+            )
         elif key and not use.mode & (WRITE | DATED) and self._link(use, path):
             pass
         else:
             source = self.extract(use, path, use.sources[:1], fresh=True)
             size = sum(size for _, _, size in source.items) if key and not is_written else 0
             if size and (size >= _CACHE_FROM_BYTES or len(source.items) >= _CACHE_FROM_ITEMS):
-                use.catalog.key = key
+                use.catalog.key, use.catalog.given = key, use.stamps
         catalog = use.catalog
         if use.mode & DATED:
             catalog.checksums.clear()
@@ -360,7 +392,7 @@ class Layout:
             return False
         tree.move(self._held.pop(version), path)
         use.catalog, use.is_held = shelf.catalogs.pop(version), not use.mode & WRITE
-        use.stamps = use.catalog.stamps if use.mode & DATED else {}
+        use.stamps = use.catalog.stamps if use.mode & DATED or _is_small(use.catalog) else {}
         return True
 
     def _link(self, use: Use, path: str) -> bool:
@@ -370,7 +402,9 @@ class Layout:
         others = (identity(each.sources[0][0])[1] for each in self.uses if each.is_linked)
         if identity(version)[1] in others:
             return False
-        if time_ns := linking.link(self._inputs, version, path, self._shelf):
+        if time_ns := linking.link(
+            self._inputs, version, path, self._shelf, dict(use.times).get("")
+        ):
             self._view.table.mark(use.real, SHARED)
             use.catalog.time_ns, use.is_linked = time_ns, True
         return use.is_linked
@@ -397,7 +431,7 @@ class Layout:
                     os.makedirs(folder, exist_ok=True)
             use.catalog.has_folder |= source.needs_folder and not part
             source.extract(path + place, part, time_ns=use.catalog.time_ns)
-            if use.mode & (WRITE | DATED):
+            if use.mode & (WRITE | DATED) or len(source.items) <= tree.MOST_DATED_ITEMS:
                 self._take_stamps(use, source, part, place)
         return source
 

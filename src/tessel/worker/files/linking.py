@@ -15,8 +15,8 @@ from tessel.worker.storage import Inputs
 _MAX_CHECKED = 4096
 
 
-def link(inputs: Inputs, version: int, path: str, shelf: Shelf) -> int | None:
-    """Return the file's time, or None if the version has to be copied."""
+def link(inputs: Inputs, version: int, path: str, shelf: Shelf, time_ns: int | None) -> int | None:
+    """Return the file's time, or None if the version has to be copied, as for another time."""
     if not (found := inputs.lone_file(version)):
         return None
     stored, size = found
@@ -29,11 +29,14 @@ def link(inputs: Inputs, version: int, path: str, shelf: Shelf) -> int | None:
                 is_plain = mode & ~0o777 == S_IFREG and mode & S_IRUSR and not content.stamps
                 if not is_plain or content.appended or size - length > bare.END_BYTES:
                     raise OSError("its tail does not follow from the file")
-                bare.lay_bare(path, mode, length, shelf.lock)
+                bare.lay_bare(path, mode, length, shelf.lock, time_ns)
                 status = os.stat(path)
                 if len(shelf.checked) >= _MAX_CHECKED:
                     shelf.checked.clear()
                 shelf.checked[stored, status.st_ino] = status.st_mtime_ns
+            # The node's file system may keep only whole seconds.
+            if time_ns and status.st_mtime_ns not in (time_ns, time_ns - time_ns % 10**9):
+                raise OSError("it has been linked with another time")
         except BaseException:
             os.unlink(path)
             raise
