@@ -44,3 +44,9 @@ A script in which a task looks that often at a file that a thread changes meanwh
 The thread that retires tasks could check a task before the script's thread had finished its call. It then took the setting aside of the old file
 for a change by the script, and stopped the job with "needs the older file, which cannot be sent". Watching a path now ends as it becomes pending,
 and a check of an older file waits until the call's outputs are in the table.
+
+## What the first version broke
+
+No test failed, but a new script did: a `multiprocessing.Manager` in a task. It asks its socket for its address, which was a private one. It also makes one
+folder for the life of its process, and a worker's next call may be an earlier one, for which that folder is missing. The library now gives the address that was
+asked for. A worker keeps such a folder on its node, with any socket in it. A lone temporary *file* that a library keeps is not covered.

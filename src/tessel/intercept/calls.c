@@ -244,6 +244,11 @@ ALIAS(mkostemp64, mkostemp);
 ALIAS(mkstemps64, mkstemps);
 ALIAS(mkostemps64, mkostemps);
 
+/* The thread's last socket that got a private path, and the address that was asked for. */
+static __thread struct {
+    struct sockaddr_un used, asked;
+} bound;
+
 /* A socket in one of the disk's folders is used in place. A private path is too long for an
  * address, so its folder is named by a descriptor. */
 static int at_address(__typeof__(bind) *call, int socket, const struct sockaddr *address,
@@ -261,14 +266,29 @@ static int at_address(__typeof__(bind) *call, int socket, const struct sockaddr 
     int folder = KERNEL(openat, AT_FDCWD, place.private, O_PATH | O_CLOEXEC);
     if (folder < 0)
         return -1;
+    struct sockaddr_un asked = named;
     snprintf(named.sun_path, sizeof named.sun_path, "/proc/self/fd/%d/%s", folder, name);
     int result = call(socket, &named, sizeof named);
+    if (result == 0 && call == NEXT(bind))
+        bound = (__typeof__(bound)){named, asked};
     KERNEL(close, folder);
     return result;
 }
 
 int bind(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     return at_address(NEXT(bind), socket, address.__sockaddr__, size);
+}
+int getsockname(int socket, __SOCKADDR_ARG address, socklen_t *size) {
+    socklen_t room = size ? *size : 0;
+    struct sockaddr_un *named = address.__sockaddr_un__;
+    int result = KERNEL(getsockname, socket, named, size);
+    if (result == 0 && room >= sizeof *named && *size > sizeof named->sun_family &&
+        named->sun_family == AF_UNIX && *bound.used.sun_path &&
+        !strcmp(named->sun_path, bound.used.sun_path)) {
+        *named = bound.asked;
+        *size = sizeof named->sun_family + strlen(named->sun_path) + 1;
+    }
+    return result;
 }
 int connect(int socket, __CONST_SOCKADDR_ARG address, socklen_t size) {
     if (is_viewing() && address.__sockaddr__ && address.__sockaddr__->sa_family != AF_UNIX)

@@ -1,4 +1,4 @@
-#: Refused scripts
+#: Correct scripts that are refused
 #: A task's program makes a private file in a `WriteDir`, and a later task overwrites it as part of the same `WriteDir`.
 #: Use `ReadWriteDir`.
 #: Shows: or gave them other permissions

@@ -22,6 +22,10 @@ def temporary_folders() -> tuple[str, ...]:
     return tuple(sorted(own, reverse=True))
 
 
+def is_temporary(folder: str) -> bool:
+    return folder in (*map(_real, _TEMPORARY), *temporary_folders())
+
+
 @lru_cache(maxsize=1024)
 def project_in(temporary: tuple[str, ...], folder: str) -> str | None:
     """If a folder of the user's lies in a temporary one, return the part to track there."""

@@ -20,6 +20,7 @@ from tessel.worker.files.claims import Claims
 from tessel.worker.files.exempt import with_parents
 from tessel.worker.files.footprint import Change, Footprint, How, Kind
 from tessel.worker.files.given import Given
+from tessel.worker.files.kept_folders import KeptFolders
 from tessel.worker.files.listings import Listings
 from tessel.worker.files.retained import Retained
 from tessel.worker.files.stamps import is_own_time
@@ -65,6 +66,7 @@ class Undeclared:
         self._listings, self._claims = Listings(), Claims()
         self.retained, hooks.filling = Retained(self._listings), self._filling
         self._held: list[str] = []
+        self._kept = KeptFolders(view, places)
         self._untracked = 0  # How many of the job's.
         self._taken: Uses | None = None
         self.is_busy = False  #: Whether the unit's calls need to be `given` files, and `finish`.
@@ -165,7 +167,8 @@ class Undeclared:
         for path, shape in found.met.items():
             if shape is Shape.UNSTEADY and not untracked.is_untracked(path):
                 seen.setdefault(path, Read(name_of(path), UNSTEADY)).has_moved = True
-        uses.reads = list(seen.values())
+        self._kept.take(found.changes)
+        uses.reads = [read for read in seen.values() if not self._kept.explains(read)]
         written = {change.path for change in found.changes}
         for path in self._view.table.paths_with(TRIED_LOCK):
             if (path in seen or path in written) and not untracked.is_untracked(path):

@@ -138,7 +138,8 @@ class Looks:
         if may_wait and self._is_handed_to_tasks(how, path):
             is_wise |= self._lines.get(line) is not _Line.GOES_ON
             is_at_stake |= self._hints.has_writers or how in (How.WRITE, How.REMOVE)
-        is_wise |= is_first and how is How.REMOVE and may_wait and is_folder(path)
+        if is_first and may_wait and how is How.REMOVE and is_folder(path):
+            is_wise |= _is_discarding() and path not in self._snapshots.known
         follows = self._follows(how, path, look)
         if (is_wise or (may_wait and is_at_stake)) and follows < link.next_ticket:
             link.wait(follows - 1)
