@@ -24,7 +24,10 @@ handlers by. So a wrong judgement of a manager makes a run stop, and never go on
 - A `with` is judged by the manager that is really there, read from the frame's value stack. Rewriting `with` statements would
   have missed libraries' frames. Counting every `with` would make a loop inside `with open(log)` serial.
 - A generator's manager is judged by where its generator is paused, and an `ExitStack` by what it holds at the call.
-- Compiled `__exit__` methods are taken not to swallow. `hasattr` and `for` can swallow too. Both end in a stop.
+- Compiled `__exit__` methods are taken not to swallow. One that does ends in a stop.
+- Python's own catching was at first left to end in a stop too. But `list(x)`, with a task in `__getitem__`, never saw its `IndexError`,
+  and made a million calls. So properties and such methods count, unless their caller is at a plain `a.b` or `a[b]`.
+- `finally` does not count. It may run after later lines have, as the stated limit says.
 - Click's own handlers would have made every Click program serial, with no remedy. So a library that the script's last statement
   calls counts only if it goes on after any `Exception`, as a retrying decorator does. Hydra does too, and so its calls wait.
 

@@ -39,6 +39,13 @@ BLOCKS = {
             finally: time.time()
         timed()(main)()
     """,
+    "look-up": """
+        class Members:
+            def __getitem__(self, m): return meet(m)
+            @property
+            def second(self): return self[1]
+        print([Members()[0], Members().second])
+    """,
     "click": """
         import click
         if __name__ == "__main__":

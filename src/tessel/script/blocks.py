@@ -15,6 +15,7 @@ _NO_NEXT = "RERAISE", "RAISE_VARARGS", "RETURN_", "JUMP_FORWARD", "JUMP_BACKWARD
 _ENDS_EXPRESSION = (*_NO_NEXT, "POP_", "STORE_", "JUMP_", "CHECK_")
 _GLOBAL_LOADS = "LOAD_GLOBAL", "LOAD_NAME"
 _NAMED_LOADS = (*_GLOBAL_LOADS, "LOAD_FAST", "LOAD_DEREF", "LOAD_ATTR")
+_LOOK_UPS = "LOAD_ATTR", "LOAD_METHOD", "BINARY_"
 
 
 class Clause(NamedTuple):
@@ -114,9 +115,19 @@ def _reachable(listing: _Listing, start: int) -> set[int]:
 def is_last_statement(code: CodeType, offset: int) -> bool:
     """Say whether no variable is read or set after the instruction at this offset."""
     listing = _listing(code)
-    start = max(at for place, at in listing.position.items() if place <= offset)
-    names = (listing.steps[at].opname for at in _reachable(listing, start))
+    names = (listing.steps[at].opname for at in _reachable(listing, _step_at(listing, offset)))
     return not any(name.startswith((*_NAMED_LOADS, "STORE_")) for name in names)
+
+
+@functools.lru_cache(maxsize=1024)
+def is_look_up(code: CodeType, offset: int) -> bool:
+    """Say whether the instruction at this offset is a plain `a.b` or `a[b]`."""
+    listing = _listing(code)
+    return listing.steps[_step_at(listing, offset)].opname.startswith(_LOOK_UPS)
+
+
+def _step_at(listing: _Listing, offset: int) -> int:
+    return max(at for place, at in listing.position.items() if place <= offset)
 
 
 class Exit(NamedTuple):

@@ -24,6 +24,9 @@ _RUNNERS = "tessel.script.start.runner", "tessel.script.start.takeover"
 _BY_GENERATOR = contextlib._GeneratorContextManager.__exit__.__code__
 _OF_STACK = contextlib.ExitStack.__exit__.__code__
 _DEEPEST_WRAPPING = 8
+#: Python itself catches these of properties and of the methods below, as in `hasattr` and `for`.
+_PYTHONS = Clause(frozenset({"AttributeError", "IndexError", "StopIteration"}), goes_on=True)
+_ASKED = "__next__", "__getitem__", "__getattr__", "__getattribute__", "__get__"
 
 
 class TooLateToCatch(BaseException):
@@ -103,12 +106,17 @@ class Catchers:
                 if isinstance(guard, With)
                 or ((is_users or guard.goes_on) and not guard.names <= _NEVER_FROM_TASKS)
             ]
+            if is_users and (code.co_name in _ASKED or _is_property(code)):
+                self._guards[place].append(_PYTHONS)
             self._codes.append(code)
             if not self._guards[place]:
                 self._unguarded[place] = self._is_outermost(frame) or None
         return self._guards[place]
 
     def _catches(self, frame: FrameType, guard: Clause | With) -> bool:
+        if guard is _PYTHONS:
+            back = frame.f_back
+            return back is None or not blocks.is_look_up(back.f_code, back.f_lasti)
         return isinstance(guard, Clause) or self._exit_catches(exit_at(frame, guard.depth), 0)
 
     def _exit_catches(self, leave: Any, depth: int) -> bool:
@@ -166,10 +174,13 @@ class Catchers:
 
 
 def _answers_python(code: CodeType) -> bool:
-    """`hasattr` and `for` catch some exceptions of properties and special methods, unseen."""
-    decorators = getattr(sources.definition_of(code), "decorator_list", [])
     is_special = code.co_name.startswith("__") and code.co_name not in ("__init__", "__call__")
-    return is_special or any("property" in ast.unparse(each) for each in decorators)
+    return is_special or _is_property(code)
+
+
+def _is_property(code: CodeType) -> bool:
+    decorators = getattr(sources.definition_of(code), "decorator_list", [])
+    return any("property" in ast.unparse(each) for each in decorators)
 
 
 def _line(frame: FrameType) -> str:
