@@ -5,7 +5,7 @@ import pytest
 from tests.support.scripts import SCRIPT, run_with_oracle
 
 START = """
-import atexit, contextlib, os, shutil, sqlite3, time
+import atexit, contextlib, os, time
 from pathlib import Path
 import tessel
 
@@ -39,7 +39,7 @@ let_it_fail()
 os.mkdir("before")
 model(True, "log")
 os.rename("inputs/a", "before/a")
-shutil.rmtree("inputs")
+os.remove("inputs/b")
 os.makedirs("after/deep")
 os.symlink("state", "link")
 os.chmod("table", 0o600)

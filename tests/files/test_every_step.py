@@ -106,7 +106,7 @@ STORIES = [
 @pytest.mark.parametrize("losses", STORIES, ids=str)
 def test_a_resume_gives_the_same_values_and_files(losses, cluster, tmp_path):
     seen = []
-    with shared_folder(tmp_path) as work:
+    with shared_folder() as work:
         write_files(work, BEFORE)
         for step, home, is_lost in [*losses, (0, "a", False)]:
             env = {"TESSEL_HOME": str(tmp_path / home), "TESSEL_CLUSTER": str(cluster.folder)}

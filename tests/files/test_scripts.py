@@ -10,8 +10,9 @@ import textwrap
 import pytest
 
 from tests.support.commands import TIMEOUT_SECONDS, wait_until
-from tests.support.folders import shared_folder, stashes
+from tests.support.folders import shared_folder
 from tests.support.scripts import SCRIPT, assert_same, run_with_oracle, write_files
+from tests.support.stores import stores_of
 
 PRELUDE = """
 import contextlib, io, os, shutil, subprocess, sys, time
@@ -240,12 +241,12 @@ def test_failure_leaves_the_files_that_a_later_folder_replaced(cluster, tmp_path
     assert_same(expected, actual)
 
 
-def test_stash_on_another_file_system(cluster, tmp_path):
-    with shared_folder(tmp_path) as folder:
+def test_a_store_on_another_file_system(cluster, tmp_path):
+    with shared_folder() as folder:
         write_files(folder, script('print(read("old")); write("old"); print(sorted(os.listdir()))'))
         outcome = cluster.runner.run(folder, env={"TESSEL_HOME": str(tmp_path)})
         assert outcome.stdout == "old\n['folder', 'old', 'script.py']\n", str(outcome)
-        assert not stashes(tmp_path)
+        assert not stores_of(folder)
 
 
 def test_scratch_is_freed_while_the_script_runs(cluster, tmp_path):

@@ -192,7 +192,7 @@ barrier()
 print(list(Path("/dev/shm").glob(".tessel-" + "?" * 16)))
 print([name for name in os.listdir("/dev/shm") if name.startswith(".tessel-") and len(name) == 24])
 """
-    with shared_folder(tmp_path) as folder:
+    with shared_folder() as folder:
         write_files(folder, {SCRIPT: PRELUDE + lines, "a.txt": "old"})
         outcome = EMBEDDED.run(folder, env={"TESSEL_HOME": str(tmp_path)})
     assert outcome.stdout == "[]\n[]\n", str(outcome)

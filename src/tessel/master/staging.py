@@ -153,7 +153,7 @@ class Staging:
             return await self._stream(number, folder)
 
     async def _is_seen_intact(self, loan: Loan, extent: Extent) -> bool:
-        """Have a node check an earlier run's file, which is in a stash with this run's name."""
+        """Have a node check an earlier run's file, which lies in the job's undo store."""
         hosts = [host for host in self._copies.hosts.values() if host not in self._blind]
         if not hosts:
             return False

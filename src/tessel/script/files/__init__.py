@@ -24,7 +24,7 @@ merge      single files, and who else uses them
 programs   those of the script's that are still running
 followers  the script's open files, when a task renames them
 rights     owners, groups and access lists
-stashes    placeholders for old files, and small questions about paths
+probes     small questions about paths, and what stands in the way of a change
 history    the files as they were when a task failed
 undeclared/  files that tasks use without declaring them
 hooks      how the standard library is observed

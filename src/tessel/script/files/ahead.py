@@ -57,7 +57,8 @@ class Ahead:
 
     def before_change(self, path: str = "") -> None:
         """The script changes this path, or starts a program that may change any."""
-        if path.startswith(("/dev/", "/proc/")) or is_untracked(path):
+        is_device = path.startswith(("/dev/", "/proc/")) and not path.startswith("/dev/shm/")
+        if is_device or is_untracked(path):
             return
         self._disk.before_change()
         if os.path.isfile(path):

@@ -6,7 +6,7 @@ from contextlib import closing, suppress
 from os import readlink  # By name, because the one in `os` gets wrapped.
 
 from tessel.script.files.merge import is_held, open_paths
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.values.sights import status_of
 from tessel.wire import reading
 

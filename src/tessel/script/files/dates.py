@@ -20,7 +20,7 @@ from stat import S_ISREG
 
 from tessel.ambient import variables
 from tessel.script.files.merge import are_same
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.values import clocks
 from tessel.values.tree import FRESH, Tree
 

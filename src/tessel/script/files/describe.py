@@ -37,10 +37,10 @@ from tessel.script.files.operands import (
     Operand,
 )
 from tessel.script.files.patterns import matches
+from tessel.script.files.probes import exists, refuse_placeholder
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
-from tessel.script.files.stashes import exists, refuse_placeholder
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.looks import How, Looks
 from tessel.script.files.updates import Base

@@ -25,9 +25,9 @@ from tessel.script.files.merge import changed_meanwhile, is_folder, is_held, is_
 from tessel.script.files.names import is_within, parents
 from tessel.script.files.opened import Opened
 from tessel.script.files.placing import Layer, Unsynced, adopt, build, create, prepare_update
+from tessel.script.files.probes import exists
 from tessel.script.files.programs import Programs
 from tessel.script.files.siblings import Siblings
-from tessel.script.files.stashes import exists
 from tessel.script.files.transaction import Transaction
 from tessel.script.files.updates import Base
 from tessel.script.link import JobStopped, Link

@@ -8,7 +8,7 @@ import os
 from tessel.script.files.disk import Disk
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.script.files.table import Table
 from tessel.script.files.updates import OWN_NAMES
 

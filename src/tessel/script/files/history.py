@@ -22,7 +22,7 @@ from typing import Any, NamedTuple
 from tessel.script.files.disk import Disk
 from tessel.script.files.names import parents
 from tessel.script.files.operands import BY_SCRIPT, KNOWN
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.hints import Hints
 from tessel.script.files.updates import Base

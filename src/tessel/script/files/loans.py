@@ -11,7 +11,7 @@ from os import lstat  # By name, because the one in `os` gets wrapped.
 from stat import S_ISREG
 from threading import Lock
 
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.script.files.table import PathTable
 from tessel.script.link import Link
 from tessel.values import tree

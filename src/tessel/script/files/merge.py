@@ -11,7 +11,7 @@ from os import listdir, lstat, readlink  # By name, because the ones in `os` get
 from stat import S_IFMT, S_ISDIR, S_ISLNK, S_ISREG, S_IWUSR
 
 from tessel.intercept.observer import paused
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.values import tree
 from tessel.wire import reading
 

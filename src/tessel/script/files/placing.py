@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from tessel.script.files.dates import set_times, times_in
 from tessel.script.files.merge import changed_meanwhile
-from tessel.script.files.stashes import MAX_SEPARATE_SYNCS, exists, sync_file_system
+from tessel.script.files.probes import MAX_SEPARATE_SYNCS, exists, sync_file_system
 from tessel.script.files.updates import Base, Update
 from tessel.values import tree
 from tessel.wire.durable import sync_path
@@ -83,7 +83,7 @@ def adopt(layer: Layer, path: str) -> bool:
 
 
 def create(staged: str, path: str) -> None:
-    """Put something where nothing is. A later run that can reach no lease may have come first."""
+    """Put something where nothing is. Another program may have come first."""
     try:
         os.link(staged, path, follow_symlinks=False)
     except FileExistsError:

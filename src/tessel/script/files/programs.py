@@ -12,7 +12,7 @@ import psutil
 
 from tessel.script.files.hooks import unwatched
 
-_TESSELS = re.compile(r"-m tessel\.|tessel\.script\.files\.sealing|^/bin/sh -c read line; printf")
+_TESSELS = re.compile(r"-m tessel\.|tessel\.undo\.watcher")
 _HELPERS = re.compile(r"multiprocessing\.(resource_tracker|forkserver)|loky\.backend\.resource_t")
 _PIPELINE_SECONDS = 0.05  # The other commands of the script's pipeline start with it.
 _UNUSED_LIMIT = 10  # RLIMIT_LOCKS, which Linux ignores. A random one marks the script's programs.

@@ -18,9 +18,9 @@ from tessel.script.files.merge import changed_meanwhile
 from tessel.script.files.names import Names, parents
 from tessel.script.files.operands import BY_SCRIPT, KNOWN, LEAVES_FOLDER
 from tessel.script.files.placing import Layer
+from tessel.script.files.probes import exists
 from tessel.script.files.snapshots import Snapshots
 from tessel.script.files.staging import StagedTree, Staging, checksum_of
-from tessel.script.files.stashes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.past import Past
 from tessel.script.files.updates import Base

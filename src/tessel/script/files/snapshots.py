@@ -15,7 +15,7 @@ from stat import S_ISDIR, S_ISLNK, S_ISREG
 from tessel.script.files import databases, hooks
 from tessel.script.files.disk import Disk
 from tessel.script.files.loans import may_lend
-from tessel.script.files.stashes import exists, refuse_placeholder
+from tessel.script.files.probes import exists, refuse_placeholder
 from tessel.script.files.table import Table
 from tessel.script.files.updates import Base, digests_of
 from tessel.script.link import Link

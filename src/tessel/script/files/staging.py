@@ -19,7 +19,7 @@ from tessel.script.files import inheritance, rights
 from tessel.script.files.dates import set_times
 from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.script.link import Link
 from tessel.store.parts import checksum_all
 from tessel.values import tree

@@ -36,7 +36,7 @@ class _OwnNames:
         return path.startswith(".tessel-", path.rfind("/") + 1)
 
 
-OWN_NAMES = _OwnNames()  #: Tessel's stashes and the like, which are no part of any folder.
+OWN_NAMES = _OwnNames()  #: Tessel's drafts and stores, which are no part of any folder.
 
 
 @dataclass(slots=True)

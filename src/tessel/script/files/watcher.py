@@ -20,10 +20,10 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.hidden import Hidden
 from tessel.script.files.hooks import SPAWNS, Handler, is_asked_by_tooling
 from tessel.script.files.names import Name, Names
+from tessel.script.files.probes import exists
 from tessel.script.files.publish import Publisher
 from tessel.script.files.scratch import Scratch, ScratchPath, unwrap
 from tessel.script.files.snapshots import Snapshots
-from tessel.script.files.stashes import exists
 from tessel.script.files.table import Table
 from tessel.script.files.undeclared.looks import How, Looks
 

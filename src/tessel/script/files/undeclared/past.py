@@ -16,7 +16,7 @@ from tessel.script.files.history import History, Left, notes_in
 from tessel.script.files.hooks import unwatched
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import parents
-from tessel.script.files.stashes import exists
+from tessel.script.files.probes import exists
 from tessel.script.files.table import Entry, Table
 from tessel.script.files.undeclared.locks import Locks
 from tessel.script.link import Link

@@ -14,7 +14,7 @@ from tessel.script.files.disk import Disk
 from tessel.script.files.merge import is_folder
 from tessel.script.files.names import Names, shown
 from tessel.script.files.placing import Layer
-from tessel.script.files.stashes import opened
+from tessel.script.files.probes import opened
 from tessel.script.files.table import Table
 from tessel.script.files.undeclared import live_databases
 from tessel.script.files.undeclared.checks import Settled, Written, restamps, touches
