@@ -12,6 +12,8 @@ from collections.abc import Callable
 from typing import Any
 
 from tessel.values import after_import, hooks
+from tessel.values._guard import Guard
+from tessel.values.modules import is_user_file
 
 _GIVEN = "given"  # The token of a figure that came to a task as a value.
 
@@ -44,6 +46,9 @@ class _Managers(OrderedDict[Any, Any]):
     def clear(self) -> None:
         _tell("closed all", None)
         elsewhere.clear()
+        if in_script:
+            in_script.clear()
+            hooks.state_changed()
         super().clear()
 
 
@@ -51,6 +56,19 @@ class _Managers(OrderedDict[Any, Any]):
 managers = _Managers()
 #: The numbers of those that other processes have, if the running task was handed them.
 elsewhere: list[int] = []
+#: Those that the script had at its call.
+in_script: list[int] = []
+
+
+def numbers() -> list[int]:
+    return sorted(map(int, managers))
+
+
+def keep(guard: Guard) -> None:
+    if managers:
+        guard.expect_equal(numbers, numbers())
+    else:
+        guard.expect_empty(managers)
 
 
 def _wrap(pyplot: Any) -> None:
@@ -72,8 +90,8 @@ def _wrap(pyplot: Any) -> None:
         if type(num) in (int, str):
             found = (m for m in managers.values() if num in (m.num, m.canvas.figure.get_label()))
             _tell("naming", manager := next(found, None), _is_blank(manager), num)
-        elif num is None and elsewhere:
-            num = max([*elsewhere, *managers]) + 1
+        elif num is None and (elsewhere or in_script):
+            num = max([*(elsewhere or in_script), *managers]) + 1
         made = figure(num, *args, **kwargs)
         if kwargs.get("clear"):
             _tell("wiping", get_active(), True)
@@ -83,7 +101,8 @@ def _wrap(pyplot: Any) -> None:
     def told_get_fignums() -> Any:
         if _asker(2) == "plot":  # pandas draws a Series on the current figure, if there is one.
             _tell("using", manager := get_active(), _is_blank(manager))
-        return get_fignums()
+        is_asked_by_user = is_user_file(sys._getframe(1).f_code.co_filename)
+        return sorted({*get_fignums(), *((elsewhere or in_script) if is_asked_by_user else ())})
 
     def told_clf(clear: Callable[[], None] = pyplot.clf) -> None:
         clear()

@@ -5,15 +5,19 @@ and a stand-in sends it the task's records among what the task prints (see `scri
 """
 
 import collections
+import functools
 import logging
 import numbers
 import sys
+import threading
 from collections.abc import Callable
 from contextvars import ContextVar
 from types import FunctionType
 from typing import Any, NamedTuple
 
+from tessel.ambient.tables import keep_all
 from tessel.values import hooks
+from tessel.values._guard import Guard
 from tessel.values.modules import is_user_class
 from tessel.values.nodes import ATOMS
 
@@ -25,6 +29,7 @@ handlers: dict[Key, logging.Handler] = {}
 #: Told of each new one.
 on_handler: Callable[[logging.Handler], None] = lambda handler: None  # noqa: E731
 _keys: dict[int, Key] = {}
+_adopted: set[int] = set()  # Those that get all records in turn.
 _counts: collections.Counter[str] = collections.Counter()
 _configured: list[logging.Logger] = []
 
@@ -87,39 +92,63 @@ def _configure(logger: logging.Logger, setup: _Setup) -> None:
     logger.__class__ = setup.cls or type(logger)
 
 
-def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[Any, int, Any]:
+def _describe_handler(handler: Any, can_travel: Callable[[Any], bool]) -> tuple[Any, ...]:
     if isinstance(handler, logging.NullHandler):
         return None, handler.level, None
     is_plain = type(handler) is logging.StreamHandler and not handler.filters
-    if is_plain and id(handler) not in _keys and not _reads_context(handler.formatter):
+    if is_plain and id(handler) not in _adopted and not _reads_context(handler.formatter):
         for stream in "stdout", "stderr":
             if handler.stream is getattr(sys, stream) and can_travel(handler.formatter):
-                return stream, handler.level, handler.formatter
+                is_captured = vars(logging)["_warnings_showwarning"] is not None
+                return stream, handler.level, handler.formatter, is_captured and _key_of(handler)
+    if id(handler) not in _adopted:
+        _adopted.add(id(handler))
+        _key_of(handler)
+        on_handler(handler)
+    return _keys[id(handler)], handler.level, None
+
+
+def _key_of(handler: logging.Handler) -> Key:
     if id(handler) not in _keys:
         name = type(handler).__qualname__
         key = _keys[id(handler)] = name, _counts[name]
         _counts[name] += 1
         handlers[key] = handler
-        on_handler(handler)
-    return _keys[id(handler)], handler.level, None
+    return _keys[id(handler)]
+
+
+def keep(described: dict[str, _Setup], guard: Guard) -> None:
+    """Have a guard test the attributes of the filters and formatters that travel."""
+    for setup in described.values():
+        for each in *setup.filters, *(handler[2] for handler in setup.handlers):
+            keep_all(getattr(each, "__dict__", {}), guard)
 
 
 def _reads_context(formatter: Any) -> bool:
-    """A context variable cannot travel."""
+    """A context variable or a thread-local cannot travel."""
     members = (each for cls in type(formatter).__mro__ for each in vars(cls).values())
     methods = (each for each in members if type(each) is FunctionType)
     named = (each.__globals__.get(name) for each in methods for name in each.__code__.co_names)
-    return any(type(value) is ContextVar for value in named)
+    return any(isinstance(value, ContextVar | threading.local) for value in named)
 
 
-def _build(place: Any, level: int, formatter: logging.Formatter | None) -> logging.Handler:
+def _build(place: Any, level: int, formatter: Any, key: Key | None = None) -> logging.Handler:
     handler: logging.Handler = logging.NullHandler()
     if type(place) is str:
         handler = logging.StreamHandler(getattr(sys, place))
+        if key:
+            handler.addFilter(functools.partial(_pass_on_warning, _StandIn(key)))
     elif place is not None:
         handler = _StandIn(place)
     handler.level, handler.formatter = level, formatter
     return handler
+
+
+def _pass_on_warning(stand_in: logging.Handler, record: logging.LogRecord) -> bool:
+    """Only the script can tell whether a warning has been shown already."""
+    if is_warning := record.name == "py.warnings":
+        stand_in.handle(record)
+    return not is_warning
 
 
 class _StandIn(logging.Handler):

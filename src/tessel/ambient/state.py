@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from tessel.ambient import (
     data,
+    figures,
     generators,
     handed,
     libraries,
@@ -57,6 +58,7 @@ class Contents(NamedTuple):
     handed: dict[str, Any]
     threads: dict[str, int]  #: The user's numbers, by library.
     steps: list[tuple[Any, ...]]  #: The fields of each.
+    figures: list[int]  #: The numbers of the script's open ones.
 
 
 def make_guard() -> Guard:
@@ -95,6 +97,7 @@ def apply(wanted: Contents, cores: int, enter_directory: Callable[[str], None]) 
     EVERYTHING.apply([*(("variables", *item) for item in changed.items()), *wanted.own])
     variables.take_on(wanted.unseen)
     time.tzset()
+    figures.in_script[:] = wanted.figures
     logs.restore(*wanted.loggers)
     logged_warnings.watch()
     warned.forward(wanted.is_recording)
@@ -126,6 +129,7 @@ def _capture() -> State:
         handed.current,
         threads.in_force(origin.environment),
         list(map(tuple, steps.taken)),
+        figures.numbers(),
     )
     variables.watch(contents.watched)
     logged_warnings.watch()
@@ -135,7 +139,9 @@ def _capture() -> State:
         raise error.within("the state of the process: ") from None
     found_code = [*encoding.encoder.found, *(key for s in steps.taken for key in s.definitions)]
     digest = codec.fingerprint(_meaning(contents, own))
-    return State(b"".join(encoding.pieces()), digest, found_code, make_guard())
+    logs.keep(contents.loggers[0], guard := make_guard())
+    figures.keep(guard)
+    return State(b"".join(encoding.pieces()), digest, found_code, guard)
 
 
 def _meaning(contents: Contents, own: Snapshot) -> Meaning:

@@ -50,7 +50,7 @@ from tessel.script.tasks import Task
 from tessel.values import builtin
 from tessel.values.calls import Packer
 from tessel.values.codec import encode
-from tessel.values.errors import CannotTravel
+from tessel.values.errors import CannotTravel, TaskMisuse
 from tessel.values.nodes import ATOMS, UNPASSED
 
 if TYPE_CHECKING:
@@ -196,6 +196,8 @@ class Caller:
         self._suspects: set[int] = set()  # Results that may take an array's operators over.
         link.on_dropped.append(self._suspects.difference_update)
         self._trusted: set[Site] = set()  # Those whose `+=` has been seen to keep the array.
+        self._returned_sums: set[int] = set()  # Those whose result is taken to be the accumulator.
+        output.notices["taken over"] = self._hear_of_operand
 
     @property
     def helper_tasks(self) -> int:
@@ -380,6 +382,8 @@ class Caller:
             elif line.returns_sum and native.real_type(argument) in CONTAINERS:
                 set_value(result, argument)
             elif native.real_type(argument) is np.ndarray and line.operands is not None:
+                if line.returns_sum and not is_discarded(caller, line.site.name):
+                    self._returned_sums.add(line.site.number)
                 is_kept = line.returns_sum or self._keeps_array(line, line.operands, args, kwargs)
                 if is_kept is not True:
                     if is_discarded(caller, line.site.name):
@@ -390,6 +394,14 @@ class Caller:
                     result = self._verdict(self._require_kept, line.site, result, argument, *names)
                 set_value(result, argument)
         return result, False
+
+    def _hear_of_operand(self, cls: str) -> None:
+        if (site := self._output.site) in self._returned_sums:
+            problem = (
+                f"the task adds a {cls} to an Accumulate array and returns the sum, which is then"
+                " no longer that array. Declare it ReadWrite, or add np.asarray of the operand"
+            )
+            self._output.object_to(TaskMisuse(problem), site)
 
     def _verdict(self, check: Form, site: Site, *args: object) -> Future:
         """Return a future that holds nothing, and fails if the check or one of its inputs does."""

@@ -23,6 +23,7 @@ from tessel.script.gating.syntax import statements, walk
 from tessel.values import arrays
 from tessel.values.errors import TaskMisuse
 from tessel.values.nodes import ATOMS
+from tessel.values.recorder import may_take_over
 
 _TAKING_OVER = re.compile(r"(pandas|xarray|pint|scipy\.sparse|astropy\.units)\b")
 _REDUCTIONS = {"mean", "median", "sum", "prod", "min", "max", "std", "var", "count"}
@@ -80,7 +81,7 @@ class Operands:
             for cls in classes
             if not (cls in ATOMS or cls is np.ndarray or issubclass(cls, np.generic))
         ]
-        if any(map(_may_take_over, unusual)):
+        if any(may_take_over(cls) for cls in unusual if cls is not Future):
             return False
         return None if unusual or self._has_others else True
 
@@ -131,14 +132,6 @@ def may_return_one_that_takes_over(function: Any) -> bool:
     nodes = walk(definition) if definition else []
     results = [node.value for node in nodes if isinstance(node, ast.Return) and node.value]
     return bool(results) and leads_to_taking_over(_sources(nodes, results), function.__globals__)
-
-
-def _may_take_over(cls: type) -> bool:
-    usual = np.ndarray.__array_ufunc__
-    if issubclass(cls, np.ndarray):
-        return cls.__array_ufunc__ is not usual
-    has_hooks = hasattr(cls, "__array_ufunc__") or hasattr(cls, "__array_priority__")
-    return has_hooks and cls is not Future
 
 
 def is_named_in_result(code: CodeType, parameter: str) -> bool:

@@ -27,6 +27,7 @@ from tessel.values import arrays, codec, hooks
 from tessel.values.by_class import ByClass
 from tessel.values.errors import TaskMisuse, misuse
 from tessel.values.members import mutable_objects
+from tessel.values.modules import by_class
 from tessel.values.nodes import ATOMS
 from tessel.values.outlines import is_same, outline
 from tessel.values.process import float_error_state
@@ -68,6 +69,7 @@ class Recording:
 
     def __init__(self) -> None:
         self.offered: dict[int, Any] = {}  #: Objects that the accumulator may keep, by slot.
+        self.taken_over_by = ""  #: The class of an operand that may make `+=` give a new object.
         self._error_state: Any = None
         self._errors = USUAL_ERRORS
         self._steps: list[Step] = []
@@ -80,6 +82,8 @@ class Recording:
     def log(self, name: str, *operands: Any, **keywords: Any) -> "Handle":
         if float_error_state() is not self._error_state:
             self._note_error_state()
+        if name[1:] in _IN_PLACE and may_take_over(type(operands[1])):
+            self.taken_over_by = type(operands[1]).__name__
         first = len(self._kept)
         encoded = {key: self._operand(value) for key, value in keywords.items()}
         self._steps.append((name, list(map(self._operand, operands)), encoded))
@@ -214,6 +218,21 @@ def finish(handle: Handle, shared: Iterable[int] = ()) -> Log:
 def cut_short(handle: Handle) -> None:
     """Its task has raised, perhaps between `total.append` and the call. That was no look."""
     _fields(handle)[0]._unused.clear()
+
+
+def note_returned(handle: Handle) -> None:
+    """The script may have taken the task's result to be the accumulator."""
+    if name := _fields(handle)[0].taken_over_by:
+        hooks.tell("taken over", name)
+
+
+@by_class
+def may_take_over(cls: type) -> bool:
+    """Say whether an array's `+=` may leave the operation to an operand of this class."""
+    if issubclass(cls, np.ndarray):
+        return cls.__array_ufunc__ is not np.ndarray.__array_ufunc__
+    has_hooks = hasattr(cls, "__array_ufunc__") or hasattr(cls, "__array_priority__")
+    return has_hooks and not (cls is Handle or issubclass(cls, np.generic))
 
 
 def offered(handle: Handle) -> dict[int, Any]:

@@ -400,6 +400,8 @@ class Executor:
     ) -> None:
         # Outputs that share with each other must come apart, as they would if they were stored.
         apart = matching is not None and matching.is_apart
+        if groups and program.results and type(groups[0][0]) is recorder.Handle:
+            recorder.note_returned(groups[0][0])
         finished = [self._written(group, at, matching) for at, group in enumerate(groups, 1)]
         for index, group in enumerate(finished):
             version = call.ticket + 1 + index

@@ -1,7 +1,6 @@
-#: Wrong answers
-#: `x += load(); return x` on an `Accumulate` array gives the array, where a `DataArray` from `load` would make
-#: it a `DataArray`.
-#: Shows: another stdout: exit status 0
+#: Correct scripts that are refused
+#: `x += load(); return x` on an `Accumulate` array, if `load` gives a `DataArray`. Declare it `ReadWrite`.
+#: Shows: adds a DataArray to an Accumulate array
 """A task adds a DataArray that a helper makes to an Accumulate array, and returns the sum."""
 
 import numpy as np

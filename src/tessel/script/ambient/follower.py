@@ -13,7 +13,6 @@ from tessel.script.ambient.fills import Fills
 from tessel.script.ambient.foresight import foresee, is_any_setter_in
 from tessel.script.ambient.homebound import Homebound
 from tessel.script.ambient.leftovers import Leftovers
-from tessel.script.ambient.log_filters import changing_variable
 from tessel.script.ambient.relays import Relays, Submit
 from tessel.script.ambient.uses import Uses
 from tessel.script.modes import Mode, Shape
@@ -45,9 +44,6 @@ class Follower:
             self._leftovers.expect(site, sight.changes)
         if sight.changes:
             site.after_call = functools.partial(self._leftovers.after_call, site, function)
-        if name := changing_variable(site.file):
-            first = site.after_call if sight.changes else None
-            site.after_call = functools.partial(self._wait_for_log, site, name, first)
         if sight.seeds:
             self._output.watch_prints()
         if sight.times:
@@ -62,15 +58,6 @@ class Follower:
     def way(self, submit: Submit, site: Site) -> Submit:
         """Return the function that submits a site's calls with the state that they go on from."""
         return self._relays.way(submit, site, foresee(site.function, site.file, site.line))
-
-    def _wait_for_log(self, site: Site, name: str, first: Callable[[], None] | None) -> None:
-        if first is not None:
-            first()
-        self._output.drain()
-        site.advise_if_repeated(
-            f"each call of {site.name} waits, since a log's filter or format reads `{name}`, which"
-            " the script changes. To run them in parallel, log its value with `extra=`."
-        )
 
     def run_exit_handlers(self) -> None:
         """Do as Python would at the script's end, with those that tasks have registered."""

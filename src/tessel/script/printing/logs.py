@@ -23,6 +23,7 @@ from tessel.script.gating import looks
 from tessel.script.printing.output import Output
 from tessel.script.printing.repeats import Repeats
 from tessel.script.printing.streams import Guarded
+from tessel.script.printing.views import View, has_users_code
 from tessel.values import hooks as value_hooks
 from tessel.values.modules import is_user_class
 
@@ -43,6 +44,9 @@ class Logs:
         self._files: list[tuple[logging.Handler, Any]] = []  # That the script opened for handlers.
         #: The context variables at the latest call, and at that of the task whose turn it is.
         self._latest = self._context = contextvars.Context()
+        #: The same for what filters and formatters read, by the id of their handler.
+        self._latest_views: dict[int, View] = {}
+        self._views: dict[int, View] = {}
         self._repeats = Repeats(output, self._follow_calls)
         output.on_close = self._end
         output.listeners["log"] = self._take_records
@@ -54,16 +58,21 @@ class Logs:
         if (handler := logs.handlers.get((name, number))) is None:
             return
         is_plain = logging.getLogRecordFactory() is logging.LogRecord
-        for changed in {}, *changes:
-            fields |= changed
-            # A plain record's constructor would work out only what `fields` has already.
-            record = object.__new__(logging.LogRecord) if is_plain else logging.makeLogRecord({})
-            vars(record).update(fields)
-            self._context.copy().run(type(handler).handle, handler, record)
+        with _in_force(self._views.get(id(handler))):
+            for changed in {}, *changes:
+                fields |= changed
+                # A plain record's constructor would work out only what `fields` has already.
+                record = (
+                    object.__new__(logging.LogRecord) if is_plain else logging.makeLogRecord({})
+                )
+                vars(record).update(fields)
+                self._context.copy().run(type(handler).handle, handler, record)
 
-    def _handle(self, handler: logging.Handler, record: logging.LogRecord) -> None:
+    def _handle(
+        self, handler: logging.Handler, record: logging.LogRecord, view: View | None
+    ) -> None:
         if not self._output.is_muted:
-            with hooks.unwatched:
+            with hooks.unwatched, _in_force(view if self._output.is_replaying() else None):
                 type(handler).handle(handler, record)
 
     def _follow_calls(self) -> None:
@@ -72,6 +81,13 @@ class Logs:
     def _before_call(self) -> None:
         self._repeats.before_call()
         self._note_context()
+        self._note_views()
+
+    def _note_views(self) -> None:
+        views = {id(each): View(each) for each in logs.handlers.values() if has_users_code(each)}
+        if views != self._latest_views:
+            self._latest_views = views
+            self._output.in_turn(functools.partial(setattr, self, "_views", views))
 
     def _note_context(self) -> None:
         """A filter or format may read the variables, on any thread and at a later time."""
@@ -83,6 +99,7 @@ class Logs:
     def _adopt(self, handler: logging.Handler) -> None:
         self._follow_calls()
         self._note_context()
+        self._note_views()
         in_turn, looks.before_log_use = self._output.in_turn, self._output.before_use
         held = [value for name, value in vars(handler).items() if name != "filters"]
         # The script could look into such a handler at any time.
@@ -92,7 +109,8 @@ class Logs:
             if has_memory and not hooks.unwatched.depth:
                 self._output.drain_past_failure()
             record, run = record if has_memory else _frozen(record), contextvars.copy_context().run
-            in_turn(functools.partial(run, self._handle, handler, record))
+            view = View(handler) if has_users_code(handler) else None
+            in_turn(functools.partial(run, self._handle, handler, record, view))
             return True
 
         vars(handler).update(handle=handle, close=functools.partial(self._close, handler))
@@ -231,6 +249,10 @@ def _waiting(method: Any) -> Any:
         return method(listener)
 
     return method if hasattr(method, "__wrapped__") else waiting
+
+
+def _in_force(view: View | None) -> contextlib.AbstractContextManager[None]:
+    return contextlib.nullcontext() if view is None else view.in_force()
 
 
 def _stem(path: str) -> str:
